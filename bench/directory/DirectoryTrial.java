@@ -63,7 +63,7 @@ public final class DirectoryTrial {
   private static final Set<Long> TAKEN = new HashSet<>();
 
   private final SyntheticCorpus corpus;
-  private final TaskEnvironment site;
+  private final TaskEnvironment environment;
   private final ThreadPoolWorkers pool;
   private final List<ShardView> views = new ArrayList<>();
   private final Counters totals = new Counters();
@@ -72,24 +72,25 @@ public final class DirectoryTrial {
   private DirectoryTrial(SyntheticCorpus corpus, Path folder) throws IOException {
     this.corpus = corpus;
     LocalStorage storage = LocalStorage.open(folder, SHARDS);
-    site =
+    environment =
         new TaskEnvironment(storage, new SegmentCache(folder.resolve("segments"), storage.blobs()));
-    pool = new ThreadPoolWorkers(site, 4);
+    pool = new ThreadPoolWorkers(environment, 4);
   }
 
   /** Takes the number of mentions, the profile and an empty folder. */
   public static void main(String[] args) throws IOException {
-    CorpusSpec recipe = CorpusSpec.of(CorpusProfile.valueOf(args[1]), 1, Long.parseLong(args[0]));
-    DirectoryTrial trial = new DirectoryTrial(new SyntheticCorpus(recipe), Path.of(args[2]));
-    for (long from = 0; from < recipe.mentions(); from += EPOCH_MENTIONS) {
-      trial.epoch(0, from, Math.min(recipe.mentions(), from + EPOCH_MENTIONS));
+    CorpusSpec corpusSpec =
+        CorpusSpec.of(CorpusProfile.valueOf(args[1]), 1, Long.parseLong(args[0]));
+    DirectoryTrial trial = new DirectoryTrial(new SyntheticCorpus(corpusSpec), Path.of(args[2]));
+    for (long from = 0; from < corpusSpec.mentions(); from += EPOCH_MENTIONS) {
+      trial.epoch(0, from, Math.min(corpusSpec.mentions(), from + EPOCH_MENTIONS));
     }
     trial.summarize("the base");
     for (int day = 1; day <= DAYS; day++) {
-      trial.epoch(day, 0, recipe.dayMentions());
+      trial.epoch(day, 0, corpusSpec.dayMentions());
     }
     trial.summarize("the days");
-    trial.disk(recipe.mentions() + DAYS * recipe.dayMentions());
+    trial.disk(corpusSpec.mentions() + DAYS * corpusSpec.dayMentions());
     trial.queries();
     System.exit(0);
   }
@@ -99,7 +100,8 @@ public final class DirectoryTrial {
     corpus.forEach(day, from, to, planted::add);
     try (EpochWorkers workers = pool.begin(manifest, 0)) {
       planted.forEach(DirectoryTrial::mint);
-      workers.run((shard, mail, tally) -> planted.forEach(mention -> assign(shard, mention)));
+      workers.run(
+          (shard, exchange, counters) -> planted.forEach(mention -> assign(shard, mention)));
       planted.clear();
       long start = cpuNanos();
       FusingWorkers pipeline = new FusingWorkers(workers);
@@ -112,7 +114,7 @@ public final class DirectoryTrial {
       }
       // So that only the directory is written.
       workers.run(
-          (shard, mail, tally) ->
+          (shard, exchange, counters) ->
               List.of(InferenceTables.MENTIONS, InferenceTables.of(0).assignments())
                   .forEach(shard::clear));
       long epoch = manifest.epoch() + 1;
@@ -131,7 +133,7 @@ public final class DirectoryTrial {
     views.forEach(ShardView::close);
     views.clear();
     for (int shard = 0; shard < SHARDS; shard++) {
-      views.add(site.segments().open(manifest, shard));
+      views.add(environment.segments().open(manifest, shard));
     }
   }
 
@@ -152,13 +154,13 @@ public final class DirectoryTrial {
     for (Table table : tables()) {
       Counters sums =
           workers.run(
-              (shard, mail, tally) ->
+              (shard, exchange, counters) ->
                   shard.scan(
                       table,
                       (key, row) -> {
                         if (!Arrays.equals(row, views.get(shard.index()).get(table, key))) {
-                          tally.add("rows", 1);
-                          tally.add("bytes", row.length + 7);
+                          counters.add("rows", 1);
+                          counters.add("bytes", row.length + 7);
                         }
                         return true;
                       }));
@@ -179,16 +181,16 @@ public final class DirectoryTrial {
         .toList();
   }
 
-  private static void assign(Shard shard, LabeledMention planted) {
-    long handle = ShardLookup.keyOf(planted.mention().id());
+  private static void assign(Shard shard, LabeledMention labeled) {
+    long handle = ShardLookup.keyOf(labeled.mention().id());
     if (shard.sharding().shardOf(handle) == shard.index()) {
       ByteWriter row = new ByteWriter();
-      planted.mention().writeTo(row);
+      labeled.mention().writeTo(row);
       shard.put(InferenceTables.MENTIONS, handle, row.toBytes());
       shard.put(
           InferenceTables.of(0).assignments(),
           handle,
-          new Assignment(entity(planted), EntityIds.NONE).toRow());
+          new Assignment(entity(labeled), EntityIds.NONE).toRow());
       shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
     }
   }
@@ -197,24 +199,24 @@ public final class DirectoryTrial {
    * As in the search, an entity's home is chosen by the long words of its first name, unless that
    * is hot.
    */
-  private static void mint(LabeledMention planted) {
+  private static void mint(LabeledMention labeled) {
     IDS.computeIfAbsent(
-        planted.entity(),
+        labeled.entity(),
         entity -> {
           long home =
-              Arrays.stream(planted.mention().name().toLowerCase(Locale.ROOT).split("[ ,.]+"))
+              Arrays.stream(labeled.mention().name().toLowerCase(Locale.ROOT).split("[ ,.]+"))
                   .filter(word -> !word.matches("[a-z]|mrs?|ms|dr|ltd|limited|inc|llc|gmbh"))
                   .mapToLong(Hashes::of)
                   .sum();
-          return EntityIds.mint(
+          return EntityIds.allocate(
               Sharding.key(SyntheticCorpus.hasHotName(entity) ? Hashes.of(entity, 1) : home),
               entity,
               TAKEN::add);
         });
   }
 
-  private static long entity(LabeledMention planted) {
-    return IDS.get(planted.entity());
+  private static long entity(LabeledMention labeled) {
+    return IDS.get(labeled.entity());
   }
 
   /** Copies each table into segments of its own, to weigh it. */
@@ -232,14 +234,14 @@ public final class DirectoryTrial {
         long rows =
             workers
                 .run(
-                    (shard, mail, tally) ->
+                    (shard, exchange, counters) ->
                         views
                             .get(shard.index())
                             .scan(
                                 table,
                                 (key, row) -> {
                                   shard.put(table, key, row);
-                                  tally.add("rows", 1);
+                                  counters.add("rows", 1);
                                   return true;
                                 }))
                 .get("rows");
@@ -279,7 +281,7 @@ public final class DirectoryTrial {
         m -> new SearchRequest(m.name(), m.type(), m.attrs(), 10));
     List<LabeledMention> withCity =
         sample.stream()
-            .filter(planted -> planted.mention().attrs().containsKey("city"))
+            .filter(labeled -> labeled.mention().attrs().containsKey("city"))
             .limit(2000)
             .toList();
     search(
@@ -323,16 +325,16 @@ public final class DirectoryTrial {
     double hops = 0, requests = 0, found = 0, missed = 0, shown = 0, scores = 0, sizes = 0;
     long reads = fileReads();
     long start = ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
-    for (LabeledMention planted : sample) {
+    for (LabeledMention labeled : sample) {
       CompletableFuture<List<SnapshotReader.SearchHit>> answer =
-          reader.search(query.apply(planted.mention()));
+          reader.search(query.apply(labeled.mention()));
       for (; !asked.isEmpty(); hops++) {
         List<Runnable> hop = List.copyOf(asked);
         asked.clear();
         requests += hop.size();
         hop.forEach(Runnable::run);
       }
-      String wanted = EntityIds.format(entity(planted));
+      String wanted = EntityIds.format(entity(labeled));
       boolean has = false;
       for (SnapshotReader.SearchHit hit : answer.join()) {
         has |= hit.entity().id().equals(wanted);

@@ -32,19 +32,19 @@ final class QueryCost {
     ServiceUnderTest service =
         new ServiceUnderTest(urls, System.getenv("COREF_TOKEN"), 1, () -> Duration.ZERO);
     CorefClient client = service.client();
-    QueryMix questions = new QueryMix(corpus, client);
-    try (QueryLoadGenerator analysts =
-        new QueryLoadGenerator(service, questions, new AnswerChecker(new CheckResults()), rate)) {
+    QueryMix queryMix = new QueryMix(corpus, client);
+    try (QueryLoadGenerator queryLoad =
+        new QueryLoadGenerator(service, queryMix, new AnswerChecker(new CheckResults()), rate)) {
       for (int spell = 0; spell < Integer.parseInt(args[3]); spell++) {
         double cpu = sum(urls, "process_cpu_seconds_total");
         double remembered = sum(urls, "coref_remembered_replies_total");
-        analysts.start();
+        queryLoad.start();
         for (int epoch = 0; epoch < EPOCHS_IN_A_SPELL; epoch++) {
           String mention = "{\"id\":\"tick-%d\",\"type\":\"person\",\"name\":\"Tick\"}\n";
           client.ingest(mention.formatted(System.currentTimeMillis()).getBytes(UTF_8));
           Thread.sleep(EPOCH_SECONDS * 1000L);
         }
-        Map<String, Percentiles> latencies = analysts.stop();
+        Map<String, Percentiles> latencies = queryLoad.stop();
         double queries = latencies.get("all").count();
         System.out.printf(
             "%.3f ms of CPU a query, %.0f%% remembered, %s%n",

@@ -64,7 +64,7 @@ public final class SearchTrial {
     InferenceSettings settings =
         unsplit
             ? new InferenceSettings(
-                0, standard.tactics(), InferenceSettings.PlacementStrategy.RANDOM, 0, 1, 0)
+                0, standard.samplerSettings(), InferenceSettings.PlacementStrategy.RANDOM, 0, 1, 0)
             : standard;
     SyntheticCorpus corpus = CorpusFolder.read(folder);
     try (InMemoryResolver resolver = new InMemoryResolver(shards, 4, settings, null)) {
@@ -72,7 +72,7 @@ public final class SearchTrial {
       // One sampler cannot take up days, so it is given them with the base.
       MentionInput base = days(folder, 0, unsplit ? days : 0);
       for (int epoch = 0; epoch < epochs; epoch++) {
-        resolver.resolve(base.share(epoch, epochs));
+        resolver.resolve(base.split(epoch, epochs));
       }
       trial.report("the base", corpus.size(0));
       for (int day = 1; day <= days && !unsplit; day++) {
@@ -97,12 +97,12 @@ public final class SearchTrial {
   }
 
   private Stage metered(Stage stage) {
-    return (shard, mail, tally) -> {
+    return (shard, exchange, counters) -> {
       Counted counted = new Counted(shard, new HashMap<>());
       long start = THREADS.getCurrentThreadCpuTime();
-      stage.run(counted, mail, tally);
+      stage.run(counted, exchange, counters);
       long took = THREADS.getCurrentThreadCpuTime() - start;
-      scoredByShard.addAndGet(shard.index(), tally.get(CounterNames.PROPOSALS));
+      scoredByShard.addAndGet(shard.index(), counters.get(CounterNames.PROPOSALS));
       nanos.addAndGet(took);
       sums.merge("us in " + stage.name(), took / 1e3, Double::sum);
       counted.counts.forEach(
@@ -121,7 +121,7 @@ public final class SearchTrial {
     Arrays.setAll(scored, scoredByShard::get);
     Arrays.sort(scored);
     for (String count :
-        List.of(CounterNames.PROPOSALS, CounterNames.OFFERS, CounterNames.MOVED_MENTIONS)) {
+        List.of(CounterNames.PROPOSALS, CounterNames.SCORED_PAIRS, CounterNames.MOVED_MENTIONS)) {
       sums.put(count, (double) resolver.totals().get(count) - reported.getOrDefault(count, 0L));
     }
     System.out.printf(
@@ -160,14 +160,14 @@ public final class SearchTrial {
         (handles, entity) -> {
           Map<Long, Integer> truths = new HashMap<>();
           for (long handle : handles) {
-            String id = resolver.at(handle).mention(handle).id();
+            String id = resolver.shardFor(handle).mention(handle).id();
             truths.merge(corpus.truth(id).entity(), 1, Integer::sum);
           }
           var most = Collections.max(truths.entrySet(), Map.Entry.comparingByValue());
           pieces
               .computeIfAbsent(most.getKey(), truth -> new ArrayList<>())
               .add(new Piece(entity, most.getValue()));
-          Arrays.stream(MoveUnit.keysOf(load(entity).parts()))
+          Arrays.stream(MoveUnit.keysOf(load(entity).units()))
               .forEach(key -> holders.addTo(key, 1));
         });
     Map<String, Double> lost = new TreeMap<>();
@@ -190,8 +190,8 @@ public final class SearchTrial {
       return "the model keeps them apart";
     }
     int rarest =
-        Arrays.stream(MoveUnit.keysOf(piece.parts()))
-            .filter(new LongOpenHashSet(MoveUnit.keysOf(largest.parts()))::contains)
+        Arrays.stream(MoveUnit.keysOf(piece.units()))
+            .filter(new LongOpenHashSet(MoveUnit.keysOf(largest.units()))::contains)
             .mapToInt(holders::get)
             .min()
             .orElse(0);
@@ -199,7 +199,7 @@ public final class SearchTrial {
   }
 
   private StoredEntity load(long entity) {
-    ShardLookup home = resolver.at(entity);
+    ShardLookup home = resolver.shardFor(entity);
     byte[] row = home.rows().get(home.tables().entities(), entity);
     return new StoredEntity(entity, row, resolver.model(), 0);
   }

@@ -74,17 +74,17 @@ public final class Ahead {
                       day,
                       from,
                       day == 0 ? from + EPOCH : corpus.size(day),
-                      planted -> {
-                        sample.offer(planted.mention());
-                        if (isRevised(planted)
-                            || clan(planted.mention()) % (epochs * EPOCH / IN_CLANS) == 0) {
-                          kept.add(planted);
+                      labeled -> {
+                        sample.offer(labeled.mention());
+                        if (isRevised(labeled)
+                            || clan(labeled.mention()) % (epochs * EPOCH / IN_CLANS) == 0) {
+                          kept.add(labeled);
                         }
                       });
                   return sample.toBytes();
                 })
             .toList();
-    kept.sort(Comparator.comparing(planted -> planted.mention().id()));
+    kept.sort(Comparator.comparing(labeled -> labeled.mention().id()));
     return parts;
   }
 
@@ -100,19 +100,19 @@ public final class Ahead {
           });
       resolver.forEachAssignment(found::put);
     }
-    Function<LabeledMention, Long> entity = planted -> found.get(planted.mention().id());
+    Function<LabeledMention, Long> entity = labeled -> found.get(labeled.mention().id());
     System.out.printf(
         "%-6s %.3f   %s   %s%n",
         name,
         RefitTrial.of(model, new TrainingSampleBySource(SourceClassifier.ONE, List.of(whole)))
             .regret(),
-        bCubed(entity, planted -> !isRevised(planted)),
+        bCubed(entity, labeled -> !isRevised(labeled)),
         bCubed(entity, this::isRevised));
   }
 
   private String bCubed(Function<LabeledMention, Long> found, Predicate<LabeledMention> slice) {
     Function<LabeledMention, List<Long>> pair =
-        planted -> List.of(planted.entity(), found.apply(planted));
+        labeled -> List.of(labeled.entity(), found.apply(labeled));
     Function<LabeledMention, Double> both = sizes(pair);
     Function<LabeledMention, Double> predicted = sizes(found);
     Function<LabeledMention, Double> truth = sizes(LabeledMention::entity);
@@ -128,11 +128,11 @@ public final class Ahead {
   private Function<LabeledMention, Double> sizes(Function<LabeledMention, ?> group) {
     Map<Object, Long> sizes =
         kept.stream().collect(Collectors.groupingBy(group, Collectors.counting()));
-    return planted -> (double) sizes.get(group.apply(planted));
+    return labeled -> (double) sizes.get(group.apply(labeled));
   }
 
-  private boolean isRevised(LabeledMention planted) {
-    return revised.contains(planted.entity());
+  private boolean isRevised(LabeledMention labeled) {
+    return revised.contains(labeled.entity());
   }
 
   private static TrainingSample merged(List<byte[]> parts) {
@@ -143,7 +143,8 @@ public final class Ahead {
 
   private static long clan(Mention mention) {
     return Hashes.of(
-        WordNormalizer.sound(ParsedName.of(mention).clan(mention.type() == Mention.Type.PERSON)),
+        WordNormalizer.phoneticCode(
+            ParsedName.of(mention).surname(mention.type() == Mention.Type.PERSON)),
         5);
   }
 }

@@ -54,13 +54,13 @@ public final class Cut {
                 hot > 0
                     ? SyntheticCorpus.hasHotName(party.id())
                     : oneIn == 0 ? hasInitials(party, "DK") : word(party) % oneIn == 0;
-        for (LabeledMention planted : find(corpus, from, to, isCut)) {
-          write(planted.mention(), mentions);
-          truth.print(planted.mention().id() + "\t" + planted.entity() + "\n");
+        for (LabeledMention labeled : find(corpus, from, to, isCut)) {
+          write(labeled.mention(), mentions);
+          truth.print(labeled.mention().id() + "\t" + labeled.entity() + "\n");
         }
         Predicate<TrueEntity> isFitted =
-            party -> Hashes.of(party.circle().company(0).id(), 1) % fittedOneIn == 0;
-        find(corpus, from, to, isFitted).forEach(planted -> write(planted.mention(), fitted));
+            party -> Hashes.of(party.community().company(0).id(), 1) % fittedOneIn == 0;
+        find(corpus, from, to, isFitted).forEach(labeled -> write(labeled.mention(), fitted));
       }
     }
     Files.writeString(folder.resolve("times"), Long.toString(fittedOneIn));
@@ -105,7 +105,7 @@ public final class Cut {
         word.append(letter);
       }
     }
-    return Hashes.of(WordNormalizer.sound(word.substring(word.length() > 1 ? 1 : 0)), 5);
+    return Hashes.of(WordNormalizer.phoneticCode(word.substring(word.length() > 1 ? 1 : 0)), 5);
   }
 
   private static void write(Mention mention, PrintStream out) {

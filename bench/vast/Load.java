@@ -58,7 +58,8 @@ public final class Load {
       for (int pass = 1; pass <= Integer.getInteger("idle", 0); pass++) {
         long cpu = workersCpu();
         long before = resolver.resolution().score();
-        long gain = resolver.searchAgain(pass, Integer.getInteger("slices", 4)).score() - before;
+        long gain =
+            resolver.runIdleSearchPass(pass, Integer.getInteger("slices", 4)).score() - before;
         System.out.printf(
             "Idle pass %d: %,d nats, %.0f us of CPU for each mention%n",
             pass, gain / FixedPoint.NAT, (workersCpu() - cpu) / 1e3 / lines.size());
@@ -111,7 +112,7 @@ public final class Load {
     LongAdder bytes = new LongAdder();
     for (int shard = 0; shard < SHARDS; shard++) {
       resolver
-          .at(new Sharding(SHARDS).firstKey(shard))
+          .shardFor(new Sharding(SHARDS).firstKey(shard))
           .rows()
           .scan(
               InferenceTables.of(0).keys(),
@@ -128,7 +129,7 @@ public final class Load {
         resolver.resolution().score() / FixedPoint.NAT,
         (workersCpu() - cpu) / 1e3 / mentions,
         resolver.totals().get(CounterNames.PAIRS) / mentions,
-        resolver.totals().get(CounterNames.OFFERS) / mentions,
+        resolver.totals().get(CounterNames.SCORED_PAIRS) / mentions,
         rows.sum() / mentions,
         bytes.sum() / mentions);
   }
@@ -144,7 +145,7 @@ public final class Load {
         miss.sharedKeys()
             .longStream()
             .map(Sharding::shortKey)
-            .map(key -> BlockMembers.of(key, resolver.at(key)).count())
+            .map(key -> BlockMembers.of(key, resolver.shardFor(key)).count())
             .min()
             .orElse(-1);
     return least < 0

@@ -83,9 +83,9 @@ public final class ResolveCommand implements Callable<Integer> {
     try (InMemoryResolver job =
             new InMemoryResolver(options.shards, options.threads, options.settings(), model);
         ProgressReporter progress = new ProgressReporter(err)) {
-      job.observe(stage -> progress.doing(stage.name()));
+      job.observe(stage -> progress.setActivity(stage.name()));
       ResolutionState resolution = job.resolve(options.input.asSource(files, err::println));
-      progress.doing("writing");
+      progress.setActivity("writing");
       if (options.savedModel != null) {
         AtomicOutputFile.write(
             Path.of(options.savedModel), out -> out.write(job.model().toBytes()));

@@ -30,7 +30,7 @@ import org.junit.jupiter.api.function.Executable;
  * port would serve, and fails unless it is refused.
  */
 record UnauthenticatedClient(InetSocketAddress address) {
-  private static final int PATIENCE_MILLIS = 60_000;
+  private static final int TIMEOUT_MILLIS = 60_000;
   private static final String GUESS = "0".repeat(64);
 
   private interface Attack {
@@ -74,7 +74,7 @@ record UnauthenticatedClient(InetSocketAddress address) {
     ZKClientConfig config = new ZKClientConfig();
     config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
     String server = address.getHostString() + ":" + address.getPort();
-    try (ZooKeeper client = new ZooKeeper(server, PATIENCE_MILLIS, event -> {}, config)) {
+    try (ZooKeeper client = new ZooKeeper(server, TIMEOUT_MILLIS, event -> {}, config)) {
       assertThatThrownBy(() -> client.getChildren("/", false)).isInstanceOf(KeeperException.class);
     }
   }
@@ -248,7 +248,7 @@ record UnauthenticatedClient(InetSocketAddress address) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     request.writeTo(new DataOutputStream(bytes));
     Socket socket = new Socket(address.getAddress(), address.getPort());
-    socket.setSoTimeout(PATIENCE_MILLIS);
+    socket.setSoTimeout(TIMEOUT_MILLIS);
     bytes.writeTo(socket.getOutputStream());
     return socket;
   }

@@ -28,7 +28,7 @@ final class AttemptLog {
   }
 
   /** Names the epoch that is to be built next. The record of any other is forgotten. */
-  void follow(long epoch) throws IOException {
+  void startEpoch(long epoch) throws IOException {
     lastFailure = null;
     if (attempts == null) {
       attempts = pointer.attempts();

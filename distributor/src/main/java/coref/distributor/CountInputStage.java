@@ -16,13 +16,13 @@ import java.util.LongSummaryStatistics;
  * Counts a source's items and the pending mentions in a range, and finds their least and greatest
  * key. It looks at nothing but ids, so no mention's text can make it fail.
  */
-record CountInputStage(MentionInput source, KeyRange pending, long retryRequests) implements Stage {
+record CountInputStage(MentionInput input, KeyRange pending, long retryRequests) implements Stage {
   /** How many items there are, and the narrowest range that holds them all. */
   record Result(long items, KeyRange keys) {}
 
   Result runOn(Workers workers) {
     LongSummaryStatistics all = new LongSummaryStatistics();
-    for (byte[] note : workers.run(this).notes()) {
+    for (byte[] note : workers.run(this).payloads()) {
       ByteReader in = new ByteReader(note);
       all.combine(new LongSummaryStatistics(in.varint(), in.fixed64(), in.fixed64(), 0));
     }
@@ -32,17 +32,17 @@ record CountInputStage(MentionInput source, KeyRange pending, long retryRequests
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     LongSummaryStatistics keys = new LongSummaryStatistics();
-    source.read(
+    input.read(
         shard.index(),
         shard.sharding().shards(),
         mention -> keys.accept(MentionInput.keyOf(mention)),
-        ruling -> keys.accept(MentionInput.keyOf(ruling)));
+        event -> keys.accept(MentionInput.keyOf(event)));
     if (!pending.equals(KeyRange.NONE)) {
       QuarantineEntry.forEachPending(shard, pending, retryRequests, keys);
     }
-    tally.note(
+    counters.addPayload(
         new ByteWriter()
             .varint(keys.getCount())
             .fixed64(keys.getMin())

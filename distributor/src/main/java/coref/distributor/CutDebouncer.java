@@ -16,7 +16,7 @@ import java.time.Duration;
  */
 final class CutDebouncer {
   /** More than this in one window is a burst. A steady feed stays below. */
-  private static final int MENTIONS_A_WINDOW = 500;
+  private static final int MENTIONS_PER_WINDOW = 500;
 
   /** A cluster of more shards than this has larger feeds, in proportion. */
   private static final int SHARDS = 32;
@@ -25,9 +25,9 @@ final class CutDebouncer {
    * For each shard, in one window. That is more than twice what epochs can resolve, so it soon
    * fills the backlog, and waiting for that costs little beside the epoch to come.
    */
-  private static final int FLOOD = 250;
+  private static final int OVERLOAD_MENTIONS = 250;
 
-  static final int FLOODED_WINDOWS = 120;
+  static final int OVERLOAD_WINDOWS = 120;
 
   /** A request that a busy gateway holds can be this far behind the others. */
   private static final int QUIET_WINDOWS = 4;
@@ -35,10 +35,10 @@ final class CutDebouncer {
   /** After a few mentions out of the blue, to see whether they begin a burst. */
   private static final int FIRST_WINDOWS = 2;
 
-  static final int MOST_WINDOWS = 40;
+  static final int MAX_WINDOWS = 40;
 
   /** Nearly all that the gateways take. */
-  private static final double EPOCHS_OF_A_LOAD = 1.75;
+  private static final double BULK_LOAD_EPOCHS = 1.75;
 
   /**
    * For how many full epochs a load's model is made: about half of what a node's disk holds. A load
@@ -50,12 +50,12 @@ final class CutDebouncer {
   private static final double MIN_LOAD_GROWTH = 0.125;
 
   /** A bulk load's log has many streams, and its rate varies from one window to the next. */
-  private static final int WINDOWS_A_BULK_LOOK = 10;
+  private static final int WINDOWS_PER_BULK_POLL = 10;
 
-  private static final int MAX_BULK_LOOKS = 150;
+  private static final int MAX_BULK_POLLS = 150;
 
   private static final int EPOCH_TO_WAIT = 25;
-  private static final int WINDOWS_FOR_A_RETRY = 8;
+  private static final int RETRY_WINDOWS = 8;
 
   private final IngestLog log;
   private final Duration window;
@@ -83,7 +83,7 @@ final class CutDebouncer {
   void published(Duration epoch) {
     unwatchedFor = epoch;
     long wanted = epoch.toMillis() / EPOCH_TO_WAIT - window.toMillis();
-    retryMillis = wasBurst ? Math.min(wanted, WINDOWS_FOR_A_RETRY * window.toMillis()) : 0;
+    retryMillis = wasBurst ? Math.min(wanted, RETRY_WINDOWS * window.toMillis()) : 0;
   }
 
   void idle() {
@@ -116,11 +116,11 @@ final class CutDebouncer {
   private boolean goesOn(Cut cut, long corpus, int shards)
       throws IOException, InterruptedException {
     int quiet = 0;
-    for (int windows = 0; windows < MOST_WINDOWS; windows++) {
-      if (search.isFull((long) (corpus / EPOCHS_OF_A_LOAD), shards)) {
+    for (int windows = 0; windows < MAX_WINDOWS; windows++) {
+      if (search.isFull((long) (corpus / BULK_LOAD_EPOCHS), shards)) {
         return true;
       }
-      if (quiet == WINDOWS_FOR_A_RETRY + QUIET_WINDOWS) {
+      if (quiet == RETRY_WINDOWS + QUIET_WINDOWS) {
         return false;
       }
       Thread.sleep(window.toMillis());
@@ -133,7 +133,7 @@ final class CutDebouncer {
   }
 
   private static long steady(int shards) {
-    return (long) MENTIONS_A_WINDOW * Math.max(shards, SHARDS) / SHARDS;
+    return (long) MENTIONS_PER_WINDOW * Math.max(shards, SHARDS) / SHARDS;
   }
 
   /**
@@ -143,17 +143,17 @@ final class CutDebouncer {
   private Cut awaitBulk(Cut published, Cut cut, int shards)
       throws IOException, InterruptedException {
     boolean fast = search.passes(cut.mentionsSince(published), shards) > 2;
-    for (int looks = 0; fast && looks < MAX_BULK_LOOKS; looks++) {
-      Thread.sleep(WINDOWS_A_BULK_LOOK * window.toMillis());
+    for (int looks = 0; fast && looks < MAX_BULK_POLLS; looks++) {
+      Thread.sleep(WINDOWS_PER_BULK_POLL * window.toMillis());
       Cut before = cut;
       cut = log.cut(before);
-      fast = cut.mentionsSince(before) >= (long) WINDOWS_A_BULK_LOOK * FLOOD * shards;
+      fast = cut.mentionsSince(before) >= (long) WINDOWS_PER_BULK_POLL * OVERLOAD_MENTIONS * shards;
     }
     return cut;
   }
 
   /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */
-  Cut awaitEnd(Cut published, Cut cut, int shards) throws IOException, InterruptedException {
+  Cut awaitCut(Cut published, Cut cut, int shards) throws IOException, InterruptedException {
     if (window.isZero()) {
       return cut;
     }
@@ -168,13 +168,13 @@ final class CutDebouncer {
     wasBurst = cut.mentionsSince(published) > steady * Math.max(1, unwatched);
     int wanted = wasBurst ? QUIET_WINDOWS : goesOn ? 0 : FIRST_WINDOWS;
     int flooded = 0;
-    for (int windows = 0; wanted > 0 && windows < MOST_WINDOWS + flooded; windows++) {
+    for (int windows = 0; wanted > 0 && windows < MAX_WINDOWS + flooded; windows++) {
       Thread.sleep(window.toMillis());
       Cut before = cut;
       cut = log.cut(before);
       boolean quiet = cut.mentionsSince(before) <= steady;
-      if (cut.mentionsSince(before) >= (long) FLOOD * shards) {
-        flooded = Math.min(flooded + 1, FLOODED_WINDOWS);
+      if (cut.mentionsSince(before) >= (long) OVERLOAD_MENTIONS * shards) {
+        flooded = Math.min(flooded + 1, OVERLOAD_WINDOWS);
       }
       wasBurst |= !quiet;
       wanted = quiet ? wanted - 1 : QUIET_WINDOWS;

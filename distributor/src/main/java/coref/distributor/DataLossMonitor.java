@@ -53,7 +53,7 @@ final class DataLossMonitor implements AutoCloseable {
   /**
    * Takes note of the newest snapshot, and returns the damage that its successor has to deal with.
    */
-  DataLoss saw(Manifest published) {
+  DataLoss onPublished(Manifest published) {
     newest = published;
     DataLoss last = found;
     if (last.irreplaceable().isEmpty()
@@ -104,7 +104,7 @@ final class DataLossMonitor implements AutoCloseable {
       } else if (!pointer.consent().equals(DataLoss.SalvageConsent.NONE)) {
         pointer.consent(DataLoss.SalvageConsent.NONE);
       }
-      if (stored != null || !now.equals(pointer.damage())) {
+      if (stored != null || !now.equals(pointer.dataLoss())) {
         pointer.record(now);
       }
       stored = now;

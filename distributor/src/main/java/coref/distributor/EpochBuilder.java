@@ -58,7 +58,7 @@ import java.util.function.LongSupplier;
 /** Builds the snapshot that follows another, as far as durable segments. It publishes nothing. */
 final class EpochBuilder {
   /** The record, the directory, and one generation. */
-  private static final int FAMILIES_AT_ONCE = 3;
+  private static final int MAX_CONCURRENT_FAMILIES = 3;
 
   private static final String PASSES = "passes";
 
@@ -69,45 +69,49 @@ final class EpochBuilder {
         long epoch,
         PassPosition pass,
         ResolutionState previous,
-        MentionInput source,
+        MentionInput input,
         boolean refit);
   }
 
-  private final TaskEnvironment site;
+  private final TaskEnvironment environment;
   private final EpochWorkers.Factory factory;
   private final InferenceSettings search;
   private final BlobModelStore models = new BlobModelStore();
-  private final EpochStages resolver;
-  private final DiskBudget rations;
+  private final EpochStages epochStages;
+  private final DiskBudget diskBudget;
   private final AttemptLog attempts;
 
   EpochBuilder(
-      TaskEnvironment site,
+      TaskEnvironment environment,
       EpochWorkers.Factory factory,
       InferenceSettings search,
       Function<ModelStore, EpochStages> resolver) {
-    this(site, factory, search, resolver, System::nanoTime);
+    this(environment, factory, search, resolver, System::nanoTime);
   }
 
   EpochBuilder(
-      TaskEnvironment site,
+      TaskEnvironment environment,
       EpochWorkers.Factory factory,
       InferenceSettings search,
-      Function<ModelStore, EpochStages> resolver,
+      Function<ModelStore, EpochStages> epochStages,
       LongSupplier clock) {
-    this.rations = new DiskBudget(site.storage().blobs().copies(), site.segments().room(), clock);
-    this.attempts = new AttemptLog(site.storage().pointer());
-    this.site = site;
+    this.diskBudget =
+        new DiskBudget(
+            environment.storage().blobs().replicationFactor(),
+            environment.segments().freeBytes(),
+            clock);
+    this.attempts = new AttemptLog(environment.storage().pointer());
+    this.environment = environment;
     this.factory = factory;
     this.search = search;
-    this.resolver = resolver.apply(models);
+    this.epochStages = epochStages.apply(models);
   }
 
   /** Inference, and then the directory. One distributor serves all epochs: it fits beside them. */
   static EpochStages inference(ModelStore models, InferenceSettings search) {
-    EpochResolver distributor = new EpochResolver(models, search, null);
-    return (workers, epoch, pass, previous, source, refit) -> {
-      Result outcome = distributor.advance(workers, previous, source, refit);
+    EpochResolver resolver = new EpochResolver(models, search, null);
+    return (workers, epoch, pass, previous, input, refit) -> {
+      Result outcome = resolver.runEpoch(workers, previous, input, refit);
       QueryIndex.update(workers, outcome.resolution(), epoch, pass);
       return outcome;
     };
@@ -115,16 +119,16 @@ final class EpochBuilder {
 
   /** Rebuilds with the same workers and settings. */
   Salvager salvager() {
-    return new Salvager(site, factory, search, rebuilder());
+    return new Salvager(environment, factory, search, rebuilder());
   }
 
   SnapshotRebuilder rebuilder() {
-    return new SnapshotRebuilder(site, factory, search);
+    return new SnapshotRebuilder(environment, factory, search);
   }
 
   /** Whether there is work although no mention waits. */
-  boolean isWorthAnEpoch(Manifest base) {
-    return rations.isWorthAnEpoch(base);
+  boolean hasBackgroundWork(Manifest base) {
+    return diskBudget.hasBackgroundWork(base);
   }
 
   Manifest build(Manifest base, Cut cut, long refitRequests) throws IOException {
@@ -135,14 +139,14 @@ final class EpochBuilder {
   Manifest build(Manifest base, Cut cut, long refitRequests, long expectedCorpus)
       throws IOException {
     // Attempts are counted from the published epoch, also if a restore passes over numbers.
-    attempts.follow(base.provenance().epochBefore(base.epoch() + 1) + 1);
+    attempts.startEpoch(base.provenance().epochBefore(base.epoch() + 1) + 1);
     try {
       BuildAttempt attempt = new BuildAttempt(base, cut, refitRequests, expectedCorpus);
       Manifest next = attempt.build();
-      rations.built(attempt.ration(), next.report().bytesWritten() > 0);
+      diskBudget.built(attempt.allowance(), next.report().bytesWritten() > 0);
       return next;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
-      rations.failed(base);
+      diskBudget.failed(base);
       attempts.failed(e);
       throw e;
     }
@@ -155,15 +159,12 @@ final class EpochBuilder {
    * @throws PreemptibleWorkers.PreemptedException if other work came first. Nothing was written
    */
   Optional<Manifest> buildIdle(
-      Manifest base,
-      Cut cut,
-      IdleSearchProgress progress,
-      long sliceBytes,
-      PreemptionSignal urgency)
+      Manifest base, Cut cut, IdleSearchProgress progress, long sliceBytes, PreemptionSignal signal)
       throws IOException {
     BuildAttempt attempt = new BuildAttempt(base, cut, base.refitRequests(), 0);
-    Optional<Manifest> next = attempt.buildIdle(progress, sliceBytes, urgency);
-    next.ifPresent(built -> rations.built(attempt.ration(), built.report().bytesWritten() > 0));
+    Optional<Manifest> next = attempt.buildIdle(progress, sliceBytes, signal);
+    next.ifPresent(
+        built -> diskBudget.built(attempt.allowance(), built.report().bytesWritten() > 0));
     return next;
   }
 
@@ -182,12 +183,12 @@ final class EpochBuilder {
     private final long expectedCorpus;
     private final long mentions;
     private final PassPlan plan;
-    private final MentionInput source;
+    private final MentionInput input;
     private final Counters totals = new Counters();
     private Manifest built;
     private boolean first = true;
-    private LongSupplier room;
-    private DiskBudget.Allowance ration;
+    private LongSupplier freeBytes;
+    private DiskBudget.Allowance allowance;
 
     BuildAttempt(Manifest base, Cut cut, long refitRequests, long expectedCorpus)
         throws IOException {
@@ -199,9 +200,9 @@ final class EpochBuilder {
       long held = base.resolution().mentions();
       LogMentionInput log = LogMentionInput.between(base.cut(), cut);
       this.plan = PassPlan.of(log, held, expectedCorpus > 0, search, base.sharding().shards());
-      this.source = log;
+      this.input = log;
       ResolutionState start =
-          base.resolution().afterRetryRequests(site.storage().pointer().retryRequests());
+          base.resolution().afterRetryRequests(environment.storage().pointer().retryRequests());
       this.built =
           new Manifest(base.epoch(), 0, base.cut(), start, base.segments(), EpochReport.NONE);
     }
@@ -214,14 +215,15 @@ final class EpochBuilder {
     }
 
     Optional<Manifest> buildIdle(
-        IdleSearchProgress progress, long sliceBytes, PreemptionSignal urgency) throws IOException {
+        IdleSearchProgress progress, long sliceBytes, PreemptionSignal signal) throws IOException {
       long start = System.nanoTime();
       try (EpochWorkers workers = factory.begin(built, 0)) {
         AtomicBoolean writing = new AtomicBoolean();
         Workers yielding =
-            new PreemptibleWorkers(workers, () -> !writing.get() && urgency.isWorkWaiting());
+            new PreemptibleWorkers(workers, () -> !writing.get() && signal.isWorkWaiting());
         FusingWorkers pipeline = beginPass(new MemoryBoundedWorkers(yielding, search.taskBytes()));
-        if (ration().slack() < Compactor.CRAMPED || ration().mergedBytes() < sliceBytes) {
+        if (allowance().freeRatio() < Compactor.LOW_SPACE_RATIO
+            || allowance().mergedBytes() < sliceBytes) {
           throw new IdleSearchScheduler.NoDiskSpaceException();
         }
         ResolutionState before = base.resolution();
@@ -260,15 +262,15 @@ final class EpochBuilder {
     }
 
     @Override
-    public void run(PassScope share, String error, boolean last) throws IOException {
-      RecoveryAction action = actionFor(share.kind());
-      MentionInput taken = mentionsOf(share);
+    public void run(PassScope scope, String error, boolean last) throws IOException {
+      RecoveryAction action = actionFor(scope.kind());
+      MentionInput taken = mentionsOf(scope);
       long before = base.resolution().mentions();
       boolean cheapToRescore = search.passes(before, base.sharding().shards()) == 1;
-      MentionInput unread = first && cheapToRescore ? plan.unreadAfter(share) : null;
+      MentionInput unread = first && cheapToRescore ? plan.unreadAfter(scope) : null;
       if (action != null) {
-        taken = taken.during(new RecoveryPass(action, share.keys(), error));
-      } else if (plan.isByName(share) || unread != null) {
+        taken = taken.during(new RecoveryPass(action, scope.keys(), error));
+      } else if (plan.isByName(scope) || unread != null) {
         taken = taken.as(new NamePass(before, before + mentions, last, unread));
       } else if (expectedCorpus > 0 && first) {
         taken = taken.beginningLoad(expectedCorpus);
@@ -289,8 +291,8 @@ final class EpochBuilder {
     /** Writes the segments of a pass, on which the next builds. */
     private void commit(
         Result outcome, FusingWorkers pipeline, EpochWorkers workers, boolean unhurried) {
-      Compactor.CompactionLimits limits = limits(ration().mergedBytes());
-      Counters written = write(pipeline, unhurried ? limits.unhurried() : limits);
+      Compactor.CompactionLimits limits = limits(allowance().mergedBytes());
+      Counters written = write(pipeline, unhurried ? limits.forIdleEpoch() : limits);
       built = assemble(outcome, written, pipeline, workers.reports());
       first = false;
       totals.add(outcome.totals());
@@ -299,13 +301,12 @@ final class EpochBuilder {
     }
 
     @Override
-    public void control() throws IOException {
+    public void runControlPass() throws IOException {
       RecoveryPass nothing = new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.NONE, null);
       try (EpochWorkers workers = factory.begin(built, mentions)) {
-        new CountInputStage(source, KeyRange.NONE, 0).runOn(workers);
+        new CountInputStage(input, KeyRange.NONE, 0).runOn(workers);
         FusingWorkers pipeline = beginPass(workers);
-        resolve(
-            pipeline, PassPosition.EARLIER, source.within(KeyRange.NONE).during(nothing), false);
+        resolve(pipeline, PassPosition.EARLIER, input.within(KeyRange.NONE).during(nothing), false);
         pipeline.defer(new WriteOneRowStage());
         discard(write(pipeline, limits(0)));
       }
@@ -314,7 +315,7 @@ final class EpochBuilder {
     private void discard(Counters written) throws IOException {
       Set<Long> added = blobsOf(WriteSegmentsStage.stacks(written));
       added.removeAll(blobsOf(built.segments()));
-      site.storage().blobs().deleteAll(List.copyOf(added));
+      environment.storage().blobs().deleteAll(List.copyOf(added));
     }
 
     private static Set<Long> blobsOf(List<List<Segment>> stacks) {
@@ -325,46 +326,46 @@ final class EpochBuilder {
     }
 
     @Override
-    public CountInputStage.Result census(PassScope share) throws IOException {
-      KeyRange pending = share.kind() == PassScope.Kind.RETRIED ? share.keys() : KeyRange.NONE;
+    public CountInputStage.Result countInput(PassScope scope) throws IOException {
+      KeyRange pending = scope.kind() == PassScope.Kind.RETRIED ? scope.keys() : KeyRange.NONE;
       try (EpochWorkers workers = factory.begin(built, mentions)) {
         long requests = built.resolution().quarantine().retryRequests();
-        return new CountInputStage(mentionsOf(share), pending, requests).runOn(workers);
+        return new CountInputStage(mentionsOf(scope), pending, requests).runOn(workers);
       }
     }
 
     @Override
     public void failed() {
-      rations.failed(base);
+      diskBudget.failed(base);
     }
 
-    private MentionInput mentionsOf(PassScope share) {
-      if (share.kind() == PassScope.Kind.RETRIED || share.kind() == PassScope.Kind.CONFIRMED) {
-        return source.within(KeyRange.NONE);
+    private MentionInput mentionsOf(PassScope scope) {
+      if (scope.kind() == PassScope.Kind.RETRIED || scope.kind() == PassScope.Kind.CONFIRMED) {
+        return input.within(KeyRange.NONE);
       }
-      MentionInput byPlace = plan.mentionsOf(share);
-      return share.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(share.keys());
+      MentionInput byPlace = plan.mentionsOf(scope);
+      return scope.keys().equals(KeyRange.ALL) ? byPlace : byPlace.within(scope.keys());
     }
 
     private FusingWorkers beginPass(Workers workers) {
       FreeSpaceMeasuringWorkers measuring = new FreeSpaceMeasuringWorkers(workers);
       FusingWorkers pipeline = new FusingWorkers(measuring);
-      room = () -> measuring.forEachShard(pipeline);
-      ration = null;
+      freeBytes = () -> measuring.forEachShard(pipeline);
+      allowance = null;
       return pipeline;
     }
 
     /** The pass's. It is drawn when first needed, so that measuring takes no stage of its own. */
-    DiskBudget.Allowance ration() {
-      if (ration == null) {
-        ration = rations.draw(room.getAsLong(), built, mentions);
+    DiskBudget.Allowance allowance() {
+      if (allowance == null) {
+        allowance = diskBudget.allocate(freeBytes.getAsLong(), built, mentions);
       }
-      return ration;
+      return allowance;
     }
 
     /** A refit that switched tables between two passes would forget where mentions came from. */
-    private RefitDiskSpace refitRoom(PassPosition pass) {
-      RefitDiskSpace verdict = ration().refit();
+    private RefitDiskSpace refitDiskSpace(PassPosition pass) {
+      RefitDiskSpace verdict = allowance().refit();
       return pass == PassPosition.EARLIER && verdict == RefitDiskSpace.ENOUGH
           ? RefitDiskSpace.NOT_YET
           : verdict;
@@ -372,15 +373,16 @@ final class EpochBuilder {
 
     private Result resolve(
         FusingWorkers pipeline, PassPosition pass, MentionInput taken, boolean refit) {
-      models.follow(built, () -> refitRoom(pass), first || base.resolution().mentions() == 0);
-      ResolutionState previous = built.resolution().stillAt(base.resolution());
-      return site.host(
-          () -> resolver.resolve(pipeline, base.epoch() + 1, pass, previous, taken, refit));
+      models.startEpoch(
+          built, () -> refitDiskSpace(pass), first || base.resolution().mentions() == 0);
+      ResolutionState previous = built.resolution().atSameEpoch(base.resolution());
+      return environment.host(
+          () -> epochStages.resolve(pipeline, base.epoch() + 1, pass, previous, taken, refit));
     }
 
     private Compactor.CompactionLimits limits(long mergedBytes) {
       return Compactor.CompactionLimits.DEFAULT.within(
-          mergedBytes / FAMILIES_AT_ONCE, ration().slack());
+          mergedBytes / MAX_CONCURRENT_FAMILIES, allowance().freeRatio());
     }
 
     private Counters write(FusingWorkers pipeline, Compactor.CompactionLimits limits) {
@@ -420,7 +422,7 @@ final class EpochBuilder {
   /** Gives every shard a segment to store, in a pass that is thrown away. */
   private record WriteOneRowStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.put(InferenceTables.QUARANTINE, shard.sharding().firstKey(shard.index()), new byte[1]);
     }
   }

@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class EpochLoop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EpochLoop.class);
   private static final long FIRST_PAUSE_MILLIS = 100;
-  private static final int MOST_DOUBLINGS = 5;
+  private static final int MAX_DOUBLINGS = 5;
 
   /** Readies the serving copies for a snapshot that is about to be published. */
   public interface SnapshotLoader {
@@ -91,7 +91,7 @@ public final class EpochLoop implements AutoCloseable {
   private final SnapshotRebuilder rebuilder;
   private final SnapshotLoader loader;
   private final Settings settings;
-  private final CutDebouncer bursts;
+  private final CutDebouncer debouncer;
   private final AttemptLog attempts;
   private final QuarantineRetrySchedule retries;
   private final IdleSearchScheduler idle;
@@ -101,14 +101,14 @@ public final class EpochLoop implements AutoCloseable {
   private volatile LoopStatus status = LoopStatus.IDLE;
 
   public EpochLoop(
-      TaskEnvironment site,
+      TaskEnvironment environment,
       EpochWorkers.Factory workers,
       SnapshotLoader loader,
       Settings settings) {
     this(
-        site.storage(),
+        environment.storage(),
         new EpochBuilder(
-            site,
+            environment,
             workers,
             settings.search(),
             models -> EpochBuilder.inference(models, settings.search())),
@@ -124,7 +124,7 @@ public final class EpochLoop implements AutoCloseable {
     this.settings = settings;
     this.attempts = builder.attempts();
     this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
-    this.bursts = new CutDebouncer(storage.log(), settings.burstWindow(), settings.search());
+    this.debouncer = new CutDebouncer(storage.log(), settings.burstWindow(), settings.search());
     this.idle =
         new IdleSearchScheduler(
             storage.pointer(), builder, settings.idleDelay(), settings.search());
@@ -176,27 +176,27 @@ public final class EpochLoop implements AutoCloseable {
       discardAttempts(collector);
     }
     Manifest published = storage.pointer().latest();
-    collector.saw(published);
-    attempts.follow(published.epoch() + 1);
-    DataLoss damage = monitor.saw(published);
-    if (!damage.irreplaceable().isEmpty() && !storage.pointer().consent().covers(damage)) {
-      attempts.blocked("LostLedgers", damage.advice());
+    collector.onPublished(published);
+    attempts.startEpoch(published.epoch() + 1);
+    DataLoss dataLoss = monitor.onPublished(published);
+    if (!dataLoss.irreplaceable().isEmpty() && !storage.pointer().consent().covers(dataLoss)) {
+      attempts.blocked("LostLedgers", dataLoss.advice());
       return false;
     }
     Cut cut = storage.log().cut(published.cut());
     boolean mentionsWait = !LogMentionInput.between(published.cut(), cut).isEmpty();
     Optional<SnapshotRebuilder.RebuildJob> rebuild =
-        damage.ledgers().isEmpty()
+        dataLoss.ledgers().isEmpty()
             ? rebuilder.jobFor(published, mentionsWait)
-            : Optional.of(() -> builder.salvager().salvage(published, damage));
+            : Optional.of(() -> builder.salvager().salvage(published, dataLoss));
     long refitRequests = Math.max(published.refitRequests(), storage.pointer().refitRequests());
     boolean retry = retries.isDue(published.resolution().quarantine());
     if (rebuild.isEmpty()
         && !retry
         && !mentionsWait
-        && !builder.isWorthAnEpoch(published)
+        && !builder.hasBackgroundWork(published)
         && refitRequests == published.refitRequests()) {
-      bursts.idle();
+      debouncer.idle();
       attempts.idle();
       status = LoopStatus.IDLE;
       return idle.advance(published, cut, () -> isWorkWaiting(published), this::loadAndPublish);
@@ -206,14 +206,14 @@ public final class EpochLoop implements AutoCloseable {
     if (!base.cut().equals(published.cut())) {
       cut = storage.log().cut(base.cut());
     }
-    cut = bursts.awaitEnd(base.cut(), cut, base.sharding().shards());
+    cut = debouncer.awaitCut(base.cut(), cut, base.sharding().shards());
     long expectedCorpus =
-        bursts.expectedCorpus(base.cut(), base.resolution(), cut, base.sharding().shards());
+        debouncer.expectedCorpus(base.cut(), base.resolution(), cut, base.sharding().shards());
     status = new LoopStatus(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
     Manifest next = builder.build(base, cut, refitRequests, expectedCorpus);
     loadAndPublish(next);
-    bursts.published(Duration.ofMillis(next.report().millis()));
+    debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();
     return true;
   }
@@ -272,7 +272,7 @@ public final class EpochLoop implements AutoCloseable {
   private void pauseAfter(Throwable failure) throws InterruptedException {
     attempts.failed(failure);
     status = new LoopStatus(status.backlog, status.failuresInARow + 1, failure.toString());
-    Thread.sleep(FIRST_PAUSE_MILLIS << Math.min(status.failuresInARow - 1, MOST_DOUBLINGS));
+    Thread.sleep(FIRST_PAUSE_MILLIS << Math.min(status.failuresInARow - 1, MAX_DOUBLINGS));
   }
 
   private void awaitWakeUp() throws InterruptedException {

@@ -34,8 +34,8 @@ final class IdleSearchScheduler {
 
   private static final int MAX_FAILURES = 3;
   private static final int MAX_SLICES = 1 << 12;
-  private static final Duration AFTER_FAILURE = Duration.ofSeconds(10);
-  private static final Duration WITHOUT_ROOM = Duration.ofMinutes(5);
+  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
+  private static final Duration NO_DISK_SPACE_BACKOFF = Duration.ofMinutes(5);
 
   /** What the loop does with the outcome of a slice. */
   interface SlicePublisher {
@@ -83,7 +83,7 @@ final class IdleSearchScheduler {
    *
    * @param cut taken after the base was published, and with nothing new in it
    */
-  boolean advance(Manifest base, Cut cut, PreemptionSignal urgency, SlicePublisher publisher)
+  boolean advance(Manifest base, Cut cut, PreemptionSignal signal, SlicePublisher publisher)
       throws IOException, DeposedException, InterruptedException {
     if (delay == null || System.nanoTime() - notBefore < 0 || !base.resolution().settled()) {
       return false;
@@ -97,7 +97,7 @@ final class IdleSearchScheduler {
       record(progress.nextPass(slicesFor(base), base.resolution()));
     }
     try {
-      Optional<Manifest> next = builder.buildIdle(base, cut, progress, sliceBytes, urgency);
+      Optional<Manifest> next = builder.buildIdle(base, cut, progress, sliceBytes, signal);
       if (next.isPresent()) {
         publisher.publish(next.get());
       }
@@ -106,7 +106,7 @@ final class IdleSearchScheduler {
       LOG.info("idle search: the slice is abandoned for other work");
     } catch (NoDiskSpaceException e) {
       LOG.info("idle search: it waits for room on the disks");
-      pause(WITHOUT_ROOM);
+      pause(NO_DISK_SPACE_BACKOFF);
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       if (Thread.currentThread().isInterrupted()) {
         throw new InterruptedException();
@@ -148,7 +148,7 @@ final class IdleSearchScheduler {
       record(progress.halved());
       return;
     }
-    pause(AFTER_FAILURE);
+    pause(FAILURE_BACKOFF);
   }
 
   private void record(IdleSearchProgress next) throws DeposedException {

@@ -104,7 +104,7 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
     int highest = (PARTITIONS * to - 1) / of;
     return (WithDecisions)
         (part, parts, mentions, rulings) -> {
-          for (StreamRange stretch : stretchesOf(part, parts)) {
+          for (StreamRange stretch : rangesOf(part, parts)) {
             long[] entries =
                 LongStream.range(stretch.first, stretch.end)
                     .filter(
@@ -147,9 +147,8 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
       int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
     IngestLog log = TaskEnvironment.current().storage().log();
     try {
-      for (StreamRange stretch : stretchesOf(part, parts)) {
-        log.read(
-            stretch.stream, stretch.first, stretch.end, batch -> batch.forEach(mentions, rulings));
+      for (StreamRange range : rangesOf(part, parts)) {
+        log.read(range.stream, range.first, range.end, batch -> batch.forEach(mentions, rulings));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -157,7 +156,7 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
   }
 
   /** The entries that one of so many tasks reads. */
-  private List<StreamRange> stretchesOf(int part, int parts) {
+  private List<StreamRange> rangesOf(int part, int parts) {
     long total = mentions();
     List<StreamRange> own = new ArrayList<>();
     long before = 0;

@@ -41,20 +41,20 @@ record PassPlan(LogMentionInput cut, int passes, boolean sampleFirst) {
   }
 
   /** Whether the share leaves out some names. No model may be fitted until all have been read. */
-  boolean isByName(PassScope share) {
-    return isPlanned(share) && !(sampleFirst && share.index() % passes == 0);
+  boolean isByName(PassScope scope) {
+    return isPlanned(scope) && !(sampleFirst && scope.index() % passes == 0);
   }
 
   /** Those that the share's index selects, whatever their keys. */
-  MentionInput mentionsOf(PassScope share) {
-    if (!isPlanned(share)) {
-      return share.every() == 1 ? cut : cut.share(share.index(), share.every());
+  MentionInput mentionsOf(PassScope scope) {
+    if (!isPlanned(scope)) {
+      return scope.every() == 1 ? cut : cut.split(scope.index(), scope.every());
     }
-    MentionInput pass = pass((int) (share.index() % passes));
+    MentionInput pass = pass((int) (scope.index() % passes));
     // A share that was halved is a part of its pass.
-    return share.every() == passes
+    return scope.every() == passes
         ? pass
-        : pass.share(share.index() / passes, share.every() / passes);
+        : pass.split(scope.index() / passes, scope.every() / passes);
   }
 
   /**
@@ -71,8 +71,8 @@ record PassPlan(LogMentionInput cut, int passes, boolean sampleFirst) {
     return first.every() == passes ? cut.byName(1, passes, passes) : cut;
   }
 
-  private boolean isPlanned(PassScope share) {
-    return goesByName(cut, passes) && share.every() > 1;
+  private boolean isPlanned(PassScope scope) {
+    return goesByName(cut, passes) && scope.every() > 1;
   }
 
   private MentionInput pass(int index) {

@@ -31,7 +31,7 @@ final class PassPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(PassPlanner.class);
 
   /** So many failures are simply repeated, since most are a node that died. */
-  private static final int UNEXAMINED_FAILURES = 2;
+  private static final int PLAIN_RETRIES = 2;
 
   /** After so many passes, one that fails is repeated alone, and not with the whole attempt. */
   private static final int PASSES_WORTH_KEEPING = 3;
@@ -45,12 +45,12 @@ final class PassPlanner {
   /** Runs passes, each on what the successful ones before it have built. */
   interface PassRunner {
     /** Only the last pass takes up a request for a refit, and lists the epoch's changes. */
-    void run(PassScope share, String error, boolean last) throws IOException;
+    void run(PassScope scope, String error, boolean last) throws IOException;
 
     /** Throws unless the infrastructure works. It keeps nothing. */
-    void control() throws IOException;
+    void runControlPass() throws IOException;
 
-    CountInputStage.Result census(PassScope share) throws IOException;
+    CountInputStage.Result countInput(PassScope scope) throws IOException;
 
     /** Hears of a failure after which the attempt goes on. */
     void failed();
@@ -89,31 +89,31 @@ final class PassPlanner {
   private boolean takeAll() throws IOException {
     boolean closed = false;
     while (!queue.isEmpty()) {
-      PassScope share = queue.pop();
-      boolean examining = log.current().failures() >= UNEXAMINED_FAILURES;
+      PassScope scope = queue.pop();
+      boolean examining = log.current().failures() >= PLAIN_RETRIES;
       if (examining && failuresAtControl < log.current().failures()) {
         log.running(null);
-        runner.control();
+        runner.runControlPass();
         failuresAtControl = log.current().failures();
       }
-      closed = blamesOn(share).isEmpty() ? attempt(share, examining) : narrow(share);
+      closed = blamesOn(scope).isEmpty() ? attempt(scope, examining) : narrow(scope);
     }
     return closed;
   }
 
   /** Returns whether this was the epoch's last pass, and succeeded. */
-  private boolean attempt(PassScope share, boolean onTrial) throws IOException {
-    boolean last = queue.isEmpty() && mayBeLast(share.kind());
-    log.running(onTrial ? share : null);
+  private boolean attempt(PassScope scope, boolean onTrial) throws IOException {
+    boolean last = queue.isEmpty() && mayBeLast(scope.kind());
+    log.running(onTrial ? scope : null);
     try {
-      if (!runUnlessTooLarge(share, last)) {
+      if (!runUnlessTooLarge(scope, last)) {
         return false;
       }
       log.running(null);
       if (++completed < passes) {
         LOG.info("epoch {}: pass {} of {} is done", log.current().epoch(), completed, passes);
       }
-      quarantineShrank |= share.kind() == Kind.RETRIED;
+      quarantineShrank |= scope.kind() == Kind.RETRIED;
       return last;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       if ((!onTrial && completed < PASSES_WORTH_KEEPING)
@@ -121,10 +121,10 @@ final class PassPlanner {
           || Thread.currentThread().isInterrupted()) {
         throw e;
       }
-      LOG.warn("epoch {}: {} has failed", log.current().epoch(), share, e);
+      LOG.warn("epoch {}: {} has failed", log.current().epoch(), scope, e);
       log.failed(e);
       runner.failed();
-      queue.push(share);
+      queue.push(scope);
       return false;
     }
   }
@@ -134,23 +134,23 @@ final class PassPlanner {
   }
 
   /** A share that overflows is replaced by less work. If it cannot be, that is a failure. */
-  private boolean runUnlessTooLarge(PassScope share, boolean last) throws IOException {
+  private boolean runUnlessTooLarge(PassScope scope, boolean last) throws IOException {
     try {
-      runner.run(share, null, last);
+      runner.run(scope, null, last);
       return true;
     } catch (ShardOverflowException e) {
-      if (share.kind() == Kind.CLOSING) {
+      if (scope.kind() == Kind.CLOSING) {
         abandonOptionalWork(e.getMessage());
         return true;
       }
-      if (isOutOfBlames(share.kind())) {
+      if (isOutOfBlames(scope.kind())) {
         throw e;
       }
       LOG.warn("epoch {} is taken in more passes: {}", log.current().epoch(), e.getMessage());
       // If it was halved before, the optional work may be the cause, and halving does not shrink
       // that.
-      boolean again = share.kind() == Kind.ORDINARY && share.every() > passes;
-      for (PassScope half : halve(share, e)) {
+      boolean again = scope.kind() == Kind.ORDINARY && scope.every() > passes;
+      for (PassScope half : halve(scope, e)) {
         queue.push(again ? half.as(Kind.ISOLATED) : half);
       }
       return false;
@@ -165,76 +165,76 @@ final class PassPlanner {
     runner.run(PassScope.of(Kind.ABANDONING, KeyRange.NONE), error, true);
   }
 
-  private List<PassScope> halve(PassScope share, ShardOverflowException overflow)
+  private List<PassScope> halve(PassScope scope, ShardOverflowException overflow)
       throws IOException {
-    CountInputStage.Result census = runner.census(share);
-    if (census.items() <= 1 && share.kind() == Kind.ORDINARY) {
-      return List.of(share.as(Kind.ISOLATED));
+    CountInputStage.Result census = runner.countInput(scope);
+    if (census.items() <= 1 && scope.kind() == Kind.ORDINARY) {
+      return List.of(scope.as(Kind.ISOLATED));
     }
     if (census.items() <= 1) {
       throw overflow;
     }
-    return share.kind() == Kind.RETRIED ? bisect(share.within(census.keys())) : share.halves();
+    return scope.kind() == Kind.RETRIED ? bisect(scope.within(census.keys())) : scope.halves();
   }
 
   /** Deals with a share that has failed, or of which a part has. Returns as {@link #attempt}. */
-  private boolean narrow(PassScope share) throws IOException {
-    List<BlamedScope> blames = blamesOn(share);
+  private boolean narrow(PassScope scope) throws IOException {
+    List<BlamedScope> blames = blamesOn(scope);
     String error = blames.get(blames.size() - 1).error();
-    boolean retried = share.kind() == Kind.RETRIED;
-    if (share.kind() == Kind.CLOSING) {
+    boolean retried = scope.kind() == Kind.RETRIED;
+    if (scope.kind() == Kind.CLOSING) {
       abandonOptionalWork(error);
       return true;
     }
-    if (share.kind() == Kind.ORDINARY) {
-      queue.addAll(bisect(share.as(Kind.ISOLATED)));
-    } else if (share.keys().hasOneKey()) {
+    if (scope.kind() == Kind.ORDINARY) {
+      queue.addAll(bisect(scope.as(Kind.ISOLATED)));
+    } else if (scope.keys().hasOneKey()) {
       if (blames.size() < BLAMES_ALONE) {
-        return attempt(share, true);
+        return attempt(scope, true);
       }
-      quarantine(share.as(retried ? Kind.CONFIRMED : Kind.QUARANTINED), error);
+      quarantine(scope.as(retried ? Kind.CONFIRMED : Kind.QUARANTINED), error);
       quarantineShrank |= retried;
     } else if (retried) {
       // Depth first, and at least until one mention is no longer pending: each epoch gets on.
-      if (!isOutOfBlames(share.kind()) || !quarantineShrank) {
-        bisect(share).forEach(queue::push);
+      if (!isOutOfBlames(scope.kind()) || !quarantineShrank) {
+        bisect(scope).forEach(queue::push);
       }
-    } else if (isOutOfBlames(share.kind())
-        && blames.stream().allMatch(blame -> blame.share().keys().equals(share.keys()))) {
-      quarantine(share.as(Kind.SUSPECTED), error);
+    } else if (isOutOfBlames(scope.kind())
+        && blames.stream().allMatch(blame -> blame.share().keys().equals(scope.keys()))) {
+      quarantine(scope.as(Kind.SUSPECTED), error);
     } else {
       // Breadth first, so that few innocent mentions are left in failing shares at the limit.
-      queue.addAll(bisect(share));
+      queue.addAll(bisect(scope));
     }
     return false;
   }
 
   /** If even this fails, the mentions' text is not at fault, and the attempt ends. */
-  private void quarantine(PassScope share, String error) throws IOException {
-    LOG.error("epoch {}: quarantining {}: {}", log.current().epoch(), share, error);
+  private void quarantine(PassScope scope, String error) throws IOException {
+    LOG.error("epoch {}: quarantining {}: {}", log.current().epoch(), scope, error);
     try {
-      runner.run(share, error, false);
+      runner.run(scope, error, false);
     } catch (ShardOverflowException e) {
-      for (PassScope half : halve(share, e)) {
+      for (PassScope half : halve(scope, e)) {
         quarantine(half, error);
       }
     }
   }
 
   /** The halves by key that have any items, each with the narrowest range that holds them. */
-  private List<PassScope> bisect(PassScope share) throws IOException {
+  private List<PassScope> bisect(PassScope scope) throws IOException {
     List<PassScope> halves = new ArrayList<>();
-    for (KeyRange keys : share.keys().halves()) {
-      CountInputStage.Result census = runner.census(share.within(keys));
+    for (KeyRange keys : scope.keys().halves()) {
+      CountInputStage.Result census = runner.countInput(scope.within(keys));
       if (census.items() > 0) {
-        halves.add(share.within(census.keys()));
+        halves.add(scope.within(census.keys()));
       }
     }
     return halves;
   }
 
-  private List<BlamedScope> blamesOn(PassScope share) {
-    return log.current().blamed().stream().filter(blame -> share.contains(blame.share())).toList();
+  private List<BlamedScope> blamesOn(PassScope scope) {
+    return log.current().blamed().stream().filter(blame -> scope.contains(blame.share())).toList();
   }
 
   private boolean isOutOfBlames(Kind kind) {

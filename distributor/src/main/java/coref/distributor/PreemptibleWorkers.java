@@ -19,7 +19,7 @@ import java.util.concurrent.TimeoutException;
  * Workers that give a stage up as soon as more urgent work comes. The stage is driven from another
  * thread, so that the interrupt which cancels its tasks cannot reach the log or the epoch pointer.
  */
-record PreemptibleWorkers(Workers workers, PreemptionSignal urgency) implements Workers {
+record PreemptibleWorkers(Workers workers, PreemptionSignal signal) implements Workers {
   private static final long POLL_MILLIS = 200;
 
   /** Says whether more urgent work is waiting. */
@@ -48,7 +48,7 @@ record PreemptibleWorkers(Workers workers, PreemptionSignal urgency) implements 
         };
     ThreadPools.daemons("idle-search").newThread(drive).start();
     try {
-      while (!urgency.isWorkWaiting()) {
+      while (!signal.isWorkWaiting()) {
         try {
           return task.get(POLL_MILLIS, MILLISECONDS);
         } catch (TimeoutException e) {

@@ -87,7 +87,7 @@ final class CompactionBench {
               space,
               files.values().stream().mapToLong(b -> b).sum()
                   / (2.0 * mentions * storedRowBytes()));
-      try (ShardView view = local.site.segments().open(stack)) {
+      try (ShardView view = local.environment.segments().open(stack)) {
         int layers = new LayerStack(view.layers()).column(CHURNED, random.nextLong() >>> 1).size();
         depth += layers;
         deepest = Math.max(deepest, layers);
@@ -117,18 +117,18 @@ final class CompactionBench {
 
   private long epoch(int count) throws IOException {
     try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
-      workers.run((shard, mail, tally) -> add(shard, count));
-      Counters tally = workers.run(new WriteSegmentsStage(manifest.epoch() + 1, limits));
+      workers.run((shard, exchange, counters) -> add(shard, count));
+      Counters counters = workers.run(new WriteSegmentsStage(manifest.epoch() + 1, limits));
       manifest =
           new Manifest(
               manifest.epoch() + 1,
               0,
               Cut.EMPTY,
               ResolutionState.EMPTY,
-              WriteSegmentsStage.stacks(tally),
+              WriteSegmentsStage.stacks(counters),
               EpochReport.NONE);
-      return tally.get(WriteSegmentsStage.DELTA_BYTES)
-          + tally.get(WriteSegmentsStage.COMPACTED_BYTES);
+      return counters.get(WriteSegmentsStage.DELTA_BYTES)
+          + counters.get(WriteSegmentsStage.COMPACTED_BYTES);
     }
   }
 

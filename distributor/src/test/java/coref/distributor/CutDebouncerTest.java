@@ -46,64 +46,64 @@ class CutDebouncerTest {
 
   @Test
   void aBurstIsTakenWholeAlthoughItsLastRequestLags() throws Exception {
-    CutDebouncer bursts = over(LongStream.of(20_000, 30_000, 0, 0, 0, 6_000, 10, 0, 0, 0, 7));
-    assertThat(taken(bursts, 0)).isEqualTo(56_010);
+    CutDebouncer debouncer = over(LongStream.of(20_000, 30_000, 0, 0, 0, 6_000, 10, 0, 0, 0, 7));
+    assertThat(taken(debouncer, 0)).isEqualTo(56_010);
   }
 
   @Test
   void aSteadyFeedWaitsOnlyBeforeItsFirstEpoch() throws Exception {
-    CutDebouncer bursts = over(LongStream.generate(() -> 300));
-    assertThat(taken(bursts, 300)).isEqualTo(900);
-    bursts.published(WINDOW.multipliedBy(20));
-    assertThat(taken(bursts, 6_000)).isEqualTo(6_000);
+    CutDebouncer debouncer = over(LongStream.generate(() -> 300));
+    assertThat(taken(debouncer, 300)).isEqualTo(900);
+    debouncer.published(WINDOW.multipliedBy(20));
+    assertThat(taken(debouncer, 6_000)).isEqualTo(6_000);
   }
 
   @Test
   void aSteadyFeedStopsWaitingSoonAfterABurst() throws Exception {
-    CutDebouncer bursts = over(LongStream.generate(() -> 300));
-    taken(bursts, 50_000);
-    bursts.published(WINDOW.multipliedBy(20));
-    taken(bursts, 6_000);
-    bursts.published(WINDOW.multipliedBy(20));
-    assertThat(taken(bursts, 6_000)).isEqualTo(6_000);
+    CutDebouncer debouncer = over(LongStream.generate(() -> 300));
+    taken(debouncer, 50_000);
+    debouncer.published(WINDOW.multipliedBy(20));
+    taken(debouncer, 6_000);
+    debouncer.published(WINDOW.multipliedBy(20));
+    assertThat(taken(debouncer, 6_000)).isEqualTo(6_000);
   }
 
   @Test
   void aBurstThatBeganDuringAnEpochIsWaitedFor() throws Exception {
-    CutDebouncer bursts = over(LongStream.of(0, 0, 9_000, 0, 0, 0, 0));
-    taken(bursts, 1);
-    bursts.published(WINDOW.multipliedBy(20));
-    assertThat(taken(bursts, 20_000)).isEqualTo(29_000);
+    CutDebouncer debouncer = over(LongStream.of(0, 0, 9_000, 0, 0, 0, 0));
+    taken(debouncer, 1);
+    debouncer.published(WINDOW.multipliedBy(20));
+    assertThat(taken(debouncer, 20_000)).isEqualTo(29_000);
   }
 
   @Test
   void aBurstWithoutEndDoesNotStopTheEpochs() throws Exception {
     assertThat(taken(over(LongStream.generate(() -> 5_000)), 0))
-        .isEqualTo(5_000L * CutDebouncer.MOST_WINDOWS);
+        .isEqualTo(5_000L * CutDebouncer.MAX_WINDOWS);
   }
 
   @Test
   void aFloodIsWaitedForLongerButNotForEver() throws Exception {
     assertThat(taken(over(LongStream.generate(() -> 20_000)), 0))
-        .isEqualTo(20_000L * (CutDebouncer.MOST_WINDOWS + CutDebouncer.FLOODED_WINDOWS));
+        .isEqualTo(20_000L * (CutDebouncer.MAX_WINDOWS + CutDebouncer.OVERLOAD_WINDOWS));
   }
 
   @Test
   void aBurstIsCutOnceItFillsAnEpoch() throws Exception {
     IngestLog log = new GrowingLog(LongStream.generate(() -> 20_000).iterator());
-    CutDebouncer bursts =
+    CutDebouncer debouncer =
         new CutDebouncer(log, WINDOW, InferenceSettings.STANDARD.withFullMentions(2000));
-    assertThat(taken(bursts, 0)).isEqualTo(80_000);
-    assertThat(taken(bursts, 64_000)).isEqualTo(64_000);
+    assertThat(taken(debouncer, 0)).isEqualTo(80_000);
+    assertThat(taken(debouncer, 64_000)).isEqualTo(64_000);
   }
 
   @Test
   void aBulkLoadIsWaitedForUntilItsFeedsSlowDown() throws Exception {
     IngestLog log = new GrowingLog(LongStream.of(90_000, 80_000, 70_000, 90_000).iterator());
-    CutDebouncer bursts =
+    CutDebouncer debouncer =
         new CutDebouncer(log, WINDOW, InferenceSettings.STANDARD.withFullMentions(2000));
-    assertThat(taken(bursts, 128_000)).isEqualTo(128_000);
-    assertThat(taken(bursts, 200_000)).isEqualTo(440_000);
+    assertThat(taken(debouncer, 128_000)).isEqualTo(128_000);
+    assertThat(taken(debouncer, 200_000)).isEqualTo(440_000);
   }
 
   @ParameterizedTest
@@ -129,7 +129,7 @@ class CutDebouncerTest {
   void aLoadIsRecognisedWhenTheCorpusFillsAnEpochAndItsFeedsGoOn(
       long held, long madeFor, long cut, long rate, int windows, boolean load) throws Exception {
     LongStream arrivals = LongStream.range(0, 99).map(window -> window < windows ? rate : 0);
-    CutDebouncer bursts =
+    CutDebouncer debouncer =
         new CutDebouncer(
             new GrowingLog(arrivals.iterator()),
             WINDOW,
@@ -137,7 +137,7 @@ class CutDebouncerTest {
     ModelRef model = held == 0 ? null : new ModelRef("v", "a", held, 0, madeFor);
     ResolutionState before =
         new ResolutionState(1, held, 0, 0, 0, model, 0, 0, null, 0, 0, 0, 0, null);
-    assertThat(bursts.expectedCorpus(Cut.EMPTY, before, cutAt(cut), 32))
+    assertThat(debouncer.expectedCorpus(Cut.EMPTY, before, cutAt(cut), 32))
         .isEqualTo(load ? 768_000 : 0);
   }
 
@@ -146,8 +146,8 @@ class CutDebouncerTest {
         new GrowingLog(arrivals.iterator()), WINDOW, InferenceSettings.STANDARD);
   }
 
-  private static long taken(CutDebouncer bursts, long waiting) throws Exception {
-    return bursts.awaitEnd(Cut.EMPTY, cutAt(waiting), 32).mentionsSince(Cut.EMPTY);
+  private static long taken(CutDebouncer debouncer, long waiting) throws Exception {
+    return debouncer.awaitCut(Cut.EMPTY, cutAt(waiting), 32).mentionsSince(Cut.EMPTY);
   }
 
   private static Cut cutAt(long mentions) {

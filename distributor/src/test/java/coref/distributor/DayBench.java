@@ -44,7 +44,7 @@ final class DayBench {
     appender = local.storage.log().appender();
     builder =
         new EpochBuilder(
-            local.site,
+            local.environment,
             local.workers,
             InferenceSettings.STANDARD,
             models -> EpochBuilder.inference(models, InferenceSettings.STANDARD));
@@ -98,10 +98,10 @@ final class DayBench {
   private void publish() throws IOException, DeposedException {
     manifest = builder.build(manifest, local.storage.log().cut(manifest.cut()), 0);
     local.storage.pointer().publish(manifest);
-    collector.saw(manifest);
+    collector.onPublished(manifest);
     hours++;
     collector.collect();
-    local.site.segments().deleteReleased();
+    local.environment.segments().deleteReleased();
     written += manifest.report().bytesWritten();
     manifest
         .report()
@@ -112,7 +112,7 @@ final class DayBench {
   private void printTables() throws IOException {
     double mentions = manifest.resolution().mentions() / 2.0;
     List<Segment> segments = manifest.segments().get(0);
-    try (ShardView view = local.site.segments().open(segments)) {
+    try (ShardView view = local.environment.segments().open(segments)) {
       for (Table table : new LayerStack(view.layers()).tables()) {
         long stored =
             view.layers().stream()

@@ -57,7 +57,10 @@ final class EpochBuilderTest {
         InferenceSettings.STANDARD.withTaskBytes(bytes).withFullMentions(200);
     builder =
         new EpochBuilder(
-            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+            local.environment,
+            local.workers,
+            search,
+            models -> EpochBuilder.inference(models, search));
   }
 
   @AfterEach
@@ -96,7 +99,10 @@ final class EpochBuilderTest {
     InferenceSettings search = InferenceSettings.STANDARD.withFullMentions(10);
     builder =
         new EpochBuilder(
-            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+            local.environment,
+            local.workers,
+            search,
+            models -> EpochBuilder.inference(models, search));
     build(2 * alone, i -> company("m" + i / 2, i % 2 * 1000 + i / 2, 1 + i % 2));
 
     assertThat(passes).isEqualTo(2);
@@ -109,14 +115,14 @@ final class EpochBuilderTest {
     List<RefitDiskSpace> rooms = new ArrayList<>();
     builder =
         new EpochBuilder(
-            local.site,
+            local.environment,
             local.workers,
             search,
             models ->
-                (workers, epoch, pass, previous, source, refit) -> {
-                  rooms.add(models.roomForRefit());
+                (workers, epoch, pass, previous, input, refit) -> {
+                  rooms.add(models.diskSpaceForRefit());
                   return EpochBuilder.inference(models, search)
-                      .resolve(workers, epoch, pass, previous, source, refit);
+                      .resolve(workers, epoch, pass, previous, input, refit);
                 });
     build(80, i -> company("m" + i, i, 0));
     assertThat(rooms).containsExactly(RefitDiskSpace.NOT_YET, RefitDiskSpace.ENOUGH);
@@ -132,7 +138,10 @@ final class EpochBuilderTest {
     InferenceSettings search = InferenceSettings.STANDARD.withFullMentions(10);
     builder =
         new EpochBuilder(
-            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+            local.environment,
+            local.workers,
+            search,
+            models -> EpochBuilder.inference(models, search));
     build(
         10 * alone,
         i ->
@@ -200,10 +209,10 @@ final class EpochBuilderTest {
     limitTasksTo(50_000);
     for (int ticket = 1; ticket <= 15; ticket++) {
       Decision decision = new Decision(Decision.Kind.SAME, "m11", "m" + ticket % 10);
-      DecisionEvent ruling =
+      DecisionEvent event =
           new DecisionEvent(
               decision, ticket > 10, new DecisionEvent.Attribution(ticket, 0, "", ""));
-      local.storage.log().appender().append(LogEntry.of(ruling)).join();
+      local.storage.log().appender().append(LogEntry.of(event)).join();
     }
     build(0, i -> null);
     assertThat(passes).isGreaterThan(4);
@@ -226,9 +235,9 @@ final class EpochBuilderTest {
     limitTasksTo(4_500_000); // The entity takes about a seventh of that.
     for (int ticket = 1; ticket <= 20; ticket++) {
       Decision decision = new Decision(Decision.Kind.SAME, "m0", "m" + ticket);
-      DecisionEvent ruling =
+      DecisionEvent event =
           new DecisionEvent(decision, false, new DecisionEvent.Attribution(ticket, 0, "", ""));
-      local.storage.log().appender().append(LogEntry.of(ruling)).join();
+      local.storage.log().appender().append(LogEntry.of(event)).join();
     }
     build(0, i -> null);
     assertThat(snapshot.resolution().decisions()).isEqualTo(20);
@@ -260,7 +269,7 @@ final class EpochBuilderTest {
 
   private void scan(Table table, Consumer<byte[]> rows) throws IOException {
     for (List<Segment> stack : snapshot.segments()) {
-      try (ShardView view = local.site.segments().open(stack)) {
+      try (ShardView view = local.environment.segments().open(stack)) {
         view.scan(
             table,
             (key, row) -> {

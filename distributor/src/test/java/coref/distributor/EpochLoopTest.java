@@ -93,24 +93,24 @@ final class EpochLoopTest {
       long epoch,
       PassPosition pass,
       ResolutionState previous,
-      MentionInput source,
+      MentionInput input,
       boolean refit) {
     refits.add(refit);
     workers.run(
-        (shard, mail, tally) ->
-            source.read(
+        (shard, exchange, counters) ->
+            input.read(
                 shard.index(),
                 shard.sharding().shards(),
-                mention -> mail.post(0, ShardLookup.keyOf(mention.id())).string(mention.id())));
+                mention -> exchange.send(0, ShardLookup.keyOf(mention.id())).string(mention.id())));
     Counters totals =
         workers.run(
-            (shard, mail, tally) ->
-                mail.each(
+            (shard, exchange, counters) ->
+                exchange.forEach(
                     0,
                     (key, in) -> {
                       String id = in.string();
                       shard.put(IDS, key, id.getBytes(StandardCharsets.UTF_8));
-                      tally.add("read", 1);
+                      counters.add("read", 1);
                     }));
     long restless = Math.max(0, unsettledEpochs.getAndDecrement());
     ResolutionState next =
@@ -133,7 +133,8 @@ final class EpochLoopTest {
   }
 
   private EpochBuilder builder() {
-    return new EpochBuilder(local.site, local.workers, SETTINGS.search(), models -> this::storeIds);
+    return new EpochBuilder(
+        local.environment, local.workers, SETTINGS.search(), models -> this::storeIds);
   }
 
   private Storage watchedStorage() {
@@ -196,7 +197,7 @@ final class EpochLoopTest {
   private List<String> idsIn(Manifest manifest) throws IOException {
     List<String> ids = new ArrayList<>();
     for (List<Segment> stack : manifest.segments()) {
-      try (ShardView view = local.site.segments().open(stack)) {
+      try (ShardView view = local.environment.segments().open(stack)) {
         view.scan(IDS, (key, row) -> ids.add(new String(row, StandardCharsets.UTF_8)));
       }
     }
@@ -359,12 +360,12 @@ final class EpochLoopTest {
             pointer().latest().segments(),
             EpochReport.NONE);
     pointer().publish(empty);
-    collector.saw(empty);
+    collector.onPublished(empty);
     collector.discardAttempts();
     collector.collect();
     assertThat(storedBlobs()).contains(upload);
 
-    collector.saw(publish("a"));
+    collector.onPublished(publish("a"));
     collector.collect();
     assertThat(storedBlobs()).doesNotContain(upload);
   }
@@ -395,13 +396,13 @@ final class EpochLoopTest {
     GarbageCollector collector =
         new GarbageCollector(local.storage, Duration.ofNanos(100), clock::get);
     for (int i = 0; i < 3; i++) {
-      collector.saw(publish("same"));
+      collector.onPublished(publish("same"));
     }
     Manifest third = pointer().latest();
     build("abandoned attempt");
     clock.addAndGet(1000);
     Manifest fourth = publish("same");
-    collector.saw(fourth);
+    collector.onPublished(fourth);
     Manifest pending = build("outcome unknown");
 
     clock.addAndGet(99);
@@ -439,9 +440,9 @@ final class EpochLoopTest {
     Manifest[] epochs = new Manifest[4];
     for (int i = 0; i < epochs.length; i++) {
       epochs[i] = publishFiles(GarbageCollector.SPARE_BYTES_PER_SHARD / 2);
-      collector.saw(epochs[i]);
+      collector.onPublished(epochs[i]);
     }
-    clock.set(GarbageCollector.WHOLE_FOR.toNanos() - 1);
+    clock.set(GarbageCollector.FULL_RETENTION.toNanos() - 1);
     collector.collect();
     assertThat(storedBlobs()).isEqualTo(blobsOf(epochs));
 
@@ -456,7 +457,7 @@ final class EpochLoopTest {
   @Test
   void aCollectorThatSleptThroughItsRivalsEpochsDeletesNothingOfTheirs() throws Exception {
     GarbageCollector sleeper = new GarbageCollector(local.storage, Duration.ZERO, System::nanoTime);
-    sleeper.saw(publish("a", "b", "c", "d", "e", "f"));
+    sleeper.onPublished(publish("a", "b", "c", "d", "e", "f"));
     publish("g");
     Manifest latest = publish("h");
     pointer().retireBefore(latest.epoch());

@@ -52,7 +52,7 @@ final class FullDiskTest {
   @TempDir Path folder;
   private final LimitedBlobStore disk = new LimitedBlobStore();
   private Storage files;
-  private TaskEnvironment site;
+  private TaskEnvironment environment;
   private ThreadPoolWorkers workers;
   private EpochBuilder builder;
   private GarbageCollector collector;
@@ -68,14 +68,18 @@ final class FullDiskTest {
       public void close() {}
     }
     Storage storage = new Parts(files.log(), disk, files.pointer());
-    site =
+    environment =
         new TaskEnvironment(
             storage, new SegmentCache(folder.resolve("segments"), disk, disk::reported));
-    workers = new ThreadPoolWorkers(site, 2);
+    workers = new ThreadPoolWorkers(environment, 2);
     InferenceSettings search = InferenceSettings.STANDARD.withSliceMentions(BASE / 6);
     builder =
         new EpochBuilder(
-            site, workers, search, models -> EpochBuilder.inference(models, search), () -> now);
+            environment,
+            workers,
+            search,
+            models -> EpochBuilder.inference(models, search),
+            () -> now);
     collector = new GarbageCollector(storage, Duration.ZERO, () -> now);
     snapshot = files.pointer().latest();
     send(BASE);
@@ -88,7 +92,7 @@ final class FullDiskTest {
   @AfterEach
   void close() {
     workers.close();
-    site.segments().close();
+    environment.segments().close();
     files.close();
   }
 
@@ -99,7 +103,7 @@ final class FullDiskTest {
     send(DAY);
     assertThat(publish()).as("attempts").isOne();
     assertThat(resolution().refit().slice()).isEqualTo(before.refit().slice());
-    assertThat(builder.isWorthAnEpoch(snapshot)).as("while nothing is collected").isFalse();
+    assertThat(builder.hasBackgroundWork(snapshot)).as("while nothing is collected").isFalse();
 
     // Whatever the estimates say, an attempt that has failed is repeated without the slice.
     disk.leave(LITTLE);
@@ -121,8 +125,8 @@ final class FullDiskTest {
     disk.leave(LITTLE);
     send(DAY);
     publish();
-    now += DiskBudget.PATIENCE.toNanos();
-    assertThat(builder.isWorthAnEpoch(snapshot)).isTrue();
+    now += DiskBudget.REFIT_SPACE_TIMEOUT.toNanos();
+    assertThat(builder.hasBackgroundWork(snapshot)).isTrue();
     publish();
     assertThat(resolution().settled()).isTrue();
     assertThat(resolution().model()).isEqualTo(before.model());
@@ -132,7 +136,7 @@ final class FullDiskTest {
     // However long the disks have been full, the next refit gives compaction time to make room.
     disk.leave(LITTLE);
     publish();
-    now += DiskBudget.PATIENCE.toNanos();
+    now += DiskBudget.REFIT_SPACE_TIMEOUT.toNanos();
     files.pointer().requestRefit();
     publish();
     assertThat(resolution().refit()).isNotNull();
@@ -160,14 +164,14 @@ final class FullDiskTest {
 
   /** As the loop does. Returns the number of attempts. */
   private int publish() throws Exception {
-    now += DiskBudget.COLLECTION.toNanos();
+    now += DiskBudget.GC_DELAY.toNanos();
     for (int attempts = 1; ; attempts++) {
       try {
         snapshot =
             builder.build(
                 snapshot, files.log().cut(snapshot.cut()), files.pointer().refitRequests());
         files.pointer().publish(snapshot);
-        collector.saw(snapshot);
+        collector.onPublished(snapshot);
         collector.collect();
         return attempts;
       } catch (IOException | UncheckedIOException e) {
@@ -181,7 +185,7 @@ final class FullDiskTest {
     Model model = BlobModelStore.load(disk, resolution().model().address());
     Map<Long, Summary> entities = new HashMap<>();
     for (List<Segment> stack : snapshot.segments()) {
-      try (ShardView view = site.segments().open(stack)) {
+      try (ShardView view = environment.segments().open(stack)) {
         ShardLookup lookup = new ShardLookup(view, InferenceTables.of(resolution().generation()));
         view.scan(
             InferenceTables.MENTIONS,

@@ -92,7 +92,7 @@ final class IdleSearchSchedulerTest {
     CountDownLatch interrupted = new CountDownLatch(1);
     onScan =
         stage ->
-            (shard, mail, tally) -> {
+            (shard, exchange, counters) -> {
               began.countDown();
               try {
                 new CountDownLatch(1).await();
@@ -115,9 +115,9 @@ final class IdleSearchSchedulerTest {
     appendPeople(0, 600);
     for (int person = 0; person < 100; person++) {
       Decision same = new Decision(Decision.Kind.SAME, person + "/0", person + "/1");
-      DecisionEvent ruling =
+      DecisionEvent event =
           new DecisionEvent(same, false, new DecisionEvent.Attribution(person + 1, 0, "", ""));
-      local.storage.log().appender().append(LogEntry.of(ruling)).join();
+      local.storage.log().appender().append(LogEntry.of(event)).join();
     }
     start(Duration.ZERO);
     assertThat(awaitConverged(1800).gain()).isPositive();
@@ -200,7 +200,7 @@ final class IdleSearchSchedulerTest {
   private void start(Duration idleDelay) {
     EpochLoop started =
         new EpochLoop(
-            local.site,
+            local.environment,
             (base, mentions) -> new InterceptingWorkers(local.workers.begin(base, mentions)),
             candidate -> {},
             new EpochLoop.Settings(

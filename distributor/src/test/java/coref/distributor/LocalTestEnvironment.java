@@ -16,21 +16,21 @@ import java.util.concurrent.CompletableFuture;
 /** Local storage, segments and workers in one folder. */
 final class LocalTestEnvironment implements AutoCloseable {
   final Storage storage;
-  final TaskEnvironment site;
+  final TaskEnvironment environment;
   final ThreadPoolWorkers workers;
 
   LocalTestEnvironment(Path folder, int shards) throws IOException {
     storage = LocalStorage.open(folder, shards);
-    site =
+    environment =
         new TaskEnvironment(storage, new SegmentCache(folder.resolve("segments"), storage.blobs()));
-    workers = new ThreadPoolWorkers(site, 2);
+    workers = new ThreadPoolWorkers(environment, 2);
   }
 
   SnapshotReader reader(Manifest snapshot) {
     return new SnapshotReader(
         snapshot,
         (epoch, shard, request) -> {
-          try (ShardView view = site.segments().open(snapshot.segments().get(shard))) {
+          try (ShardView view = environment.segments().open(snapshot.segments().get(shard))) {
             int generation = snapshot.resolution().generation();
             return CompletableFuture.completedFuture(
                 ShardQueryHandler.answer(view, generation, request));
@@ -43,7 +43,7 @@ final class LocalTestEnvironment implements AutoCloseable {
   @Override
   public void close() {
     workers.close();
-    site.segments().close();
+    environment.segments().close();
     storage.close();
   }
 }

@@ -19,7 +19,7 @@ import org.junit.jupiter.api.io.TempDir;
 /** Four shards, whose tasks may hold 100 KB each. */
 final class MemoryBoundedWorkersTest {
   private static final Stage DECODE =
-      (shard, mail, tally) -> mail.byKey(0, ByteReader::bytes, (key, group) -> {});
+      (shard, exchange, counters) -> exchange.forEachKey(0, ByteReader::bytes, (key, group) -> {});
 
   @TempDir Path folder;
   private LocalTestEnvironment local;
@@ -39,16 +39,16 @@ final class MemoryBoundedWorkersTest {
 
   /** Each shard sends so many KB, to so many keys of itself or of the first shard. */
   private static Stage send(int kilobytes, int keys, boolean toFirst) {
-    return (shard, mail, tally) -> {
+    return (shard, exchange, counters) -> {
       long first = shard.sharding().firstKey(toFirst ? 0 : shard.index());
       for (int i = 0; i < kilobytes; i++) {
-        mail.post(0, first + i % keys).bytes(new byte[1000]);
+        exchange.send(0, first + i % keys).bytes(new byte[1000]);
       }
     };
   }
 
   private static Stage write(int kilobytes) {
-    return (shard, mail, tally) -> {
+    return (shard, exchange, counters) -> {
       for (int i = 0; i < kilobytes; i++) {
         shard.put(
             InferenceTables.CHANGES, shard.sharding().firstKey(shard.index()) + i, new byte[1000]);

@@ -77,10 +77,10 @@ final class PassPlanTest {
       PassPlan plan = new PassPlan(cut, passes, passes % 2 == 1);
       List<String> read = new ArrayList<>();
       for (int pass = 0; pass < passes; pass++) {
-        PassScope share = new PassScope(PassScope.Kind.ORDINARY, KeyRange.ALL, pass, passes);
-        assertThat(plan.isByName(share)).isEqualTo(pass > 0 || !plan.sampleFirst());
-        for (PassScope taken : pass % 3 == 0 ? share.halves() : List.of(share)) {
-          local.site.host(() -> read.addAll(idsOf(plan, taken)));
+        PassScope scope = new PassScope(PassScope.Kind.ORDINARY, KeyRange.ALL, pass, passes);
+        assertThat(plan.isByName(scope)).isEqualTo(pass > 0 || !plan.sampleFirst());
+        for (PassScope taken : pass % 3 == 0 ? scope.halves() : List.of(scope)) {
+          local.environment.host(() -> read.addAll(idsOf(plan, taken)));
         }
       }
       read.sort(null);
@@ -88,11 +88,11 @@ final class PassPlanTest {
     }
   }
 
-  private static List<String> idsOf(PassPlan plan, PassScope share) {
+  private static List<String> idsOf(PassPlan plan, PassScope scope) {
     List<String> ids = new ArrayList<>();
     for (int part = 0; part < 3; part++) {
-      plan.mentionsOf(share)
-          .read(part, 3, one -> ids.add(one.id()), ruling -> ids.add(ruling.decision().first()));
+      plan.mentionsOf(scope)
+          .read(part, 3, one -> ids.add(one.id()), event -> ids.add(event.decision().first()));
     }
     return ids;
   }
@@ -103,7 +103,10 @@ final class PassPlanTest {
     InferenceSettings search = SEARCH.withFullMentions(130);
     EpochBuilder builder =
         new EpochBuilder(
-            local.site, local.workers, search, models -> EpochBuilder.inference(models, search));
+            local.environment,
+            local.workers,
+            search,
+            models -> EpochBuilder.inference(models, search));
     sendEachCompanyOnce();
     snapshot = builder.build(snapshot, cut(), 0);
 
@@ -117,7 +120,7 @@ final class PassPlanTest {
     assertThat(snapshot.resolution().model().version()).isEqualTo(modelOfAll());
     assertThat(snapshot.resolution().model().corpusSize()).isEqualTo(sent.size());
     assertThat(snapshot.resolution().refit()).isNull();
-    assertThat(snapshot.report().totals().get(CounterNames.OFFERS))
+    assertThat(snapshot.report().totals().get(CounterNames.SCORED_PAIRS))
         .as("one for each company, where random passes make one for each mention")
         .isLessThan(2L * COMPANIES);
   }
@@ -127,7 +130,7 @@ final class PassPlanTest {
     List<RefitProgress> refits = new ArrayList<>();
     EpochBuilder builder =
         new EpochBuilder(
-            local.site,
+            local.environment,
             local.workers,
             SEARCH,
             models ->
@@ -154,7 +157,7 @@ final class PassPlanTest {
     AtomicInteger runs = new AtomicInteger();
     EpochBuilder builder =
         new EpochBuilder(
-            local.site,
+            local.environment,
             local.workers,
             SEARCH,
             models ->
@@ -193,7 +196,7 @@ final class PassPlanTest {
   private String modelOfAll() throws IOException {
     TrainingSample all = new TrainingSample(1);
     LogMentionInput log = LogMentionInput.between(Cut.EMPTY, snapshot.cut());
-    local.site.host(
+    local.environment.host(
         () -> {
           log.read(0, 1, all::offer);
           return null;

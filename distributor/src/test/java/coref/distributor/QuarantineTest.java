@@ -73,7 +73,7 @@ final class QuarantineTest {
   private Consumer<String> beforeStage = stage -> {};
 
   private String buggyStage = "none";
-  private Stage bug = (shard, mail, tally) -> PlantedWorkers.failOnPoison(shard);
+  private Stage bug = (shard, exchange, counters) -> PlantedWorkers.failOnPoison(shard);
   private boolean killsDistributor;
 
   /** Nothing in the product catches this, as nothing outlives the process. */
@@ -110,7 +110,7 @@ final class QuarantineTest {
       shard.scan(
           InferenceTables.CHANGES,
           (handle, row) -> {
-            if (POISON.equals(lookup.evidence(handle).doc())) {
+            if (POISON.equals(lookup.effectiveMention(handle).doc())) {
               throw BUG;
             }
             return true;
@@ -148,7 +148,7 @@ final class QuarantineTest {
   private void startDistributor() {
     builder =
         new EpochBuilder(
-            local.site,
+            local.environment,
             (base, mentions) -> new PlantedWorkers(local.workers.begin(base, mentions)),
             InferenceSettings.STANDARD,
             models -> EpochBuilder.inference(models, InferenceSettings.STANDARD));
@@ -200,7 +200,7 @@ final class QuarantineTest {
             9, 0, empty.cut(), empty.resolution(), 0, empty.stacks(), empty.report(), provenance);
     Cut cut = local.storage.log().cut(empty.cut());
     for (int attempt = 0; attempt < 5 && pointer.latest().isEmpty(); attempt++) {
-      builder.attempts().follow(empty.epoch() + 1); // As the loop does.
+      builder.attempts().startEpoch(empty.epoch() + 1); // As the loop does.
       try {
         pointer.publish(builder.build(restored, cut, 0));
       } catch (ArithmeticException e) {
@@ -256,7 +256,7 @@ final class QuarantineTest {
     send(0, 60, id -> false);
     publish();
     buggyStage = "RegroupConstrainedStage";
-    bug = (shard, mail, tally) -> failIf(tally.get(CounterNames.WORK) > 0);
+    bug = (shard, exchange, counters) -> failIf(counters.get(CounterNames.WORK) > 0);
     decide("m1", "m30", 1);
     send(60, 90, id -> false);
     assertThat(publish().decisions()).isOne();
@@ -355,9 +355,9 @@ final class QuarantineTest {
 
   private void decide(String first, String second, long ticket) throws IOException {
     Decision decision = new Decision(Decision.Kind.SAME, first, second);
-    DecisionEvent ruling =
+    DecisionEvent event =
         new DecisionEvent(decision, false, new DecisionEvent.Attribution(ticket, 0, "", ""));
-    local.storage.log().appender().append(LogEntry.of(ruling)).join();
+    local.storage.log().appender().append(LogEntry.of(event)).join();
   }
 
   private ResolutionState settle() throws Exception {
@@ -389,7 +389,7 @@ final class QuarantineTest {
     Map<Long, Summary> entities = new HashMap<>();
     entityOf.clear();
     for (List<Segment> stack : snapshot.segments()) {
-      try (ShardView view = local.site.segments().open(stack)) {
+      try (ShardView view = local.environment.segments().open(stack)) {
         ShardLookup lookup = new ShardLookup(view, resolution);
         view.scan(
             InferenceTables.MENTIONS,
@@ -400,7 +400,10 @@ final class QuarantineTest {
               entityOf.put(mention.id(), entity);
               entities
                   .computeIfAbsent(entity, absent -> model.empty())
-                  .add(model.summarize(mention).tie(MentionConstraints.now(view, handle)));
+                  .add(
+                      model
+                          .summarize(mention)
+                          .withConstraints(MentionConstraints.current(view, handle)));
               return true;
             });
       }

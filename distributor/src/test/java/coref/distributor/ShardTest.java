@@ -88,7 +88,7 @@ final class ShardTest {
     try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
       for (int stage = 0; stage < stages; stage++) {
         workers.run(
-            (shard, mail, tally) -> {
+            (shard, exchange, counters) -> {
               if (shard.index() == SHARD) {
                 work.accept(shard);
               }
@@ -111,8 +111,7 @@ final class ShardTest {
 
   private static Compactor.CompactionLimits limits(long youngBytes, long fileBytes) {
     Compactor.CompactionLimits usual = Compactor.CompactionLimits.DEFAULT;
-    return new Compactor.CompactionLimits(
-        youngBytes, fileBytes, usual.ratio(), usual.mostGarbage());
+    return new Compactor.CompactionLimits(youngBytes, fileBytes, usual.ratio(), usual.maxGarbage());
   }
 
   private long freshKey() {
@@ -205,7 +204,7 @@ final class ShardTest {
             }
           });
       expected.get(SCRATCH).clear();
-      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+      try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
         for (Table table : TABLES) {
           requireScan(view, table, 0, Long.MAX_VALUE);
           expected
@@ -225,7 +224,7 @@ final class ShardTest {
   void churnLeavesTheStackShallowAndTheGarbageBounded() throws IOException {
     // The bounds are of a policy that draws lots, and hold for nearly every seed.
     random.setSeed(1);
-    Compactor.CompactionLimits limits = limits(16_000, 200_000).withRoomUnknown();
+    Compactor.CompactionLimits limits = limits(16_000, 200_000).withUnknownFreeSpace();
     long[] keys = new long[10_000];
     epoch(
         1,
@@ -244,7 +243,7 @@ final class ShardTest {
           shard ->
               random.ints(150, 0, keys.length).forEach(k -> shard.put(PACKED, keys[k], row(100))));
       assertThat(storedBytes()).isLessThan(2 * live);
-      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+      try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
         assertThat(new LayerStack(view.layers()).column(PACKED, freshKey()))
             .hasSizeLessThan(2 * (int) limits.ratio());
       }
@@ -306,7 +305,7 @@ final class ShardTest {
     long before = storedBytes();
     epoch(0, limits(1, 1 << 20), shard -> {});
     assertThat(storedBytes()).isEqualTo(before);
-    epoch(0, limits(1, 1 << 20).unhurried(), shard -> {});
+    epoch(0, limits(1, 1 << 20).forIdleEpoch(), shard -> {});
     assertThat(storedBytes()).isLessThan(before / 2);
   }
 
@@ -351,7 +350,7 @@ final class ShardTest {
     epoch(1, unmerged, shard -> shard.clear(entities));
 
     // A merge may take any of the oldest layers without the one that clears.
-    try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+    try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
       for (int layers = 1; layers <= view.layers().size(); layers++) {
         LayerStack oldest = new LayerStack(view.layers().subList(0, layers));
         assertThatCode(() -> oldest.scan(entities, (key, row) -> true)).doesNotThrowAnyException();
@@ -368,7 +367,7 @@ final class ShardTest {
     for (byte first = 1; first <= 2; first++) {
       huge[0] = first;
       epoch(1, unmerged, shard -> shard.put(PACKED, key, huge.clone()));
-      try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+      try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
         var threads = (ThreadMXBean) ManagementFactory.getThreadMXBean();
         long before = threads.getCurrentThreadAllocatedBytes();
         long[] allocatedAtStart = {0};
@@ -385,7 +384,7 @@ final class ShardTest {
       }
     }
     epoch(1, unmerged, shard -> shard.delete(PACKED, key));
-    try (ShardView view = local.site.segments().open(manifest, SHARD)) {
+    try (ShardView view = local.environment.segments().open(manifest, SHARD)) {
       assertThat(view.parse(PACKED, key, ChunkReader::varint)).isNull();
     }
   }
@@ -404,18 +403,18 @@ final class ShardTest {
         Compactor.CompactionLimits limits =
             new Compactor.CompactionLimits(50_000, 1 << 30, epoch <= 2 ? 9 : 1, 0.9);
         Stage fill =
-            (own, mail, tally) ->
+            (own, exchange, counters) ->
                 LongStream.range(0, rows).forEach(i -> own.put(PACKED, first + i * step, row(100)));
         StageWrites writes =
             new ShardTask(fill, sharding, shard, stack)
-                .run(local.site, List.of(), List.of())
+                .run(local.environment, List.of(), List.of())
                 .writes();
-        Counters tally =
+        Counters counters =
             new ShardTask(new WriteSegmentsStage(epoch, limits), sharding, shard, stack)
-                .run(local.site, List.of(writes), List.of())
-                .tally();
-        stack = WriteSegmentsStage.stacks(tally).get(0);
-        merged = tally.get(WriteSegmentsStage.COMPACTED_BYTES);
+                .run(local.environment, List.of(writes), List.of())
+                .counters();
+        stack = WriteSegmentsStage.stacks(counters).get(0);
+        merged = counters.get(WriteSegmentsStage.COMPACTED_BYTES);
         if (merged > 0) {
           epochsOfFirstMerge.add(epoch);
         }
@@ -432,14 +431,14 @@ final class ShardTest {
   void aTaskThatIsRunAgainStartsWithoutItsWritesAndGivesTheSameBytes() {
     long key = freshKey();
     Stage stage =
-        (shard, mail, tally) -> {
+        (shard, exchange, counters) -> {
           assertThat(shard.get(PACKED, key)).isNull();
           shard.put(PACKED, key, new byte[] {1});
         };
     ShardTask task = new ShardTask(stage, SHARDING, SHARD, List.of());
-    assertThat(task.run(local.site, List.of(), List.of()).writes().bytes())
+    assertThat(task.run(local.environment, List.of(), List.of()).writes().bytes())
         .isNotEmpty()
-        .isEqualTo(task.run(local.site, List.of(), List.of()).writes().bytes());
+        .isEqualTo(task.run(local.environment, List.of(), List.of()).writes().bytes());
   }
 
   @Test

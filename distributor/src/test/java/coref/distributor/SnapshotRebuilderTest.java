@@ -81,7 +81,7 @@ final class SnapshotRebuilderTest {
     local = new LocalTestEnvironment(folder, 2);
     builder =
         new EpochBuilder(
-            local.site,
+            local.environment,
             (base, mentions) -> {
               passes++;
               return local.workers.begin(base, mentions);
@@ -236,7 +236,7 @@ final class SnapshotRebuilderTest {
         (base, mentions) -> new OverflowingWorkers(local.workers.begin(base, mentions), 50);
 
     Manifest rebuilt =
-        new SnapshotRebuilder(local.site, small, SEARCH).rebuild(original, blob -> false);
+        new SnapshotRebuilder(local.environment, small, SEARCH).rebuild(original, blob -> false);
 
     assertThat(rebuilt.resolution().score()).isEqualTo(original.resolution().score());
     assertThat(answers(rebuilt)).isEqualTo(answers);
@@ -267,11 +267,11 @@ final class SnapshotRebuilderTest {
   private record OverflowingWorkers(EpochWorkers workers, long mentions) implements EpochWorkers {
     @Override
     public Counters run(Stage stage) {
-      Counters tally = workers.run(stage);
-      if (tally.get("summarized") > mentions) {
+      Counters counters = workers.run(stage);
+      if (counters.get("summarized") > mentions) {
         throw new ShardOverflowException("too many");
       }
-      return tally;
+      return counters;
     }
 
     @Override
@@ -305,8 +305,8 @@ final class SnapshotRebuilderTest {
   }
 
   private static LogEntry ruling(Decision.Kind kind, String one, String other, long ticket) {
-    DecisionEvent.Attribution signature = new DecisionEvent.Attribution(ticket, 0, "", "");
-    return LogEntry.of(new DecisionEvent(new Decision(kind, one, other), false, signature));
+    DecisionEvent.Attribution attribution = new DecisionEvent.Attribution(ticket, 0, "", "");
+    return LogEntry.of(new DecisionEvent(new Decision(kind, one, other), false, attribution));
   }
 
   private Manifest next(Manifest base, List<LogEntry> batches) throws IOException {
@@ -319,7 +319,7 @@ final class SnapshotRebuilderTest {
   /** No valid mention is known to fail, so their stored bodies lose the last byte. */
   private void makeUnreadable(List<String> ids) {
     Stage truncate =
-        (shard, mail, tally) -> {
+        (shard, exchange, counters) -> {
           for (String id : ids) {
             long handle = ShardLookup.keyOf(id);
             if (shard.sharding().shardOf(handle) == shard.index()) {
@@ -328,7 +328,8 @@ final class SnapshotRebuilderTest {
             }
           }
         };
-    RebuildPassExecutor edit = new RebuildPassExecutor(local.site, local.workers, SEARCH, original);
+    RebuildPassExecutor edit =
+        new RebuildPassExecutor(local.environment, local.workers, SEARCH, original);
     edit.run(workers -> workers.run(truncate));
     original = edit.result(original.resolution(), original.provenance());
   }
@@ -355,15 +356,15 @@ final class SnapshotRebuilderTest {
                 .computeIfAbsent(lookup.assignment(handle).entity(), absent -> model.empty())
                 .add(
                     model
-                        .summarize(lookup.evidence(handle))
-                        .tie(MentionConstraints.now(lookup.rows(), handle))));
+                        .summarize(lookup.effectiveMention(handle))
+                        .withConstraints(MentionConstraints.current(lookup.rows(), handle))));
     return entities.values().stream().mapToLong(Summary::score).sum();
   }
 
   private void forEachMention(Manifest snapshot, ObjLongConsumer<ShardLookup> visitor)
       throws IOException {
     for (List<Segment> stack : snapshot.segments()) {
-      try (ShardView view = local.site.segments().open(stack)) {
+      try (ShardView view = local.environment.segments().open(stack)) {
         ShardLookup lookup = new ShardLookup(view, snapshot.resolution());
         view.scan(
             InferenceTables.MENTIONS,
@@ -406,8 +407,8 @@ final class SnapshotRebuilderTest {
   /** Also from the folder of local copies, so that a read of one fails. */
   private Set<Long> delete(Set<Long> blobs) throws IOException {
     local.storage.blobs().deleteAll(List.copyOf(blobs));
-    local.site.segments().deleteReleased();
-    local.site.segments().deleteReleased();
+    local.environment.segments().deleteReleased();
+    local.environment.segments().deleteReleased();
     return blobs;
   }
 
@@ -448,7 +449,7 @@ final class SnapshotRebuilderTest {
     return new SnapshotReader(
         snapshot,
         (epoch, shard, request) -> {
-          try (ShardView view = local.site.segments().open(snapshot, shard)) {
+          try (ShardView view = local.environment.segments().open(snapshot, shard)) {
             return CompletableFuture.completedFuture(
                 ShardQueryHandler.answer(view, snapshot.resolution().generation(), request));
           } catch (IOException e) {

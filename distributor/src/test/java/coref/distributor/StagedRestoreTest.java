@@ -45,7 +45,7 @@ final class StagedRestoreTest {
     local = new LocalTestEnvironment(folder, 2);
     builder =
         new EpochBuilder(
-            local.site,
+            local.environment,
             local.workers,
             InferenceSettings.STANDARD,
             models -> EpochBuilder.inference(models, InferenceSettings.STANDARD));
@@ -98,11 +98,11 @@ final class StagedRestoreTest {
   @Test
   void aSalvageOfTheLogRestoresTheExportToo() throws IOException {
     long stream = local.storage.log().cut(empty.cut()).streams().firstKey();
-    DataLoss damage =
+    DataLoss dataLoss =
         new DataLoss(
             0, List.of(new DataLoss.LostLedger(stream, DataLoss.Kind.LOG, null, 1L, List.of())));
 
-    Manifest salvaged = builder.salvager().salvage(empty, damage);
+    Manifest salvaged = builder.salvager().salvage(empty, dataLoss);
     Cut cut = local.storage.log().cut(salvaged.cut());
     Manifest next = builder.build(salvaged, cut, 0);
 

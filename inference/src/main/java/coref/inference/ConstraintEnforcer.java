@@ -23,19 +23,19 @@ final class ConstraintEnforcer {
    * @throws ShardOverflowException if the decisions concern too much for one shard
    */
   static List<Counters> enforce(FusingWorkers workers, RoundContext context, Counters totals) {
-    long news = totals.get(DecisionStages.RULINGS) + totals.get(DecisionStages.RELEASED);
+    long news = totals.get(DecisionStages.DECISION_EVENTS) + totals.get(DecisionStages.RELEASED);
     if (news == 0) {
       return List.of();
     }
-    totals.add(DecisionStages.hear(workers));
-    long summoned = totals.get(DecisionStages.SUMMONED);
+    totals.add(DecisionStages.storeDecisions(workers));
+    long summoned = totals.get(DecisionStages.RECHECKED);
     if (summoned == 0) {
       return List.of();
     }
-    if (summoned > DecisionStages.MOST_SUMMONED) {
+    if (summoned > DecisionStages.MAX_RECHECKED) {
       throw new ShardOverflowException("decisions concern over " + summoned + " mentions");
     }
-    totals.add(DecisionStages.rule(workers, context.generation()));
+    totals.add(DecisionStages.resolveConstraints(workers, context.generation()));
     workers.run(new ExtractConstrainedStage(context));
     return Rounds.regroup(workers, context);
   }

@@ -43,14 +43,14 @@ public final class EpochResolver {
   private final ModelStore models;
   private final InferenceSettings settings;
   private final Model given;
-  private final RefitController refitting;
+  private final RefitController refitController;
 
   /** With a model given, none is ever fitted. */
   public EpochResolver(ModelStore models, InferenceSettings settings, Model given) {
     this.models = models;
     this.settings = settings;
     this.given = given;
-    this.refitting = new RefitController(models, settings);
+    this.refitController = new RefitController(models, settings);
   }
 
   /**
@@ -61,20 +61,21 @@ public final class EpochResolver {
    * @param refit whether to begin a refit although the corpus has not outgrown its model
    * @throws coref.inference.context.ShardOverflowException if the source has to be taken in shares
    */
-  public Result advance(
-      FusingWorkers workers, ResolutionState previous, MentionInput source, boolean refit) {
+  public Result runEpoch(
+      FusingWorkers workers, ResolutionState previous, MentionInput input, boolean refit) {
     ModelRef known = previous.model();
-    RecoveryPass recovery = source.recovery();
-    ModelToCheck watch =
+    RecoveryPass recovery = input.recovery();
+    ModelToCheck modelToCheck =
         given != null || recovery != null
             ? null
             : new ModelToCheck(models, known == null ? null : known.address());
-    Counters totals = new ReadMentionsStage(source, settings.taskBytes(), watch).runOn(workers);
+    Counters totals =
+        new ReadMentionsStage(input, settings.taskBytes(), modelToCheck).runOn(workers);
     long epoch = previous.epoch() + 1;
     ModelState state =
         new ModelState(previous.model(), previous.generation(), previous.score(), previous.refit());
     long atMost = previous.mentions() + totals.get(ReadMentionsStage.READ);
-    NamePass byName = source.namePass();
+    NamePass byName = input.namePass();
     // Such a pass has all of the epoch's mentions of its names, which is no surge.
     Stage count =
         byName == null
@@ -87,7 +88,7 @@ public final class EpochResolver {
     // If no fit is near, mentions are summarized in the task that admits them.
     // A corpus that has more of some names than of others would mislead a fit.
     boolean biased = byName != null && !byName.last();
-    boolean mayFit = source.beginsLoad() || (!biased && RefitController.isCheap(previous, atMost));
+    boolean mayFit = input.beginsLoad() || (!biased && RefitController.isCheap(previous, atMost));
     boolean stays = known != null && (recovery != null || !mayFit);
     long read = totals.get(ReadMentionsStage.READ);
     // Most mentions of an epoch that doubles the corpus would find no old entity to join.
@@ -97,10 +98,12 @@ public final class EpochResolver {
             && !doubling
             && recovery == null
             && settings.placement() == InferenceSettings.PlacementStrategy.EDGES;
-    BlockingMode mode = attaching ? BlockingMode.ATTACHING : BlockingMode.LISTING;
+    BlockingMode mode = attaching ? BlockingMode.ATTACHING : BlockingMode.INDEXING;
     Counters admitted =
         workers.run(
-            stays ? admit.then(dispatch(revisions(epoch, state, mode, known, recovery))) : admit);
+            stays
+                ? admit.then(summarizeMentions(revisions(epoch, state, mode, known, recovery)))
+                : admit);
     admitted.sums().forEach(totals::add);
     long mentions = previous.mentions() + totals.get(CounterNames.ADDED);
     if (mentions == 0) {
@@ -111,13 +114,13 @@ public final class EpochResolver {
     if (!stays) {
       state =
           given == null
-              ? refitting.beforeSearch(workers, previous, state, size, refit, source)
+              ? refitController.beforeSearch(workers, previous, state, size, refit, input)
               : new ModelState(
-                  refitting.save(given, size), state.generation(), state.score(), null);
+                  refitController.save(given, size), state.generation(), state.score(), null);
     }
     ModelRef storedUnder = state.model();
     if (recovery == null) {
-      state = refitting.amend(state, DetectCommonValuesStage.reported(admitted));
+      state = refitController.addCommonValues(state, DetectCommonValuesStage.reported(admitted));
     }
     // With no entities, none is stored under another model.
     ModelRef former = known == null ? state.model() : storedUnder;
@@ -126,11 +129,11 @@ public final class EpochResolver {
     Counters dispatched = admitted;
     if (!stays || !state.model().equals(storedUnder)) {
       // It drops the messages of an earlier SummarizeMentionsStage, and overwrites its rows.
-      dispatched = workers.run(dispatch(revisions));
+      dispatched = workers.run(summarizeMentions(revisions));
       totals.add(dispatched);
     }
     boolean refitted = !storedUnder.equals(known);
-    Slice review = recovery == null ? refitting.review(state, refitted) : null;
+    Slice review = recovery == null ? refitController.review(state, refitted) : null;
     boolean quarantines = recovery != null && recovery.quarantines();
     List<Counters> rounds =
         Rounds.search(
@@ -156,15 +159,16 @@ public final class EpochResolver {
       state = RefitController.reviewed(state, review);
     }
     if (recovery != null) {
-      state = refitting.duringRecovery(workers, state, size, epoch, recovery);
+      state = refitController.duringRecovery(workers, state, size, epoch, recovery);
     } else if (biased) {
-      state = refitting.standStill(workers, state, epoch);
+      state = refitController.standStill(workers, state, epoch);
     } else if (given == null) {
-      state = refitting.afterSearch(workers, previous, state, size, refit && !refitted);
+      state = refitController.afterSearch(workers, previous, state, size, refit && !refitted);
     }
 
     long restless =
-        totals.get(CounterNames.RESTLESS) + (isWorthUnsealingNow(totals, previous, review) ? 1 : 0);
+        totals.get(CounterNames.UNSETTLED)
+            + (isWorthExpandingNow(totals, previous, review) ? 1 : 0);
     ResolutionState resolution =
         new ResolutionState(
             epoch,
@@ -178,7 +182,7 @@ public final class EpochResolver {
             state.refit(),
             restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled(),
             size.companies(),
-            previous.decisions() + totals.get(DecisionStages.STANDING),
+            previous.decisions() + totals.get(DecisionStages.ACTIVE),
             previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
             UpdateQuarantineStage.after(previous.quarantine(), totals));
     return new Result(resolution, totals, rounds);
@@ -190,9 +194,9 @@ public final class EpochResolver {
    * mentions. So do those of an idle epoch, or an entity that comes together again would keep the
    * service busy for ever.
    */
-  private static boolean isWorthUnsealingNow(
+  private static boolean isWorthExpandingNow(
       Counters totals, ResolutionState previous, Slice review) {
-    long marked = totals.get(CounterNames.UNSEALED);
+    long marked = totals.get(CounterNames.EXPANDED);
     long read = totals.get(ReadMentionsStage.READ);
     return marked > 0
         && (review != null
@@ -204,7 +208,7 @@ public final class EpochResolver {
    * Revisions are sent in the stage before {@link
    * coref.inference.stages.attach.InitialClusteringStage}, which attaching puts off.
    */
-  private static Stage dispatch(SendRevisionsStage revisions) {
+  private static Stage summarizeMentions(SendRevisionsStage revisions) {
     Stage dispatch = new SummarizeMentionsStage(revisions.context());
     return revisions.context().attaching() ? dispatch : dispatch.then(revisions);
   }
@@ -227,6 +231,6 @@ public final class EpochResolver {
         models,
         state.model().address(),
         state.generation(),
-        BlockingMode.LISTING);
+        BlockingMode.INDEXING);
   }
 }

@@ -119,7 +119,7 @@ final class DecisionsTest {
     add("w", 20, "Wei Dorsen", Map.of("identifier", "77120394", "birth_date", "1990-11-02"));
     add("h", 300, "Tomas Lindqvist", Map.of("identifier", "58203716"));
     epoch(false);
-    assertThat(resolver.suspects(20)).isEmpty();
+    assertThat(resolver.suspectedFalseMerges(20)).isEmpty();
 
     // A chain of decisions forces the two people together.
     for (int i = 0; i < 20; i++) {
@@ -127,7 +127,7 @@ final class DecisionsTest {
       make(SAME, "w" + i, "g" + (i + 1));
     }
     epoch(false);
-    assertThat(resolver.suspects(20))
+    assertThat(resolver.suspectedFalseMerges(20))
         .singleElement()
         .satisfies(
             suspect -> {
@@ -142,7 +142,7 @@ final class DecisionsTest {
     add("s", 1, "Wei Dorsen", Map.of());
     long giant = epoch(false).get("g0");
     long key = ShardLookup.keyOf("g7");
-    assertThat(resolver.at(key).assignment(key).page()).isNotEqualTo(EntityIds.NONE);
+    assertThat(resolver.shardFor(key).assignment(key).page()).isNotEqualTo(EntityIds.NONE);
     long score = resolver.resolution().score();
 
     List<Decision> both = List.of(make(SAME, "g7", "s0"), make(DIFFERENT, "g7", "g8"));
@@ -201,7 +201,7 @@ final class DecisionsTest {
         new Mention("s0", null, Mention.Type.PERSON, "Maria Okafor", MARIA, null, 1, Map.of()));
     IntStream.range(0, 6).forEach(i -> make(DIFFERENT, "s0", "a" + i));
     assertThat(epoch(false).get("s0")).isEqualTo(alone);
-    assertThat(resolver.at(alone).successor(alone)).isEqualTo(EntityIds.NONE);
+    assertThat(resolver.shardFor(alone).successor(alone)).isEqualTo(EntityIds.NONE);
   }
 
   /** Decisions and revisions take entities apart, and later rounds put many together again. */
@@ -356,18 +356,18 @@ final class DecisionsTest {
   }
 
   private void checkVerdict(Decision decision) {
-    DecisionState verdict = verdictOn(decision);
+    DecisionState state = verdictOn(decision);
     boolean together = entityOf.get(decision.first()).equals(entityOf.get(decision.second()));
-    assertThat(verdict.stands()).isTrue();
-    assertThat(together).as("%s", verdict).isEqualTo(decision.kind() == SAME && verdict.inForce());
-    assertThat(verdict.contradicts())
+    assertThat(state.isActive()).isTrue();
+    assertThat(together).as("%s", state).isEqualTo(decision.kind() == SAME && state.inForce());
+    assertThat(state.contradicts())
         .allMatch(other -> standing.contains(other) && other.kind() != decision.kind());
     if (decision.kind() == DIFFERENT) {
-      assertThat(verdict.status() == Status.CONTRADICTED)
-          .as("%s", verdict)
+      assertThat(state.status() == Status.CONTRADICTED)
+          .as("%s", state)
           .isEqualTo(chainedTo(decision.first(), new HashSet<>()).contains(decision.second()));
-    } else if (!verdict.inForce()) {
-      assertThat(verdict.contradicts().isEmpty()).isNotEqualTo(isOfOneType(decision));
+    } else if (!state.inForce()) {
+      assertThat(state.contradicts().isEmpty()).isNotEqualTo(isOfOneType(decision));
     }
   }
 
@@ -386,10 +386,10 @@ final class DecisionsTest {
   }
 
   private DecisionState verdictOn(Decision decision) {
-    DecisionStore docket = new DecisionStore(resolver.at(DecisionStore.HOME).rows());
-    return Arrays.stream(docket.keysOn(decision.first()))
-        .mapToObj(docket::verdict)
-        .filter(verdict -> verdict.decision().equals(decision))
+    DecisionStore store = new DecisionStore(resolver.shardFor(DecisionStore.FIRST_KEY).rows());
+    return Arrays.stream(store.keysOn(decision.first()))
+        .mapToObj(store::state)
+        .filter(state -> state.decision().equals(decision))
         .findAny()
         .orElseThrow();
   }

@@ -59,15 +59,15 @@ final class EntityLimitTest {
   }
 
   private static long entitiesAfter(List<List<Mention>> epochs, InferenceSettings settings) {
-    EpochResolver distributor =
+    EpochResolver resolver =
         new EpochResolver(new InMemoryModelStore(), settings, TestPopulation.MODEL);
     ResolutionState resolution = ResolutionState.EMPTY;
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
       for (List<Mention> mentions : epochs) {
         FusingWorkers pipeline = new FusingWorkers(workers);
         resolution =
-            distributor
-                .advance(pipeline, resolution, TestPopulation.source(mentions), false)
+            resolver
+                .runEpoch(pipeline, resolution, TestPopulation.source(mentions), false)
                 .resolution();
         pipeline.flush();
         workers.endEpoch();

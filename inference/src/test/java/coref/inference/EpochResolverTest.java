@@ -100,24 +100,24 @@ final class EpochResolverTest {
       }
 
       @Override
-      public RefitDiskSpace roomForRefit() {
+      public RefitDiskSpace diskSpaceForRefit() {
         return RefitDiskSpace.NONE;
       }
     }
-    EpochResolver distributor =
+    EpochResolver resolver =
         new EpochResolver(new Cramped(new InMemoryModelStore()), InferenceSettings.STANDARD, null);
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 2)) {
       List<Mention> base = people.mentions("base", 11_000, 2500);
-      ResolutionState first = advance(distributor, workers, ResolutionState.EMPTY, base, false);
-      ResolutionState next = advance(distributor, workers, first, List.of(), true);
+      ResolutionState first = advance(resolver, workers, ResolutionState.EMPTY, base, false);
+      ResolutionState next = advance(resolver, workers, first, List.of(), true);
       assertThat(next.model()).isEqualTo(first.model());
       assertThat(next.settled()).isTrue();
 
       // A trial needs no room, so a model that is outgrown is still put to one.
-      next = advance(distributor, workers, next, people.mentions("a", 6000, 2500), false);
-      next = advance(distributor, workers, next, people.mentions("b", 6000, 2500), false);
+      next = advance(resolver, workers, next, people.mentions("a", 6000, 2500), false);
+      next = advance(resolver, workers, next, people.mentions("b", 6000, 2500), false);
       while (!next.settled()) {
-        next = advance(distributor, workers, next, List.of(), false);
+        next = advance(resolver, workers, next, List.of(), false);
       }
       assertThat(next.model().corpusSize()).isEqualTo(23_000);
       assertThat(next.model().version()).isEqualTo(first.model().version());
@@ -129,13 +129,12 @@ final class EpochResolverTest {
   @Timeout(value = 300, threadMode = SEPARATE_THREAD)
   void aRefitEndsUnderSteadyIngestThoughItsDistributorIsReplaced(boolean requested) {
     ModelStore models = new InMemoryModelStore();
-    EpochResolver distributor = new EpochResolver(models, InferenceSettings.STANDARD, null);
+    EpochResolver resolver = new EpochResolver(models, InferenceSettings.STANDARD, null);
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 2)) {
       ResolutionState now = ResolutionState.EMPTY;
       // The corpus doubles, though in no one epoch, unless the refit is asked for.
       for (int size : requested ? new int[] {11_000, 1} : new int[] {7000, 6000, 2000}) {
-        now =
-            advance(distributor, workers, now, people.mentions(size + "-", size, 2500), size == 1);
+        now = advance(resolver, workers, now, people.mentions(size + "-", size, 2500), size == 1);
       }
       assertThat(now.settled()).isFalse();
       EpochResolver successor = new EpochResolver(models, InferenceSettings.STANDARD, null);
@@ -195,13 +194,13 @@ final class EpochResolverTest {
   }
 
   private ResolutionState advance(
-      EpochResolver distributor,
+      EpochResolver resolver,
       InMemoryWorkers workers,
       ResolutionState from,
       List<Mention> sent,
       boolean refit) {
     FusingWorkers pipeline = new FusingWorkers(workers);
-    ResolutionState next = distributor.advance(pipeline, from, send(sent), refit).resolution();
+    ResolutionState next = resolver.runEpoch(pipeline, from, send(sent), refit).resolution();
     pipeline.flush();
     workers.endEpoch();
     return next;
@@ -271,13 +270,12 @@ final class EpochResolverTest {
 
   @Test
   void aThousandShardsReachTheScoreOfOneWorkerThatOwnsEverything() {
-    MentionInput source = send(people.mentions("m", 4000, 900));
+    MentionInput input = send(people.mentions("m", 4000, 900));
     InferenceSettings together =
         new InferenceSettings(0, SamplerSettings.STANDARD, PlacementStrategy.RANDOM, 0, 1, 0);
     try (InMemoryResolver one = new InMemoryResolver(1, 1, together, MODEL);
         InMemoryResolver many = new InMemoryResolver(1000, 2, InferenceSettings.STANDARD, MODEL)) {
-      assertThat(many.resolve(source).score())
-          .isGreaterThan(one.resolve(source).score() * 99 / 100);
+      assertThat(many.resolve(input).score()).isGreaterThan(one.resolve(input).score() * 99 / 100);
     }
   }
 
@@ -297,22 +295,22 @@ final class EpochResolverTest {
             public Counters run(Stage stage) {
               Set<Long> owned = ConcurrentHashMap.newKeySet();
               return local.run(
-                  (shard, mail, tally) -> {
-                    mail.byKey(
-                        MessageChannels.VISITS,
+                  (shard, exchange, counters) -> {
+                    exchange.forEachKey(
+                        MessageChannels.SUPER_ENTITY_MEMBERS,
                         SuperEntityMember::read,
                         (host, group) -> {
                           visits.addAndGet(group.size());
-                          assertThat(group).allMatch(visit -> owned.add(visit.entity()));
+                          assertThat(group).allMatch(member -> owned.add(member.entity()));
                         });
-                    stage.run(shard, mail, tally);
+                    stage.run(shard, exchange, counters);
                   });
             }
           };
       InferenceSettings settings =
           new InferenceSettings(seed, SamplerSettings.STANDARD, placement, 4, 1, Integer.MAX_VALUE);
       new EpochResolver(new InMemoryModelStore(), settings, MODEL)
-          .advance(
+          .runEpoch(
               new FusingWorkers(watched),
               ResolutionState.EMPTY,
               source(people.mentions("m", 3000, 500)),
@@ -360,15 +358,15 @@ final class EpochResolverTest {
       AtomicInteger most = new AtomicInteger();
       resolver.intercept(
           stage ->
-              (shard, mail, tally) -> {
-                mail.byKey(
+              (shard, exchange, counters) -> {
+                exchange.forEachKey(
                     MessageChannels.REVISIONS,
                     SummaryRevision::read,
                     (home, sent) -> {
-                      sent.removeIf(SummaryRevision::withdraws);
+                      sent.removeIf(SummaryRevision::isRemoval);
                       most.accumulateAndGet(sent.size(), Math::max);
                     });
-                stage.run(shard, mail, tally);
+                stage.run(shard, exchange, counters);
               });
       resolver.advance(send(revised), true);
       InvariantChecker.of(resolver, corpus);
@@ -431,7 +429,7 @@ final class EpochResolverTest {
         for (int from = 0; from < sent.size(); from += 3) {
           resolver.resolve(source(sent.subList(from, from + 3)));
         }
-        ShardLookup lookup = resolver.at(ShardLookup.keyOf("x"));
+        ShardLookup lookup = resolver.shardFor(ShardLookup.keyOf("x"));
         assertThat(lookup.mention(lookup.handleOf("x"))).isEqualTo(bodies.get(3));
         assertThat(resolver.resolution().conflicts()).isEqualTo(4);
         assertThat(resolver.conflicts())

@@ -43,7 +43,7 @@ public final class InvariantChecker {
         (handles, entity) -> {
           List<Mention> mentions =
               Arrays.stream(handles)
-                  .mapToObj(handle -> resolver.at(handle).mention(handle))
+                  .mapToObj(handle -> resolver.shardFor(handle).mention(handle))
                   .toList();
           for (Mention mention : mentions) {
             assertThat(mention).isEqualTo(expected.get(mention.id()));
@@ -54,16 +54,16 @@ public final class InvariantChecker {
               TestPopulation.score(resolver.model(), mentions)
                   + scoreOf(standing, entity, entityOf));
           checkAssignments(entity, resolver);
-          ShardLookup home = resolver.at(entity);
+          ShardLookup home = resolver.shardFor(entity);
           byte[] row = home.rows().get(home.tables().entities(), entity);
           StoredEntity stored = new StoredEntity(entity, row, resolver.model(), 0);
           assertThat(stored.summary().score())
-              .isEqualTo(UnpackedEntity.of(stored.parts(), resolver.model()).summary().score())
+              .isEqualTo(UnpackedEntity.of(stored.units(), resolver.model()).summary().score())
               .isEqualTo(scores.get(scores.size() - 1));
-          for (MoveUnit part : stored.parts()) {
-            for (long key : part.keys()) {
+          for (MoveUnit unit : stored.units()) {
+            for (long key : unit.keys()) {
               holders.computeIfAbsent(key, absent -> new HashSet<>()).add(entity);
-              mentionsOf.merge(key, part.size(), Long::sum);
+              mentionsOf.merge(key, unit.size(), Long::sum);
             }
           }
         });
@@ -88,19 +88,19 @@ public final class InvariantChecker {
 
   /** The entity that an id leads to. */
   public static long follow(long id, InMemoryResolver resolver) {
-    while (resolver.at(id).members(id) == null) {
-      id = resolver.at(id).successor(id);
+    while (resolver.shardFor(id).members(id) == null) {
+      id = resolver.shardFor(id).successor(id);
       assertThat(id).as("a retired id's successor").isNotEqualTo(EntityIds.NONE);
     }
     return id;
   }
 
   private static void checkAssignments(long entity, InMemoryResolver resolver) {
-    EntityMembers members = resolver.at(entity).members(entity);
-    assertThat(resolver.at(entity).successor(entity)).isEqualTo(EntityIds.NONE);
+    EntityMembers members = resolver.shardFor(entity).members(entity);
+    assertThat(resolver.shardFor(entity).successor(entity)).isEqualTo(EntityIds.NONE);
     checkAssignments(members.handles(), new Assignment(entity, EntityIds.NONE), resolver);
     for (EntityMembers.MemberPage page : members.pages()) {
-      long[] handles = resolver.at(page.id()).page(page.id());
+      long[] handles = resolver.shardFor(page.id()).page(page.id());
       assertThat(handles).hasSize(page.size());
       checkAssignments(handles, new Assignment(entity, page.id()), resolver);
     }
@@ -109,19 +109,19 @@ public final class InvariantChecker {
   private static void checkAssignments(
       long[] handles, Assignment expected, InMemoryResolver resolver) {
     for (long handle : handles) {
-      assertThat(resolver.at(handle).assignment(handle)).isEqualTo(expected);
+      assertThat(resolver.shardFor(handle).assignment(handle)).isEqualTo(expected);
     }
   }
 
   private static void checkBlock(
       long key, Set<Long> entities, long mentions, InMemoryResolver resolver) {
-    ShardLookup index = resolver.at(key);
+    ShardLookup index = resolver.shardFor(key);
     BlockingIndexRow block =
         BlockingIndexRow.of(index.rows().get(index.tables().keys(), key), List.of());
-    assertThat(block.holders()).isLessThanOrEqualTo(entities.size());
-    if (mentions <= BlockingIndexRow.CAP / 2) {
-      assertThat(block.holders()).as("of a block that was never full").isEqualTo(entities.size());
+    assertThat(block.size()).isLessThanOrEqualTo(entities.size());
+    if (mentions <= BlockingIndexRow.MAX_LISTED / 2) {
+      assertThat(block.size()).as("of a block that was never full").isEqualTo(entities.size());
     }
-    assertThat(block.listed()).allMatch(posting -> entities.contains(posting.entity()));
+    assertThat(block.listed()).allMatch(update -> entities.contains(update.entity()));
   }
 }

@@ -22,10 +22,10 @@ public final class CommonValues {
   /** Keeps the model bounded. A full list takes no new values. */
   private static final int MAX_VALUES = 100_000;
 
-  private final Long2LongMap bearers;
+  private final Long2LongMap entityCounts;
 
-  private CommonValues(Long2LongMap bearers) {
-    this.bearers = bearers;
+  private CommonValues(Long2LongMap entityCounts) {
+    this.entityCounts = entityCounts;
   }
 
   /** The hash under which a mention's name is listed. */
@@ -48,22 +48,22 @@ public final class CommonValues {
 
   /** These values and some more, each with the higher of its counts. */
   public CommonValues with(Map<Long, Long> more) {
-    Long2LongMap all = new Long2LongOpenHashMap(bearers);
+    Long2LongMap all = new Long2LongOpenHashMap(entityCounts);
     more.entrySet().stream()
         .sorted(
             Map.Entry.<Long, Long>comparingByValue(Comparator.reverseOrder())
                 .thenComparing(Map.Entry.comparingByKey()))
         .filter(value -> all.size() < MAX_VALUES || all.containsKey((long) value.getKey()))
         .forEachOrdered(value -> all.mergeLong(value.getKey(), value.getValue(), Math::max));
-    return all.equals(bearers) ? this : new CommonValues(all);
+    return all.equals(entityCounts) ? this : new CommonValues(all);
   }
 
   public CommonValues with(CommonValues other) {
-    return with(other.bearers);
+    return with(other.entityCounts);
   }
 
   public int size() {
-    return bearers.size();
+    return entityCounts.size();
   }
 
   /** Whether the mention is weighed differently under the other list. */
@@ -71,14 +71,14 @@ public final class CommonValues {
     Features features = Features.withoutFields(mention);
     boolean person = mention.type() == Mention.Type.PERSON;
     long name = nameOf(features, person);
-    return bearers.get(name) != other.bearers.get(name)
+    return entityCounts.get(name) != other.entityCounts.get(name)
         || ignoresIdentifier(features, person) != other.ignoresIdentifier(features, person);
   }
 
   boolean ignoresIdentifier(Features features, boolean person) {
     return features.identifier() != null
-        && !bearers.isEmpty()
-        && bearers.containsKey(identifierOf(features, person));
+        && !entityCounts.isEmpty()
+        && entityCounts.containsKey(identifierOf(features, person));
   }
 
   /**
@@ -86,15 +86,19 @@ public final class CommonValues {
    *
    * @param unique in nats: the weight of a value that one entity alone has
    */
-  WeightedValue limit(WeightedValue name, Features features, boolean person, double unique) {
-    long count = bearers.isEmpty() ? 0 : bearers.get(nameOf(features, person));
+  WeightedValue capWeight(WeightedValue name, Features features, boolean person, double unique) {
+    long count = entityCounts.isEmpty() ? 0 : entityCounts.get(nameOf(features, person));
     return count == 0 ? name : name.atMost(unique - StrictMath.log((double) count));
   }
 
   /** How many; then each hash and its count, by ascending hash. */
   void writeTo(ByteWriter out) {
-    out.varint(bearers.size());
-    bearers.keySet().longStream().sorted().forEach(v -> out.fixed64(v).varint(bearers.get(v)));
+    out.varint(entityCounts.size());
+    entityCounts
+        .keySet()
+        .longStream()
+        .sorted()
+        .forEach(v -> out.fixed64(v).varint(entityCounts.get(v)));
   }
 
   static CommonValues read(ByteReader in) {

@@ -56,8 +56,10 @@ public record Decision(Kind kind, String first, String second) {
     return mention.equals(first) ? second : first;
   }
 
-  /** What the {@linkplain Summary#tie summary} of one of its two mentions carries of it. */
-  public long tie(String mention) {
+  /**
+   * What the {@linkplain Summary#withConstraints summary} of one of its two mentions carries of it.
+   */
+  public long constraintEnd(String mention) {
     long pair = Hashes.of(Hashes.of(first), Hashes.of(second));
     return ConstraintFactor.end(pair, kind == Kind.SAME, mention.equals(first));
   }

@@ -28,10 +28,10 @@ public final class Model {
   private static final int FORMAT = 28;
 
   /** More rounds change little, and let relatives pass for noise. */
-  private static final int ROUNDS = 4;
+  private static final int MAX_EM_ITERATIONS = 4;
 
   /** How many mentions all rounds together may resolve. A small sample needs more rounds. */
-  private static final int SEARCHED = 40_000;
+  private static final int MAX_CLUSTERED_MENTIONS = 40_000;
 
   /** Finds a partition with a high score. Fitting calls it between estimates. */
   public interface Clusterer {
@@ -63,16 +63,16 @@ public final class Model {
   }
 
   /** Fits to a corpus that is taken for one source's. */
-  public static Model fit(TrainingSample sample, Clusterer search) {
-    return fit(new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)), search);
+  public static Model fit(TrainingSample sample, Clusterer clusterer) {
+    return fit(new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)), clusterer);
   }
 
   /**
    * Fits without labels, each source as if it were alone. The same sample gives the same bytes, on
    * any JVM.
    */
-  public static Model fit(TrainingSampleBySource sample, Clusterer search) {
-    List<Model> alone = sample.samples().stream().map(own -> fitAlone(own, search)).toList();
+  public static Model fit(TrainingSampleBySource sample, Clusterer clusterer) {
+    List<Model> alone = sample.samples().stream().map(own -> fitOneSource(own, clusterer)).toList();
     SourceClassifier sources = sample.sources();
     return new Model(
         alone.stream().mapToLong(Model::corpusSize).sum(),
@@ -91,18 +91,18 @@ public final class Model {
   }
 
   /** Hard EM: resolves the sample, estimates the weights as if that were true, and repeats. */
-  private static Model fitAlone(TrainingSample sample, Clusterer search) {
+  private static Model fitOneSource(TrainingSample sample, Clusterer clusterer) {
     WeightEstimator persons = sample.fit(Mention.Type.PERSON);
     WeightEstimator companies = sample.fit(Mention.Type.COMPANY);
-    Model model = ofOneSource(sample, persons.guess(), companies.guess());
+    Model model = ofOneSource(sample, persons.initialWeights(), companies.initialWeights());
     int sampled = persons.observations().size() + companies.observations().size();
-    int rounds = Math.max(1, Math.min(ROUNDS, SEARCHED / (sampled + 1)));
+    int rounds = Math.max(1, Math.min(MAX_EM_ITERATIONS, MAX_CLUSTERED_MENTIONS / (sampled + 1)));
     for (int round = 0; round < rounds; round++) {
       model =
           ofOneSource(
               sample,
-              persons.estimate(model.resolve(persons, model.persons, search)),
-              companies.estimate(model.resolve(companies, model.companies, search)));
+              persons.estimate(model.resolve(persons, model.persons, clusterer)),
+              companies.estimate(model.resolve(companies, model.companies, clusterer)));
     }
     return ofOneSource(
         sample, sample.refine(model.persons.get(0)), sample.refine(model.companies.get(0)));
@@ -117,20 +117,20 @@ public final class Model {
         CommonValues.NONE);
   }
 
-  private int[] resolve(WeightEstimator fit, List<Weights> weights, Clusterer search) {
+  private int[] resolve(WeightEstimator fit, List<Weights> weights, Clusterer clusterer) {
     List<Summary> mentions =
         fit.observations().stream()
             .map(SampledMention::features)
             .map(features -> Summary.of(features, weights, 0, common))
             .toList();
-    return mentions.isEmpty() ? new int[0] : search.partition(this, mentions);
+    return mentions.isEmpty() ? new int[0] : clusterer.partition(this, mentions);
   }
 
   /** The summary of one mention, with its keys. */
   public Summary summarize(Mention mention) {
     Summary summary =
         Summary.of(Features.of(mention), weights(mention.type()), sources.of(mention), common);
-    return mention.isPlaceholder() ? summary.blanked() : summary;
+    return mention.isPlaceholder() ? summary.asPlaceholder() : summary;
   }
 
   /**
@@ -151,7 +151,7 @@ public final class Model {
    */
   public long fittedOf(int kind) {
     Weights source = weights(Mention.Type.values()[kind % 2]).get(kind / 2);
-    return (long) StrictMath.exp(source.rarities().get(IdfKeys.MENTIONS, 0));
+    return (long) StrictMath.exp(source.idfTable().get(IdfKeys.MENTIONS, 0));
   }
 
   /** Those of the mention's type and source. */

@@ -36,17 +36,17 @@ import java.util.Map;
  */
 public final class Summary {
   /** The gain of joining a person and a company: far below any other, and safe to add to. */
-  private static final long NEVER = Long.MIN_VALUE / 1024;
+  private static final long FORBIDDEN_GAIN = Long.MIN_VALUE / 1024;
 
-  private static final int TRAITS = SingleValuedField.ALL.size();
-  private static final int DOCUMENTED = 2 << TRAITS;
-  private static final int TIED = 4 << TRAITS;
-  private static final int WITH_TOPICS = 8 << TRAITS;
+  private static final int FIELDS = SingleValuedField.ALL.size();
+  private static final int HAS_DOCUMENTS = 2 << FIELDS;
+  private static final int HAS_CONSTRAINTS = 4 << FIELDS;
+  private static final int HAS_TOPICS = 8 << FIELDS;
 
   /** By trait; null where no mention ever gave one. */
-  private final SingleValuedFactor[] slots = new SingleValuedFactor[TRAITS];
+  private final SingleValuedFactor[] singleValued = new SingleValuedFactor[FIELDS];
 
-  private final MultiValuedFactor circumstances;
+  private final MultiValuedFactor multiValued;
 
   /** Those of the mentions' type and commonest source; null before the first mention. */
   private Weights weights;
@@ -55,7 +55,7 @@ public final class Summary {
   private SourcePriorFactor sources;
 
   /** Null unless an analyst has decided on one of the mentions. */
-  private ConstraintFactor ties;
+  private ConstraintFactor constraints;
 
   /** Null unless one of the mentions is in a document that counts. */
   private DocumentFactor documents;
@@ -70,35 +70,35 @@ public final class Summary {
     this(null, 0, new MultiValuedFactor());
   }
 
-  private Summary(Weights weights, long size, MultiValuedFactor circumstances) {
+  private Summary(Weights weights, long size, MultiValuedFactor multiValued) {
     this.weights = weights;
     this.size = size;
-    this.circumstances = circumstances;
+    this.multiValued = multiValued;
   }
 
   static Summary of(Features features, List<Weights> bySource, int source, CommonValues common) {
     Weights weights = bySource.get(source);
     WeightedValue name =
-        common.limit(
+        common.capWeight(
             ValueWeighting.of(SingleValuedField.NAME, features, weights),
             features,
             weights.person(),
-            weights.unique());
+            weights.uniqueIdf());
     Summary summary =
         new Summary(
             weights,
             1,
             TokenWeighting.of(features.fields(), weights.ambiguity(name), weights, bySource));
     summary.sources = bySource.size() == 1 ? null : SourcePriorFactor.of(bySource, source, name);
-    for (SingleValuedField trait : SingleValuedField.ALL) {
+    for (SingleValuedField field : SingleValuedField.ALL) {
       WeightedValue value =
-          trait == SingleValuedField.NAME ? name : ValueWeighting.of(trait, features, weights);
+          field == SingleValuedField.NAME ? name : ValueWeighting.of(field, features, weights);
       boolean ignored =
-          trait == SingleValuedField.IDENTIFIER
+          field == SingleValuedField.IDENTIFIER
               && common.ignoresIdentifier(features, weights.person());
       if (value != null && !ignored) {
-        summary.slots[trait.ordinal()] =
-            new SingleValuedFactor(weights.noise().get(trait.ordinal()), value);
+        summary.singleValued[field.ordinal()] =
+            new SingleValuedFactor(weights.disagreementCosts().get(field.ordinal()), value);
       }
     }
     summary.topics = TfIdfVector.of(features, name, weights);
@@ -110,19 +110,22 @@ public final class Summary {
    * Takes a {@linkplain coref.model.mentions.Mention#placeholder placeholder}'s name away, and with
    * it all keys.
    */
-  Summary blanked() {
-    Arrays.fill(slots, null);
+  Summary asPlaceholder() {
+    Arrays.fill(singleValued, null);
     return this;
   }
 
   /** Whether it is of a placeholder, and so has not even a name. */
-  public boolean isBlank() {
+  public boolean isPlaceholder() {
     return !has(SingleValuedField.NAME.ordinal());
   }
 
-  /** Gives a single mention the {@linkplain Decision#tie ties} of its decisions. Returns this. */
-  public Summary tie(long[] ends) {
-    ties = ends.length == 0 ? null : ConstraintFactor.of(ends);
+  /**
+   * Gives a single mention the {@linkplain Decision#constraintEnd ties} of its decisions. Returns
+   * this.
+   */
+  public Summary withConstraints(long[] ends) {
+    constraints = ends.length == 0 ? null : ConstraintFactor.of(ends);
     return this;
   }
 
@@ -140,41 +143,41 @@ public final class Summary {
   public Map<String, Long> terms() {
     Map<String, Long> terms = new LinkedHashMap<>();
     terms.put("prior", prior(size, sources));
-    for (SingleValuedField trait : SingleValuedField.ALL) {
-      terms.put(trait.label(), has(trait.ordinal()) ? slots[trait.ordinal()].score() : 0);
+    for (SingleValuedField field : SingleValuedField.ALL) {
+      terms.put(field.label(), has(field.ordinal()) ? singleValued[field.ordinal()].score() : 0);
     }
-    terms.put("attributes_and_context", circumstances.shared());
-    terms.put("spread", circumstances.spread());
-    terms.put("topics", topical());
-    terms.put("documents", documented());
-    terms.put("decisions", decided());
+    terms.put("attributes_and_context", multiValued.shared());
+    terms.put("spread", multiValued.spread());
+    terms.put("topics", topicScore());
+    terms.put("documents", documentScore());
+    terms.put("decisions", constraintScore());
     return terms;
   }
 
   /** The weight of its name, birth date and identifier: how well it can be told from a relative. */
-  public int telling() {
+  public int distinctiveness() {
     double nats = 0;
-    for (SingleValuedFactor slot : slots) {
-      nats += slot == null || slot.leader() == null ? 0 : slot.leader().nats();
+    for (SingleValuedFactor factor : singleValued) {
+      nats += factor == null || factor.topValue() == null ? 0 : factor.topValue().nats();
     }
     return (int) (nats * FixedPoint.NAT);
   }
 
   /** How many values of the mentions' traits rival the entity's commonest. Takes constant time. */
-  public long dissent() {
+  public long conflictingMentions() {
     long dissent = 0;
-    for (SingleValuedFactor slot : slots) {
-      dissent += slot == null ? 0 : slot.dissent();
+    for (SingleValuedFactor factor : singleValued) {
+      dissent += factor == null ? 0 : factor.conflictingMentions();
     }
     return dissent;
   }
 
   /** How many distinct values rival the commonest, without their own variants. Costs the values. */
-  public long rivals() {
+  public long conflictingValues() {
     long[] rivals = {0};
-    for (SingleValuedFactor slot : slots) {
-      if (slot != null && slot.dissent() > 0) {
-        slot.forEachRelation(relation -> rivals[0] += relation.isRivalry() ? 1 : 0);
+    for (SingleValuedFactor factor : singleValued) {
+      if (factor != null && factor.conflictingMentions() > 0) {
+        factor.forEachLevel(level -> rivals[0] += level.isTypicalOfRelatives() ? 1 : 0);
       }
     }
     return rivals[0];
@@ -187,7 +190,7 @@ public final class Summary {
     if (size == 0) {
       weights = other.weights;
       sources = null;
-      Arrays.fill(slots, null);
+      Arrays.fill(singleValued, null);
       documents = null;
       topics = null;
     } else if (!sameType(other)) {
@@ -206,7 +209,7 @@ public final class Summary {
     if (other.size > size) {
       return other.gain(this);
     }
-    return sameType(other) ? scoreWith(other, 1) - score - other.score : NEVER;
+    return sameType(other) ? scoreWith(other, 1) - score - other.score : FORBIDDEN_GAIN;
   }
 
   /**
@@ -218,10 +221,10 @@ public final class Summary {
     if (other.size > size) {
       return other.gainAbove(this, floor);
     }
-    if (other.size == 0 || !sameType(other) || (ties != null && other.ties != null)) {
+    if (other.size == 0 || !sameType(other) || (constraints != null && other.constraints != null)) {
       return gain(other);
     }
-    if (!isAlike(other)) {
+    if (!hasSameMainSource(other)) {
       return gain(other);
     }
     long gain =
@@ -229,32 +232,35 @@ public final class Summary {
             - prior(size, sources)
             - prior(other.size, other.sources);
     gain +=
-        circumstances.scoreWith(other.circumstances, 1)
-            - circumstances.score()
-            - other.circumstances.score();
-    gain += topicalWith(other, 1) - topical() - other.topical();
-    gain += documentedWith(other, 1) - documented() - other.documented();
+        multiValued.scoreWith(other.multiValued, 1)
+            - multiValued.score()
+            - other.multiValued.score();
+    gain += topicScoreWith(other, 1) - topicScore() - other.topicScore();
+    gain += documentScoreWith(other, 1) - documentScore() - other.documentScore();
     long hope = gain;
-    for (int t = 0; t < TRAITS; t++) {
-      hope += has(t) && other.has(t) ? slots[t].gainAtBest(other.slots[t]) : 0;
+    for (int t = 0; t < FIELDS; t++) {
+      hope += has(t) && other.has(t) ? singleValued[t].maxGain(other.singleValued[t]) : 0;
     }
     // The name is the dearest to compare, and so the last.
-    for (int t = TRAITS - 1; t >= 0 && hope >= floor; t--) {
-      hope -= has(t) && other.has(t) ? slots[t].lossByRivalry(other.slots[t]) : 0;
+    for (int t = FIELDS - 1; t >= 0 && hope >= floor; t--) {
+      hope -= has(t) && other.has(t) ? singleValued[t].lossByConflict(other.singleValued[t]) : 0;
     }
     if (hope < floor) {
       return hope;
     }
-    for (int t = 0; t < TRAITS; t++) {
+    for (int t = 0; t < FIELDS; t++) {
       if (has(t) && other.has(t)) {
-        gain += slots[t].scoreWith(other.slots[t], 1) - slots[t].score() - other.slots[t].score();
+        gain +=
+            singleValued[t].scoreWith(other.singleValued[t], 1)
+                - singleValued[t].score()
+                - other.singleValued[t].score();
       }
     }
     return gain;
   }
 
   /** f(this) - f(this - part) - f(part), for a subset. Changes neither; costs the part. */
-  public long hold(Summary part) {
+  public long gainOfSubset(Summary part) {
     return score - scoreWith(part, -1) - part.score;
   }
 
@@ -262,10 +268,10 @@ public final class Summary {
     size += sign * other.size;
     sources = sourcesWith(other, sign);
     if (sources != null) {
-      weights = sources.commonest();
-      Arrays.setAll(slots, t -> has(t) ? slotUnder(weights, t) : null);
+      weights = sources.mainSource();
+      Arrays.setAll(singleValued, t -> has(t) ? factorUnder(weights, t) : null);
     }
-    circumstances.add(other.circumstances, sign);
+    multiValued.add(other.multiValued, sign);
     if (other.topics != null) {
       topics = topics == null ? new TopicFactor() : topics;
       topics.add(other.topics, sign);
@@ -274,25 +280,30 @@ public final class Summary {
       documents = documents == null ? new DocumentFactor() : documents;
       documents.add(other.documents, sign);
     }
-    if (other.ties != null) {
-      ties = ties == null ? new ConstraintFactor() : ties;
-      ties.add(other.ties, sign);
+    if (other.constraints != null) {
+      constraints = constraints == null ? new ConstraintFactor() : constraints;
+      constraints.add(other.constraints, sign);
     }
-    for (int t = 0; t < TRAITS; t++) {
+    for (int t = 0; t < FIELDS; t++) {
       if (other.has(t)) {
-        if (slots[t] == null) {
-          slots[t] = new SingleValuedFactor(weights.noise().get(t));
+        if (singleValued[t] == null) {
+          singleValued[t] = new SingleValuedFactor(weights.disagreementCosts().get(t));
         }
-        slots[t].add(has(t) ? other.slots[t] : other.slotUnder(weights, t), sign);
+        singleValued[t].add(has(t) ? other.singleValued[t] : other.factorUnder(weights, t), sign);
       }
     }
     addUpScore();
   }
 
   private void addUpScore() {
-    score = prior(size, sources) + circumstances.score() + topical() + documented() + decided();
-    for (SingleValuedFactor slot : slots) {
-      score += slot == null ? 0 : slot.score();
+    score =
+        prior(size, sources)
+            + multiValued.score()
+            + topicScore()
+            + documentScore()
+            + constraintScore();
+    for (SingleValuedFactor factor : singleValued) {
+      score += factor == null ? 0 : factor.score();
     }
   }
 
@@ -302,46 +313,46 @@ public final class Summary {
       return 0;
     }
     SourcePriorFactor mixed = sourcesWith(other, sign);
-    Weights commonest = mixed == null ? weights : mixed.commonest();
-    long sum = prior(mentions, mixed) + circumstances.scoreWith(other.circumstances, sign);
-    sum += topicalWith(other, sign) + documentedWith(other, sign);
+    Weights commonest = mixed == null ? weights : mixed.mainSource();
+    long sum = prior(mentions, mixed) + multiValued.scoreWith(other.multiValued, sign);
+    sum += topicScoreWith(other, sign) + documentScoreWith(other, sign);
     sum +=
-        ties == null || other.ties == null
-            ? decided() + other.decided()
-            : ties.scoreWith(other.ties, sign);
-    for (int t = 0; t < TRAITS; t++) {
+        constraints == null || other.constraints == null
+            ? constraintScore() + other.constraintScore()
+            : constraints.scoreWith(other.constraints, sign);
+    for (int t = 0; t < FIELDS; t++) {
       if (has(t)) {
-        SingleValuedFactor slot = mixed == null ? slots[t] : slotUnder(commonest, t);
-        sum += other.has(t) ? slot.scoreWith(other.slots[t], sign) : slot.score();
+        SingleValuedFactor factor = mixed == null ? singleValued[t] : factorUnder(commonest, t);
+        sum += other.has(t) ? factor.scoreWith(other.singleValued[t], sign) : factor.score();
       } else if (other.has(t)) {
-        sum += (mixed == null ? other.slots[t] : other.slotUnder(commonest, t)).score();
+        sum += (mixed == null ? other.singleValued[t] : other.factorUnder(commonest, t)).score();
       }
     }
     return sum;
   }
 
-  private long topical() {
+  private long topicScore() {
     return topics == null ? 0 : topics.score();
   }
 
-  private long topicalWith(Summary other, int sign) {
+  private long topicScoreWith(Summary other, int sign) {
     return topics == null || other.topics == null
-        ? topical() + other.topical()
+        ? topicScore() + other.topicScore()
         : topics.scoreWith(other.topics, sign);
   }
 
-  private long documented() {
+  private long documentScore() {
     return documents == null ? 0 : documents.score();
   }
 
-  private long documentedWith(Summary other, int sign) {
+  private long documentScoreWith(Summary other, int sign) {
     return documents == null || other.documents == null
-        ? documented() + other.documented()
+        ? documentScore() + other.documentScore()
         : documents.scoreWith(other.documents, sign);
   }
 
-  private long decided() {
-    return ties == null ? 0 : ties.score();
+  private long constraintScore() {
+    return constraints == null ? 0 : constraints.score();
   }
 
   private long prior(long mentions, SourcePriorFactor of) {
@@ -355,18 +366,18 @@ public final class Summary {
     return sources.with(other.sources, sign);
   }
 
-  private SingleValuedFactor slotUnder(Weights source, int trait) {
-    return slots[trait].under(source.noise().get(trait));
+  private SingleValuedFactor factorUnder(Weights source, int trait) {
+    return singleValued[trait].withCosts(source.disagreementCosts().get(trait));
   }
 
   /** Whether both have one commonest source. Their sum then has it too. */
   @SuppressWarnings("ReferenceEquality") // A model has each of its weights once.
-  private boolean isAlike(Summary other) {
+  private boolean hasSameMainSource(Summary other) {
     return sources == null || weights == other.weights;
   }
 
   private boolean has(int trait) {
-    return slots[trait] != null && !slots[trait].isEmpty();
+    return singleValued[trait] != null && !singleValued[trait].isEmpty();
   }
 
   private boolean sameType(Summary other) {
@@ -378,11 +389,11 @@ public final class Summary {
    * its entity, and with few others. Mentions of different types share none.
    */
   public long[] keys() {
-    if (isBlank()) {
+    if (isPlaceholder()) {
       return new long[0];
     }
     long[] keys = keySource().all();
-    return documents == null ? keys : documents.addKey(keys, leader(SingleValuedField.NAME));
+    return documents == null ? keys : documents.addKey(keys, topValue(SingleValuedField.NAME));
   }
 
   /** Of a single mention: the hash of its name, alike for the usual ways to write one name. */
@@ -391,13 +402,13 @@ public final class Summary {
   }
 
   /** Of a single mention: a hash that divides the mentions of a very common name, by entity. */
-  public long furtherKey() {
-    return keySource().furtherKey();
+  public long secondaryKey() {
+    return keySource().secondaryKey();
   }
 
   /** Of a mention or a few: keys that the index has no room for, since many may hold them. */
   public long[] coarseKeys() {
-    return isBlank() ? new long[0] : keySource().coarse();
+    return isPlaceholder() ? new long[0] : keySource().coarse();
   }
 
   /** Hashes of its name, birth date and heaviest values: what tells it from others with its key. */
@@ -408,23 +419,23 @@ public final class Summary {
   /** Its {@link EntitySignature}. */
   public int signature() {
     return EntitySignature.of(
-        slots[SingleValuedField.NAME.ordinal()],
-        slots[SingleValuedField.BIRTH_DATE.ordinal()],
-        slots[SingleValuedField.IDENTIFIER.ordinal()]);
+        singleValued[SingleValuedField.NAME.ordinal()],
+        singleValued[SingleValuedField.BIRTH_DATE.ordinal()],
+        singleValued[SingleValuedField.IDENTIFIER.ordinal()]);
   }
 
   private BlockingKeys keySource() {
     return new BlockingKeys(
         weights,
-        leader(SingleValuedField.NAME),
-        leader(SingleValuedField.BIRTH_DATE),
-        leader(SingleValuedField.IDENTIFIER),
-        circumstances,
+        topValue(SingleValuedField.NAME),
+        topValue(SingleValuedField.BIRTH_DATE),
+        topValue(SingleValuedField.IDENTIFIER),
+        multiValued,
         topics);
   }
 
-  private WeightedValue leader(SingleValuedField trait) {
-    return has(trait.ordinal()) ? slots[trait.ordinal()].leader() : null;
+  private WeightedValue topValue(SingleValuedField field) {
+    return has(field.ordinal()) ? singleValued[field.ordinal()].topValue() : null;
   }
 
   /**
@@ -440,12 +451,12 @@ public final class Summary {
    * Writes a subset in about a quarter of the bytes, by referring to this summary's values. This
    * one must have been written since it last changed.
    */
-  public void writePart(Summary part, ByteWriter out) {
+  public void writeSubset(Summary part, ByteWriter out) {
     part.writeTo(out, this);
   }
 
-  /** Reads what {@link #writePart} wrote. This must not have changed since it was read itself. */
-  public Summary readPart(ByteReader in) {
+  /** Reads what {@link #writeSubset} wrote. This must not have changed since it was read itself. */
+  public Summary readSubset(ByteReader in) {
     List<Weights> bySource =
         sources == null ? Collections.singletonList(weights) : sources.weights();
     return read(in, bySource, bySource, this);
@@ -457,16 +468,16 @@ public final class Summary {
       return;
     }
     int flags = weights.person() ? 1 : 0;
-    for (int t = 0; t < TRAITS; t++) {
+    for (int t = 0; t < FIELDS; t++) {
       flags |= has(t) ? 2 << t : 0;
     }
     boolean documented = documents != null && !documents.isEmpty();
     boolean topical = topics != null && !topics.isEmpty();
-    flags |= topical ? WITH_TOPICS : 0;
-    flags |= documented ? DOCUMENTED : 0;
-    boolean tied = ties != null && !ties.isEmpty();
-    circumstances.writeTo(
-        out.varint(flags | (tied ? TIED : 0)), whole == null ? null : whole.circumstances);
+    flags |= topical ? HAS_TOPICS : 0;
+    flags |= documented ? HAS_DOCUMENTS : 0;
+    boolean tied = constraints != null && !constraints.isEmpty();
+    multiValued.writeTo(
+        out.varint(flags | (tied ? HAS_CONSTRAINTS : 0)), whole == null ? null : whole.multiValued);
     if (sources != null) {
       sources.writeTo(out);
     }
@@ -477,11 +488,11 @@ public final class Summary {
       documents.writeTo(out, whole == null ? null : whole.documents);
     }
     if (tied) {
-      ties.writeTo(out);
+      constraints.writeTo(out);
     }
-    for (int t = 0; t < TRAITS; t++) {
+    for (int t = 0; t < FIELDS; t++) {
       if (has(t)) {
-        slots[t].writeTo(out, size == 1, whole == null ? null : whole.slots[t]);
+        singleValued[t].writeTo(out, size == 1, whole == null ? null : whole.singleValued[t]);
       }
     }
   }
@@ -494,25 +505,28 @@ public final class Summary {
     }
     int flags = in.count();
     List<Weights> bySource = (flags & 1) == 1 ? persons : companies;
-    MultiValuedFactor circumstances =
-        MultiValuedFactor.read(in, size, whole == null ? null : whole.circumstances);
+    MultiValuedFactor multiValued =
+        MultiValuedFactor.read(in, size, whole == null ? null : whole.multiValued);
     SourcePriorFactor sources =
         bySource.size() == 1 ? null : SourcePriorFactor.read(in, size, bySource);
-    Weights weights = sources == null ? bySource.get(0) : sources.commonest();
-    Summary summary = new Summary(weights, size, circumstances);
+    Weights weights = sources == null ? bySource.get(0) : sources.mainSource();
+    Summary summary = new Summary(weights, size, multiValued);
     summary.sources = sources;
-    if ((flags & WITH_TOPICS) != 0) {
+    if ((flags & HAS_TOPICS) != 0) {
       summary.topics = TopicFactor.read(in, whole == null ? null : whole.topics);
     }
-    if ((flags & DOCUMENTED) != 0) {
+    if ((flags & HAS_DOCUMENTS) != 0) {
       summary.documents = DocumentFactor.read(in, whole == null ? null : whole.documents);
     }
-    summary.ties = (flags & TIED) == 0 ? null : ConstraintFactor.of(in.longs());
-    for (int t = 0; t < TRAITS; t++) {
+    summary.constraints = (flags & HAS_CONSTRAINTS) == 0 ? null : ConstraintFactor.of(in.longs());
+    for (int t = 0; t < FIELDS; t++) {
       if ((flags & 2 << t) != 0) {
-        summary.slots[t] =
+        summary.singleValued[t] =
             SingleValuedFactor.read(
-                in, weights.noise().get(t), size == 1, whole == null ? null : whole.slots[t]);
+                in,
+                weights.disagreementCosts().get(t),
+                size == 1,
+                whole == null ? null : whole.singleValued[t]);
       }
     }
     summary.addUpScore();

@@ -31,21 +31,21 @@ import java.util.function.Supplier;
  */
 public final class TrainingSample {
   private static final int UNIFORM = 40_000;
-  private static final int BY_CLAN = 15_000;
-  private static final int PER_CLAN = 400;
+  private static final int BY_SURNAME_BLOCK = 15_000;
+  private static final int PER_SURNAME_BLOCK = 400;
   private static final int BY_PERSON = 80_000;
 
   /** If one mention in so many is drawn, an unlisted word may have a hundred mentions. */
-  private static final int THIN = 50;
+  private static final int SPARSE_RATIO = 50;
 
   /** Larger mentions are counted but not kept, so that the sample's bytes are bounded too. */
-  private static final int MOST_BYTES = 1 << 13;
+  private static final int MAX_BYTES = 1 << 13;
 
-  private static final int MOST_CONTEXT = 2500;
+  private static final int MAX_CONTEXT = 2500;
 
   private final long[] offered = new long[Mention.Type.values().length];
   private final GroupReservoir uniform;
-  private final GroupReservoir clans;
+  private final GroupReservoir surnameBlocks;
   private final NameVariantSample variants;
   private WordCounts words = new WordCounts();
 
@@ -55,8 +55,9 @@ public final class TrainingSample {
    */
   public TrainingSample(int parts) {
     uniform = new GroupReservoir(share(UNIFORM, parts), 1);
-    clans = new GroupReservoir(share(BY_CLAN, parts), share(PER_CLAN, parts));
-    variants = new NameVariantSample(share(BY_PERSON, parts), share(PER_CLAN, parts));
+    surnameBlocks =
+        new GroupReservoir(share(BY_SURNAME_BLOCK, parts), share(PER_SURNAME_BLOCK, parts));
+    variants = new NameVariantSample(share(BY_PERSON, parts), share(PER_SURNAME_BLOCK, parts));
   }
 
   /** With room for chance, so that the parts nearly always hold all that the whole would. */
@@ -84,22 +85,24 @@ public final class TrainingSample {
     if (mention.type() == Mention.Type.PERSON) {
       variants.offer(whole.get(), name.words());
     }
-    if (uniform.wants(id) || clans.wants(clan)) {
+    if (uniform.wants(id) || surnameBlocks.wants(clan)) {
       ByteWriter out = new ByteWriter(512);
       trimmed(whole.get()).writeTo(out);
-      if (out.size() <= MOST_BYTES) {
+      if (out.size() <= MAX_BYTES) {
         byte[] bytes = out.toBytes();
         uniform.offer(id, 0, bytes);
         // A clan that is too large keeps whole names, so that its entities stay whole.
         long words =
-            WordNormalizer.sound(name.words().get(0) + name.words().get(name.words().size() - 1));
-        clans.offer(clan, Hashes.of(clan, words) << 32 | id >>> 32, bytes);
+            WordNormalizer.phoneticCode(
+                name.words().get(0) + name.words().get(name.words().size() - 1));
+        surnameBlocks.offer(clan, Hashes.of(clan, words) << 32 | id >>> 32, bytes);
       }
     }
   }
 
   private static long clanOf(Mention.Type type, ParsedName name) {
-    return Hashes.of(type.ordinal(), WordNormalizer.sound(name.clan(type == Mention.Type.PERSON)));
+    return Hashes.of(
+        type.ordinal(), WordNormalizer.phoneticCode(name.surname(type == Mention.Type.PERSON)));
   }
 
   /** Whether a sample with this {@link #clanLimit} wants the mention's clan. */
@@ -109,14 +112,14 @@ public final class TrainingSample {
 
   /** It takes no clan with this hash or a higher one, whatever more is offered. */
   public long clanLimit() {
-    return clans.limit();
+    return surnameBlocks.limit();
   }
 
   /** Only what the features are read from. */
   private static Mention trimmed(Mention mention) {
     String context = mention.context();
-    if (context != null && context.length() > MOST_CONTEXT) {
-      context = context.substring(0, MOST_CONTEXT);
+    if (context != null && context.length() > MAX_CONTEXT) {
+      context = context.substring(0, MAX_CONTEXT);
     }
     return new Mention(
         mention.id(), mention.doc(), mention.type(), mention.name(), mention.attrs(), context);
@@ -129,7 +132,7 @@ public final class TrainingSample {
       offered[type] += in.varint();
     }
     uniform.merge(in);
-    clans.merge(in);
+    surnameBlocks.merge(in);
     variants.merge(in);
   }
 
@@ -139,7 +142,7 @@ public final class TrainingSample {
       out.varint(count);
     }
     uniform.writeTo(out);
-    clans.writeTo(out);
+    surnameBlocks.writeTo(out);
     variants.writeTo(out);
     return out.toBytes();
   }
@@ -154,8 +157,8 @@ public final class TrainingSample {
   }
 
   /** Whether it is so small a share of the corpus that {@link WordCounts} would tell more. */
-  public boolean isThin() {
-    return offered() > THIN * UNIFORM;
+  public boolean isSparse() {
+    return offered() > SPARSE_RATIO * UNIFORM;
   }
 
   /** Gives it the counts of the whole corpus. */
@@ -177,19 +180,19 @@ public final class TrainingSample {
   }
 
   /** The mentions of the clans that it holds. Among them, namesakes crowd as in the corpus. */
-  public List<Mention> clans(Mention.Type type) {
-    return List.copyOf(new TreeMap<>(mentions(clans, type)).values());
+  public List<Mention> surnameBlocks(Mention.Type type) {
+    return List.copyOf(new TreeMap<>(mentions(surnameBlocks, type)).values());
   }
 
   /** The mentions that were drawn uniformly. */
-  public List<Mention> drawn() {
+  public List<Mention> uniformMentions() {
     return uniform.items().stream().map(bytes -> Mention.readFrom(new ByteReader(bytes))).toList();
   }
 
   /** The sources that it shows. */
   public SourceClassifier sources() {
     Map<Long, Mention> all = new TreeMap<>();
-    for (GroupReservoir reservoir : List.of(uniform, clans)) {
+    for (GroupReservoir reservoir : List.of(uniform, surnameBlocks)) {
       for (byte[] bytes : reservoir.items()) {
         Mention mention = Mention.readFrom(new ByteReader(bytes));
         all.put(Hashes.of(mention.id()), mention);
@@ -201,7 +204,7 @@ public final class TrainingSample {
   /** The fit of one type's weights to this sample. */
   WeightEstimator fit(Mention.Type type) {
     Map<Long, Mention> drawn = mentions(uniform, type);
-    Map<Long, Mention> byClan = mentions(clans, type);
+    Map<Long, Mention> byClan = mentions(surnameBlocks, type);
     Map<Long, Mention> all = new TreeMap<>(drawn);
     all.putAll(byClan);
     List<SampledMention> observations = new ArrayList<>();
@@ -211,7 +214,7 @@ public final class TrainingSample {
                 new SampledMention(
                     Features.of(mention),
                     drawn.containsKey(id),
-                    uniform.isWhole() || byClan.containsKey(id))));
+                    uniform.isComplete() || byClan.containsKey(id))));
     return new WeightEstimator(
         type == Mention.Type.PERSON, offered[type.ordinal()], observations, variants);
   }

@@ -16,12 +16,12 @@ import java.util.List;
  * any partition, and so also where the search has merged them all.
  *
  * @param value as {@link CommonValues} lists it
- * @param bearer differs between entities, and seldom within one: for an identifier the sound of the
- *     family name or first word, and for a name the birth date or else the identifier
- * @param expected how many entities the model takes to have the name, at least 1; 0 for an
+ * @param entityHint differs between entities, and seldom within one: for an identifier the sound of
+ *     the family name or first word, and for a name the birth date or else the identifier
+ * @param expectedEntities how many entities the model takes to have the name, at least 1; 0 for an
  *     identifier
  */
-public record ValueOccurrence(long value, long bearer, long expected) {
+public record ValueOccurrence(long value, long entityHint, long expectedEntities) {
   /** With a null model, which expects nothing of any name, only that of the identifier. */
   public static List<ValueOccurrence> of(Mention mention, Model model) {
     Features features = Features.withoutFields(mention);
@@ -31,7 +31,7 @@ public record ValueOccurrence(long value, long bearer, long expected) {
     boolean identified =
         features.identifier() != null && !common.ignoresIdentifier(features, person);
     if (identified) {
-      long clan = Hashes.of(0, WordNormalizer.sound(features.name().clan(person)));
+      long clan = Hashes.of(0, WordNormalizer.phoneticCode(features.name().surname(person)));
       uses.add(new ValueOccurrence(CommonValues.identifierOf(features, person), clan, 0));
     }
     if (model == null) {
@@ -39,13 +39,13 @@ public record ValueOccurrence(long value, long bearer, long expected) {
     }
     Weights weights = model.weights(mention);
     String code =
-        features.birthDate() == null && identified && weights.identifiersAreSteady()
+        features.birthDate() == null && identified && weights.identifiersAreStable()
             ? features.identifier()
             : features.birthDate();
     if (code != null) {
       WeightedValue fitted = ValueWeighting.of(SingleValuedField.NAME, features, weights);
-      double nats = common.limit(fitted, features, person, weights.unique()).nats();
-      long expected = (long) Math.ceil(StrictMath.exp(weights.unique() - nats));
+      double nats = common.capWeight(fitted, features, person, weights.uniqueIdf()).nats();
+      long expected = (long) Math.ceil(StrictMath.exp(weights.uniqueIdf() - nats));
       uses.add(
           new ValueOccurrence(CommonValues.nameOf(features, person), Hashes.of(code), expected));
     }

@@ -80,7 +80,9 @@ final class DocumentFactorTest {
       Summary part = TestRegister.sum(news, moving);
       long expected =
           entity.score()
-              + (adding ? part.score() + entity.gain(part) : -part.score() - entity.hold(part));
+              + (adding
+                  ? part.score() + entity.gain(part)
+                  : -part.score() - entity.gainOfSubset(part));
       if (adding) {
         entity.add(part);
         inside.addAll(moving);
@@ -89,10 +91,10 @@ final class DocumentFactorTest {
       }
       ByteWriter out = new ByteWriter();
       entity.writeTo(out);
-      entity.writePart(adding ? part : news.empty(), out);
+      entity.writeSubset(adding ? part : news.empty(), out);
       ByteReader in = new ByteReader(out.toBytes());
       entity = news.read(in);
-      assertThat(entity.readPart(in).score()).isEqualTo(adding ? part.score() : 0);
+      assertThat(entity.readSubset(in).score()).isEqualTo(adding ? part.score() : 0);
       assertThat(entity.score())
           .isEqualTo(expected)
           .isEqualTo(TestRegister.sum(news, inside).score());

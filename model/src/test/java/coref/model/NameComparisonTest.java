@@ -86,8 +86,8 @@ class NameComparisonTest {
         register.households(50).stream()
             .map(mention -> new SampledMention(Features.of(mention), true, true))
             .toList();
-    Weights weights = new WeightEstimator(true, 1_000_000, others, variants).guess();
-    assertThat(weights.noise().get(0).vocabulary().table())
+    Weights weights = new WeightEstimator(true, 1_000_000, others, variants).initialWeights();
+    assertThat(weights.disagreementCosts().get(0).vocabulary().table())
         .matches(table -> table.has(NameVocabulary.pair("gosia", "malgorzata")));
   }
 
@@ -165,7 +165,7 @@ class NameComparisonTest {
       mentions.addAll(nCopies(copies, company(name, "identifier", "07712345")));
     }
     Summary last = TestRegister.sum(MODEL, mentions.subList(0, copies));
-    assertThat(TestRegister.sum(MODEL, mentions).hold(last)).isNegative();
+    assertThat(TestRegister.sum(MODEL, mentions).gainOfSubset(last)).isNegative();
   }
 
   @Test

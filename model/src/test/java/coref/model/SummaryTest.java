@@ -86,7 +86,7 @@ class SummaryTest {
       long expected =
           adding
               ? entity.score() + part.score() + entity.gain(part)
-              : entity.score() - part.score() - entity.hold(part);
+              : entity.score() - part.score() - entity.gainOfSubset(part);
       assertThat(bytes(entity)).as("after asking").isEqualTo(untouched);
       if (adding) {
         entity.add(part);
@@ -97,15 +97,15 @@ class SummaryTest {
       Collections.shuffle(inside, register.random);
       Summary anew = TestRegister.sum(MODEL, inside);
       assertThat(entity.score()).isEqualTo(expected).isEqualTo(anew.score());
-      assertThat(entity.dissent()).isEqualTo(anew.dissent());
+      assertThat(entity.conflictingMentions()).isEqualTo(anew.conflictingMentions());
       assertThat(bytes(entity)).isEqualTo(bytes(anew));
       assertThat(entity.terms().values().stream().mapToLong(term -> term).sum())
           .isEqualTo(expected);
       if (adding) {
         ByteWriter within = new ByteWriter();
-        entity.writePart(part, within);
+        entity.writeSubset(part, within);
         assertThat(within.size()).isLessThan(bytes(part).length);
-        assertThat(bytes(copy(entity).readPart(new ByteReader(within.toBytes()))))
+        assertThat(bytes(copy(entity).readSubset(new ByteReader(within.toBytes()))))
             .isEqualTo(bytes(part));
       }
       entity = step % 5 == 0 ? copy(entity) : entity;
@@ -119,24 +119,32 @@ class SummaryTest {
     long weight = kind == Decision.Kind.SAME ? ConstraintFactor.WEIGHT : -ConstraintFactor.WEIGHT;
     List<Mention> mentions = jumble(Mention.Type.PERSON, 3);
     Summary plain = TestRegister.sum(MODEL, mentions);
-    Summary a = copy(MODEL.summarize(mentions.get(0)).tie(new long[] {decision.tie("a")}));
-    Summary b = copy(MODEL.summarize(mentions.get(1)).tie(new long[] {decision.tie("b")}));
+    Summary a =
+        copy(
+            MODEL
+                .summarize(mentions.get(0))
+                .withConstraints(new long[] {decision.constraintEnd("a")}));
+    Summary b =
+        copy(
+            MODEL
+                .summarize(mentions.get(1))
+                .withConstraints(new long[] {decision.constraintEnd("b")}));
     Summary entity = TestRegister.sum(MODEL, mentions.subList(2, 3));
 
     entity.add(a);
-    long held = plain.hold(MODEL.summarize(mentions.get(1))) + weight;
+    long held = plain.gainOfSubset(MODEL.summarize(mentions.get(1))) + weight;
     assertThat(entity.terms()).containsEntry("decisions", 0L);
     assertThat(entity.gain(b)).isEqualTo(b.gain(entity)).isEqualTo(held);
     entity.add(b);
     assertThat(copy(entity).score()).isEqualTo(entity.score()).isEqualTo(plain.score() + weight);
     assertThat(entity.terms()).containsEntry("decisions", weight);
-    assertThat(entity.hold(b)).isEqualTo(held);
+    assertThat(entity.gainOfSubset(b)).isEqualTo(held);
 
     Summary both = MODEL.empty();
     both.add(a);
     both.add(b);
-    assertThat(entity.hold(both))
-        .isEqualTo(plain.hold(TestRegister.sum(MODEL, mentions.subList(0, 2))));
+    assertThat(entity.gainOfSubset(both))
+        .isEqualTo(plain.gainOfSubset(TestRegister.sum(MODEL, mentions.subList(0, 2))));
     entity.remove(both);
     assertThat(bytes(entity)).isEqualTo(bytes(MODEL.summarize(mentions.get(2))));
   }
@@ -219,7 +227,7 @@ class SummaryTest {
       assertThat(bytes(summary).length).isLessThanOrEqualTo(100);
       assertThat(read.keys()).isEqualTo(summary.keys()).doesNotHaveDuplicates();
       assertThat(read.nameKey()).isEqualTo(summary.nameKey());
-      assertThat(read.furtherKey()).isEqualTo(summary.furtherKey());
+      assertThat(read.secondaryKey()).isEqualTo(summary.secondaryKey());
     }
   }
 
@@ -257,9 +265,9 @@ class SummaryTest {
                   register.word()));
       long gain = giant.gain(mention);
       giant.add(mention);
-      gained += giant.hold(mention);
+      gained += giant.gainOfSubset(mention);
       assertThat(giant.score()).isEqualTo(gained);
-      assertThat(giant.hold(mention)).isEqualTo(gain);
+      assertThat(giant.gainOfSubset(mention)).isEqualTo(gain);
     }
     assertThat(copy(giant).score()).isEqualTo(gained);
   }

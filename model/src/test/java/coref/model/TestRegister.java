@@ -171,7 +171,7 @@ public final class TestRegister {
         expected += part.score() + entity.gain(part);
         entity.add(part);
       } else {
-        expected -= part.score() + entity.hold(part);
+        expected -= part.score() + entity.gainOfSubset(part);
         entity.remove(part);
       }
       Summary anew = sum(model, inside);
@@ -180,8 +180,8 @@ public final class TestRegister {
       assertThat(bytes(entity)).isEqualTo(bytes(anew));
       if (adding) {
         ByteWriter within = new ByteWriter();
-        entity.writePart(part, within);
-        assertThat(bytes(read.readPart(new ByteReader(within.toBytes())))).isEqualTo(bytes(part));
+        entity.writeSubset(part, within);
+        assertThat(bytes(read.readSubset(new ByteReader(within.toBytes())))).isEqualTo(bytes(part));
       }
       entity = step % 3 == 0 ? read : entity;
     }

@@ -90,7 +90,7 @@ class TopicFactorTest {
     Summary giant = sum(0, 0, 1);
     while (giant.size() < 4_000_000) {
       giant.add(MODEL.read(new ByteReader(TestRegister.bytes(giant))));
-      assertThat(giant.hold(one)).isBetween(0L, ConstraintFactor.WEIGHT / 10);
+      assertThat(giant.gainOfSubset(one)).isBetween(0L, ConstraintFactor.WEIGHT / 10);
     }
   }
 

@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class ChangeFeed {
   /** How many lists a page looks at before it ends short. */
-  private static final int MOST_LISTS = 1024;
+  private static final int MAX_LISTS = 1024;
 
   /** A page ends with the change that brings its shares to this many. */
   static final int MAX_PAGE_SHARES = 10 * ChangeHistory.MAX_SHARES;
@@ -64,10 +64,10 @@ public final class ChangeFeed {
     }
     long row = cursor.position() / ChangeHistory.ROW_CHANGES;
     int skip = (int) (cursor.position() % ChangeHistory.ROW_CHANGES);
-    FeedPosition place =
+    FeedPosition position =
         new FeedPosition(
             row >> ChangeHistory.ROW_BITS, (int) (row % (1 << ChangeHistory.ROW_BITS)), skip);
-    return new ChangeFeed(from, cursor.epoch(), (int) kinds, place);
+    return new ChangeFeed(from, cursor.epoch(), (int) kinds, position);
   }
 
   private PageCursor cursorAt(FeedPosition place) {
@@ -84,13 +84,13 @@ public final class ChangeFeed {
     return to;
   }
 
-  CompletableFuture<ResultPage<EntityChange>> read(ShardClient asker, int limit) {
-    return new PageReader(asker, limit).from(start, 1);
+  CompletableFuture<ResultPage<EntityChange>> read(ShardClient client, int limit) {
+    return new PageReader(client, limit).from(start, 1);
   }
 
   /** One page. */
   private final class PageReader {
-    private final ShardClient asker;
+    private final ShardClient client;
     private final int limit;
     private final int shards;
     private final List<Kind> wanted =
@@ -98,52 +98,53 @@ public final class ChangeFeed {
     private final List<EntityChange> found = new ArrayList<>();
     private int shares;
 
-    PageReader(ShardClient asker, int limit) {
-      this.asker = asker;
+    PageReader(ShardClient client, int limit) {
+      this.client = client;
       this.limit = limit;
-      this.shards = asker.sharding().shards();
+      this.shards = client.sharding().shards();
     }
 
     /** Most lists are short or empty, so it asks for more and more at once until one is long. */
-    CompletableFuture<ResultPage<EntityChange>> from(FeedPosition place, int lists) {
+    CompletableFuture<ResultPage<EntityChange>> from(FeedPosition position, int lists) {
       long end = (to - from) * wanted.size() * shards;
-      if (place.list >= end) {
+      if (position.list >= end) {
         return completedFuture(new ResultPage<>(found, null));
       }
-      if (isFull() || place.list - start.list >= MOST_LISTS) {
-        return completedFuture(new ResultPage<>(found, cursorAt(place)));
+      if (isFull() || position.list - start.list >= MAX_LISTS) {
+        return completedFuture(new ResultPage<>(found, cursorAt(position)));
       }
       List<ChangeHistoryQuery> rows = new ArrayList<>();
-      for (long list = place.list; list < Math.min(end, place.list + lists); list++) {
-        int row = list == place.list ? place.row : 0;
+      for (long list = position.list; list < Math.min(end, position.list + lists); list++) {
+        int row = list == position.list ? position.row : 0;
         int shard = (int) (list % shards);
         rows.add(
             new ChangeHistoryQuery(
-                ChangeHistory.keyOf(asker.sharding(), shard, epochOf(list), kindOf(list), row)));
+                ChangeHistory.keyOf(client.sharding(), shard, epochOf(list), kindOf(list), row)));
       }
-      return asker.askAll(rows).thenCompose(answers -> take(place, answers));
+      return client.queryAll(rows).thenCompose(answers -> take(position, answers));
     }
 
     private CompletableFuture<ResultPage<EntityChange>> take(
-        FeedPosition place, List<ChangeHistoryQuery.Answer> answers) {
+        FeedPosition position, List<ChangeHistoryQuery.Answer> answers) {
       for (ChangeHistoryQuery.Answer answer : answers) {
         ByteReader in = new ByteReader(answer.row());
         for (int index = 0; in.hasMore(); index++) {
           if (isFull()) {
-            return from(new FeedPosition(place.list, place.row, index), 1);
+            return from(new FeedPosition(position.list, position.row, index), 1);
           }
-          EntityChange change = EntityChange.readFrom(epochOf(place.list), kindOf(place.list), in);
-          if (index >= place.skip) {
+          EntityChange change =
+              EntityChange.readFrom(epochOf(position.list), kindOf(position.list), in);
+          if (index >= position.skip) {
             found.add(change);
             shares += change.into().size();
           }
         }
         if (answer.more()) {
-          return from(new FeedPosition(place.list, place.row + 1, 0), 1);
+          return from(new FeedPosition(position.list, position.row + 1, 0), 1);
         }
-        place = new FeedPosition(place.list + 1, 0, 0);
+        position = new FeedPosition(position.list + 1, 0, 0);
       }
-      return from(place, 4 * answers.size());
+      return from(position, 4 * answers.size());
     }
 
     private boolean isFull() {

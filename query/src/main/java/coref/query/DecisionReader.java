@@ -25,20 +25,20 @@ public final class DecisionReader {
 
   private static final int LINES = 256;
 
-  private final ShardClient asker;
+  private final ShardClient client;
 
-  DecisionReader(ShardClient asker) {
-    this.asker = asker;
+  DecisionReader(ShardClient client) {
+    this.client = client;
   }
 
   /** What has become of the decision, if it was ever made. */
-  public CompletableFuture<Optional<DecisionState>> verdict(Decision decision) {
-    DecisionFilter wanted = new DecisionFilter(decision.mentions(), null, HandleRange.ALL);
-    return asker
-        .ask(new DecisionsQuery(DecisionStore.HOME, wanted, Decision.Kind.values().length))
+  public CompletableFuture<Optional<DecisionState>> state(Decision decision) {
+    DecisionFilter filter = new DecisionFilter(decision.mentions(), null, HandleRange.ALL);
+    return client
+        .query(new DecisionsQuery(DecisionStore.FIRST_KEY, filter, Decision.Kind.values().length))
         .thenApply(
             found ->
-                found.verdicts().stream().filter(one -> one.decision().equals(decision)).findAny());
+                found.states().stream().filter(one -> one.decision().equals(decision)).findAny());
   }
 
   /**
@@ -48,22 +48,23 @@ public final class DecisionReader {
    */
   public CompletableFuture<ResultPage<DecisionState>> page(
       String mention, Status status, int limit, PageCursor cursor) {
-    if (cursor != null && (cursor.listing() != LISTING || cursor.position() > DecisionStore.END)) {
+    if (cursor != null
+        && (cursor.listing() != LISTING || cursor.position() > DecisionStore.LAST_KEY)) {
       throw PageCursor.refused();
     }
-    DecisionFilter wanted =
+    DecisionFilter filter =
         new DecisionFilter(mention == null ? List.of() : List.of(mention), status, HandleRange.ALL);
-    return asker
-        .ask(
+    return client
+        .query(
             new DecisionsQuery(
-                cursor == null ? DecisionStore.HOME : cursor.position(), wanted, limit))
+                cursor == null ? DecisionStore.FIRST_KEY : cursor.position(), filter, limit))
         .thenApply(
             found ->
                 new ResultPage<>(
-                    found.verdicts(),
+                    found.states(),
                     found.next() == EntityIds.NONE
                         ? null
-                        : new PageCursor(asker.epoch(), LISTING, found.next())));
+                        : new PageCursor(client.epoch(), LISTING, found.next())));
   }
 
   /**
@@ -72,16 +73,17 @@ public final class DecisionReader {
    * @param rest {@link HandleRange#ALL} at first, and then what the chunk before has left
    */
   public CompletableFuture<LineChunk> lines(HandleRange mentions, HandleRange rest) {
-    return asker
-        .ask(new DecisionsQuery(rest.first(), new DecisionFilter(List.of(), null, mentions), LINES))
+    return client
+        .query(
+            new DecisionsQuery(rest.first(), new DecisionFilter(List.of(), null, mentions), LINES))
         .thenApply(
             found -> {
               ByteArrayOutputStream lines = new ByteArrayOutputStream();
-              found.verdicts().forEach(verdict -> lines.writeBytes(DecisionJson.toLine(verdict)));
+              found.states().forEach(state -> lines.writeBytes(DecisionJson.toLine(state)));
               HandleRange left =
                   found.next() == EntityIds.NONE
                       ? null
-                      : new HandleRange(found.next(), DecisionStore.END);
+                      : new HandleRange(found.next(), DecisionStore.LAST_KEY);
               return new LineChunk(lines.toByteArray(), left);
             });
   }

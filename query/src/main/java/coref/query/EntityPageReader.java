@@ -26,14 +26,14 @@ import java.util.stream.Stream;
  *
  * @param cursor null for the first page
  */
-record EntityPageReader(ShardClient asker, int limit, PageCursor cursor) {
+record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
   CompletableFuture<Optional<EntityListing>> read(long id) {
     if (id == EntityIds.NONE) {
       return completedFuture(Optional.empty());
     }
     long from = cursor == null ? 0 : cursor.position();
-    return asker
-        .ask(new EntityMembersQuery(id, from, limit))
+    return client
+        .query(new EntityMembersQuery(id, from, limit))
         .thenCompose(
             members -> {
               EntityPreview entity = members.entity();
@@ -45,11 +45,11 @@ record EntityPageReader(ShardClient asker, int limit, PageCursor cursor) {
               }
               return mentionsOf(members)
                   .thenCombine(
-                      withName(entity, asker),
+                      withName(entity, client),
                       (mentions, named) -> {
                         long end = from + mentions.size();
                         PageCursor next =
-                            end < entity.size() ? new PageCursor(asker.epoch(), id, end) : null;
+                            end < entity.size() ? new PageCursor(client.epoch(), id, end) : null;
                         return Optional.of(
                             new EntityListing(named, new ResultPage<>(mentions, next)));
                       });
@@ -60,13 +60,13 @@ record EntityPageReader(ShardClient asker, int limit, PageCursor cursor) {
    * The entity with a name. Its profile has none once all the mentions with the shown spelling have
    * left, since it keeps no other as text. Then the first mention's is taken.
    */
-  static CompletableFuture<EntityPreview> withName(EntityPreview entity, ShardClient asker) {
+  static CompletableFuture<EntityPreview> withName(EntityPreview entity, ShardClient client) {
     if (!entity.name().isEmpty()) {
       return completedFuture(entity);
     }
-    return asker
-        .ask(new EntityMembersQuery(EntityIds.parse(entity.id()), 0, 1))
-        .thenCompose(new EntityPageReader(asker, 1, null)::mentionsOf)
+    return client
+        .query(new EntityMembersQuery(EntityIds.parse(entity.id()), 0, 1))
+        .thenCompose(new EntityPageReader(client, 1, null)::mentionsOf)
         .thenApply(first -> NameSpelling.shorten(first.get(0).name()))
         .thenApply(
             name ->
@@ -74,11 +74,11 @@ record EntityPageReader(ShardClient asker, int limit, PageCursor cursor) {
   }
 
   private CompletableFuture<List<Mention>> mentionsOf(EntityMembersQuery.Answer members) {
-    return asker
-        .askAll(members.pages())
+    return client
+        .queryAll(members.pages())
         .thenCompose(
             pages ->
-                asker.askAll(
+                client.queryAll(
                     Stream.concat(Stream.of(members.handles()), pages.stream())
                         .flatMapToLong(LongStream::of)
                         .mapToObj(
@@ -100,8 +100,8 @@ record EntityPageReader(ShardClient asker, int limit, PageCursor cursor) {
         lengthy.add(new MentionByHandleQuery(answer.handle(), answer.bytes()));
       }
     }
-    return asker
-        .askAll(lengthy)
+    return client
+        .queryAll(lengthy)
         .thenApply(
             fetched -> {
               Iterator<MentionByHandleQuery.Answer> next = fetched.iterator();

@@ -32,9 +32,9 @@ import java.util.concurrent.CompletableFuture;
  */
 final class EntitySearch {
   /** Bounds the shards that one step asks. */
-  private static final int LISTS_AT_ONCE = 32;
+  private static final int LIST_BATCH_SIZE = 32;
 
-  private static final int CHECKED_AT_ONCE = 2 * NamePostingList.MAX_UNINDEXED;
+  private static final int CHECK_BATCH_SIZE = 2 * NamePostingList.MAX_UNINDEXED;
 
   /** After so many entities that lack the attributes, similar names are given up. */
   private static final int MAX_REJECTIONS = 2048;
@@ -42,25 +42,25 @@ final class EntitySearch {
   /** The list of a name that matches so well, from a position on. */
   private record ListCursor(long list, int score, long from) {}
 
-  private final ShardClient asker;
+  private final ShardClient client;
   private final SearchRequest query;
   private final SearchName name;
   private final Set<Mention.Type> types;
   private final long[] terms;
-  private final boolean narrowed;
+  private final boolean filtered;
 
   // One step runs at a time, and each future orders its step before the next.
   private final SearchCandidates candidates = new SearchCandidates();
   private boolean usedTermIndex;
 
-  EntitySearch(ShardClient asker, SearchRequest query) {
-    this.asker = asker;
+  EntitySearch(ShardClient client, SearchRequest query) {
+    this.client = client;
     this.query = query;
     this.name = SearchName.of(NameSpelling.shorten(query.name()));
     this.types =
         query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type());
     this.terms = AttributeTerms.required(query.attrs());
-    this.narrowed = terms.length > 0;
+    this.filtered = terms.length > 0;
   }
 
   CompletableFuture<List<SearchHit>> run() {
@@ -73,7 +73,7 @@ final class EntitySearch {
             .toList();
     return read(exact)
         .thenCompose(done -> needsSimilarNames() ? readSimilarNames() : completedFuture(null))
-        .thenCompose(done -> describe(narrowed ? 0 : query.limit()))
+        .thenCompose(done -> describe(filtered ? 0 : query.limit()))
         .thenCompose(
             done ->
                 CompletableFutures.all(
@@ -91,11 +91,11 @@ final class EntitySearch {
 
   private CompletableFuture<Void> readSimilarNames() {
     List<SimilarNamesQuery> questions =
-        NameIndexKey.like(name, asker.sharding()).stream()
-            .map(anchor -> new SimilarNamesQuery(anchor, name, types))
+        NameIndexKey.keysToSearch(name, client.sharding()).stream()
+            .map(indexKey -> new SimilarNamesQuery(indexKey, name, types))
             .toList();
-    return asker
-        .askAll(questions)
+    return client
+        .queryAll(questions)
         .thenCompose(
             answers ->
                 read(
@@ -119,10 +119,10 @@ final class EntitySearch {
     if (open.isEmpty()) {
       return completedFuture(null);
     }
-    List<ListCursor> now = open.subList(0, Math.min(open.size(), LISTS_AT_ONCE));
-    int most = narrowed ? CHECKED_AT_ONCE : query.limit();
-    return asker
-        .askAll(
+    List<ListCursor> now = open.subList(0, Math.min(open.size(), LIST_BATCH_SIZE));
+    int most = filtered ? CHECK_BATCH_SIZE : query.limit();
+    return client
+        .queryAll(
             now.stream()
                 .map(source -> new EntitiesByNameQuery(source.list, source.from, terms, most))
                 .toList())
@@ -144,7 +144,7 @@ final class EntitySearch {
     List<ListCursor> rest = new ArrayList<>();
     for (int i = 0; i < sources.size(); i++) {
       ListCursor source = sources.get(i);
-      candidates.add(stretches.get(i).namesakes(), source.score);
+      candidates.add(stretches.get(i).postings(), source.score);
       usedTermIndex |= stretches.get(i).indexed();
       if (stretches.get(i).next() != NamePostingList.END) {
         rest.add(new ListCursor(source.list, source.score, stretches.get(i).next()));
@@ -155,25 +155,25 @@ final class EntitySearch {
 
   /** Drops candidates that lack the attributes, until the best ones fill a page or none is left. */
   private CompletableFuture<Void> check() {
-    return !narrowed || candidates.undescribed(query.limit()).isEmpty()
+    return !filtered || candidates.withoutPreview(query.limit()).isEmpty()
         ? completedFuture(null)
-        : describe(query.limit() + CHECKED_AT_ONCE).thenCompose(done -> check());
+        : describe(query.limit() + CHECK_BATCH_SIZE).thenCompose(done -> check());
   }
 
   private CompletableFuture<Void> describe(int best) {
-    List<Long> entities = candidates.undescribed(best);
-    return asker
-        .askAll(entities.stream().map(entity -> new EntityPreviewQuery(entity, terms)).toList())
+    List<Long> entities = candidates.withoutPreview(best);
+    return client
+        .queryAll(entities.stream().map(entity -> new EntityPreviewQuery(entity, terms)).toList())
         .thenAccept(
             found -> {
               for (int i = 0; i < entities.size(); i++) {
-                candidates.describe(entities.get(i), found.get(i));
+                candidates.setPreview(entities.get(i), found.get(i));
               }
             });
   }
 
   private CompletableFuture<SearchHit> withName(SearchHit hit) {
-    return EntityPageReader.withName(hit.entity(), asker)
+    return EntityPageReader.withName(hit.entity(), client)
         .thenApply(named -> new SearchHit(named, hit.score()));
   }
 }

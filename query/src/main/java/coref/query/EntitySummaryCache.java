@@ -46,7 +46,7 @@ public final class EntitySummaryCache {
 
   private final Executor executor;
   private final int maxBytes;
-  private final Map<Key, CachedSummary> kept =
+  private final Map<Key, CachedSummary> cached =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private CompletableFuture<?> fetching = completedFuture(null);
 
@@ -67,60 +67,60 @@ public final class EntitySummaryCache {
   /** What {@code use} makes of each entity that is not retired. It must not keep the summary. */
   <T> CompletableFuture<List<T>> map(
       List<Long> entities,
-      ShardClient asker,
+      ShardClient client,
       Model model,
       Function<CachedSummary, Optional<T>> use) {
     return CompletableFutures.all(
-            entities.stream().map(entity -> map(entity, asker, model, use)).toList())
+            entities.stream().map(entity -> map(entity, client, model, use)).toList())
         .thenApply(results -> results.stream().flatMap(Optional::stream).toList());
   }
 
   private <T> CompletableFuture<Optional<T>> map(
-      long entity, ShardClient asker, Model model, Function<CachedSummary, Optional<T>> use) {
-    Key key = new Key(asker.epoch(), entity);
-    CachedSummary sum = kept(key);
+      long entity, ShardClient client, Model model, Function<CachedSummary, Optional<T>> use) {
+    Key key = new Key(client.epoch(), entity);
+    CachedSummary sum = cached(key);
     if (sum != null) {
       return completedFuture(sum).thenApplyAsync(use, executor);
     }
-    return asker
-        .ask(new EntitySummaryQuery(entity, Math.min(LONG_BYTES, maxBytes)))
+    return client
+        .query(new EntitySummaryQuery(entity, Math.min(LONG_BYTES, maxBytes)))
         .thenComposeAsync(
             found ->
                 found.isPresent() && found.get().head().length == 0
-                    ? inTurn(() -> keptOrFetched(key, asker, model).thenApplyAsync(use, executor))
+                    ? serialized(() -> getOrFetch(key, client, model).thenApplyAsync(use, executor))
                     : completedFuture(found.map(answer -> unpack(answer, model)).flatMap(use)),
             executor);
   }
 
-  private synchronized <T> CompletableFuture<T> inTurn(Supplier<CompletableFuture<T>> work) {
+  private synchronized <T> CompletableFuture<T> serialized(Supplier<CompletableFuture<T>> work) {
     CompletableFuture<T> ours = fetching.thenCompose(before -> work.get());
     fetching = ours.handle((result, failure) -> null);
     return ours;
   }
 
-  private CompletableFuture<CachedSummary> keptOrFetched(Key key, ShardClient asker, Model model) {
-    CachedSummary sum = kept(key);
+  private CompletableFuture<CachedSummary> getOrFetch(Key key, ShardClient client, Model model) {
+    CachedSummary sum = cached(key);
     if (sum != null) {
       return completedFuture(sum);
     }
-    return asker
-        .ask(new EntitySummaryQuery(key.entity, maxBytes))
+    return client
+        .query(new EntitySummaryQuery(key.entity, maxBytes))
         .orTimeout(TIMEOUT_SECONDS, SECONDS)
         .thenApply(Optional::orElseThrow)
         .thenComposeAsync(
             answer -> {
               if (answer.head().length == 0) {
-                return sample(key.entity, asker, model);
+                return sample(key.entity, client, model);
               }
-              makeRoom(answer.head().length);
+              evict(answer.head().length);
               return completedFuture(unpack(answer, model));
             },
             executor)
-        .thenApply(fetched -> keep(key, fetched));
+        .thenApply(fetched -> put(key, fetched));
   }
 
-  private CompletableFuture<CachedSummary> sample(long entity, ShardClient asker, Model model) {
-    return new EntityPageReader(asker, SAMPLED_MENTIONS, null)
+  private CompletableFuture<CachedSummary> sample(long entity, ShardClient client, Model model) {
+    return new EntityPageReader(client, SAMPLED_MENTIONS, null)
         .read(entity)
         .orTimeout(TIMEOUT_SECONDS, SECONDS)
         .thenApply(Optional::orElseThrow)
@@ -135,20 +135,20 @@ public final class EntitySummaryCache {
             executor);
   }
 
-  private synchronized CachedSummary kept(Key key) {
-    return kept.get(key);
+  private synchronized CachedSummary cached(Key key) {
+    return cached.get(key);
   }
 
-  private synchronized CachedSummary keep(Key key, CachedSummary sum) {
-    makeRoom(sum.bytes);
-    kept.put(key, sum);
+  private synchronized CachedSummary put(Key key, CachedSummary sum) {
+    evict(sum.bytes);
+    cached.put(key, sum);
     return sum;
   }
 
   /** All that are kept may together be as long as the longest one. */
-  private synchronized void makeRoom(int needed) {
-    long bytes = needed + kept.values().stream().mapToLong(CachedSummary::bytes).sum();
-    for (Iterator<CachedSummary> oldest = kept.values().iterator();
+  private synchronized void evict(int needed) {
+    long bytes = needed + cached.values().stream().mapToLong(CachedSummary::bytes).sum();
+    for (Iterator<CachedSummary> oldest = cached.values().iterator();
         oldest.hasNext() && bytes > maxBytes; ) {
       bytes -= oldest.next().bytes;
       oldest.remove();

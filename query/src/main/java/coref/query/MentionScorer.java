@@ -29,7 +29,7 @@ import java.util.stream.Stream;
 public final class MentionScorer {
   private static final int CANDIDATES = 10;
   private static final int ALTERNATIVES = 5;
-  private static final int MOST_KEYS = 64;
+  private static final int MAX_KEYS = 64;
 
   /**
    * What a mention gains by being in an entity, and not alone, by the model's terms.
@@ -43,42 +43,43 @@ public final class MentionScorer {
   }
 
   /** An entity that a mention did not join, and the id of one of that entity's mentions. */
-  public record Alternative(EntityScore fit, String mention) {}
+  public record Alternative(EntityScore entityScore, String mention) {}
 
   /** The nearest alternative comes first. */
   public record Explanation(EntityScore own, List<Alternative> alternatives) {}
 
-  private final ShardClient asker;
+  private final ShardClient client;
   private final Model model;
-  private final EntitySummaryCache sums;
+  private final EntitySummaryCache summaryCache;
   private final Executor executor;
 
-  MentionScorer(ShardClient asker, Model model, EntitySummaryCache sums) {
-    this.asker = asker;
+  MentionScorer(ShardClient client, Model model, EntitySummaryCache summaryCache) {
+    this.client = client;
     this.model = model;
-    this.sums = sums;
-    this.executor = sums.executor();
+    this.summaryCache = summaryCache;
+    this.executor = summaryCache.executor();
   }
 
   /** Fails with an {@link EntityTooLargeException} rather than estimate the mention's own gain. */
   public CompletableFuture<Explanation> explain(ResolvedMention resolved) {
-    long[] ties = resolved.ties().stream().mapToLong(tie -> tie).toArray();
+    long[] ties = resolved.constraints().stream().mapToLong(tie -> tie).toArray();
     return CompletableFuture.supplyAsync(
-            () -> model.summarize(resolved.evidence()).tie(ties), executor)
-        .thenCompose(lone -> fits(lone, resolved.mention().type(), List.of(), resolved.entity()))
+            () -> model.summarize(resolved.effectiveMention()).withConstraints(ties), executor)
+        .thenCompose(
+            lone -> entityScores(lone, resolved.mention().type(), List.of(), resolved.entity()))
         .thenCompose(fits -> withMentions(fits, resolved.entity()));
   }
 
   /**
    * How a mention that is in no entity would fit these entities and its nearest, the best first.
    */
-  public CompletableFuture<List<EntityScore>> fits(Mention mention, List<String> entities) {
+  public CompletableFuture<List<EntityScore>> entityScores(Mention mention, List<String> entities) {
     return CompletableFuture.supplyAsync(() -> model.summarize(mention), executor)
-        .thenCompose(lone -> fits(lone, mention.type(), entities, null));
+        .thenCompose(lone -> entityScores(lone, mention.type(), entities, null));
   }
 
   /** {@code own} is the entity that holds the mention, or null. */
-  private CompletableFuture<List<EntityScore>> fits(
+  private CompletableFuture<List<EntityScore>> entityScores(
       Summary lone, Mention.Type type, List<String> entities, String own) {
     return nearest(lone)
         .thenApply(
@@ -86,13 +87,13 @@ public final class MentionScorer {
         .thenApply(ids -> ids.flatMap(some -> some).distinct().map(EntityIds::parse).toList())
         .thenCompose(
             ids ->
-                sums.map(
+                summaryCache.map(
                     ids,
-                    asker,
+                    client,
                     model,
                     sum ->
                         sum.entity().type() == type
-                            ? Optional.of(fit(lone, sum, sum.entity().id().equals(own)))
+                            ? Optional.of(entityScore(lone, sum, sum.entity().id().equals(own)))
                             : Optional.empty()))
         .thenCompose(fits -> CompletableFutures.all(fits.stream().map(this::withName).toList()))
         .thenApply(
@@ -102,22 +103,22 @@ public final class MentionScorer {
                     .toList());
   }
 
-  private CompletableFuture<EntityScore> withName(EntityScore fit) {
-    return EntityPageReader.withName(fit.entity(), asker)
-        .thenApply(named -> new EntityScore(named, fit.terms(), fit.estimated()));
+  private CompletableFuture<EntityScore> withName(EntityScore entityScore) {
+    return EntityPageReader.withName(entityScore.entity(), client)
+        .thenApply(named -> new EntityScore(named, entityScore.terms(), entityScore.estimated()));
   }
 
   /** As in the search, every shared key is a vote, and a rare key a strong one. */
   private CompletableFuture<List<String>> nearest(Summary lone) {
-    long[] keys = MoveUnit.arrival(0, lone).keys();
-    return asker
-        .askAll(Arrays.stream(keys).limit(MOST_KEYS).mapToObj(BlockMembersQuery::new).toList())
+    long[] keys = MoveUnit.newMention(0, lone).keys();
+    return client
+        .queryAll(Arrays.stream(keys).limit(MAX_KEYS).mapToObj(BlockMembersQuery::new).toList())
         .thenApply(
             blocks -> {
               Map<Long, Double> votes = new LinkedHashMap<>();
-              for (BlockMembers holders : blocks) {
-                for (long entity : holders.listed()) {
-                  votes.merge(entity, 1 / Math.sqrt((double) holders.count()), Double::sum);
+              for (BlockMembers block : blocks) {
+                for (long entity : block.listed()) {
+                  votes.merge(entity, 1 / Math.sqrt((double) block.count()), Double::sum);
                 }
               }
               return votes.keySet().stream()
@@ -129,7 +130,7 @@ public final class MentionScorer {
   }
 
   /** A lone mention's terms are all 0, so those of the gain are those of the entity's change. */
-  private static EntityScore fit(
+  private static EntityScore entityScore(
       Summary lone, EntitySummaryCache.CachedSummary sum, boolean holdsIt) {
     if (holdsIt && sum.sampled()) {
       throw new EntityTooLargeException(sum.entity());
@@ -158,16 +159,21 @@ public final class MentionScorer {
   private CompletableFuture<Explanation> withMentions(List<EntityScore> fits, String own) {
     List<EntityScore> others = new ArrayList<>(fits);
     EntityScore held =
-        fits.stream().filter(fit -> fit.entity().id().equals(own)).findAny().orElseThrow();
+        fits.stream()
+            .filter(entityScore -> entityScore.entity().id().equals(own))
+            .findAny()
+            .orElseThrow();
     others.remove(held);
     return CompletableFutures.all(
             others.stream().limit(ALTERNATIVES).map(this::withMention).toList())
         .thenApply(alternatives -> new Explanation(held, alternatives));
   }
 
-  private CompletableFuture<Alternative> withMention(EntityScore fit) {
-    return new EntityPageReader(asker, 1, null)
-        .read(EntityIds.parse(fit.entity().id()))
-        .thenApply(page -> new Alternative(fit, page.orElseThrow().mentions().items().get(0).id()));
+  private CompletableFuture<Alternative> withMention(EntityScore entityScore) {
+    return new EntityPageReader(client, 1, null)
+        .read(EntityIds.parse(entityScore.entity().id()))
+        .thenApply(
+            page ->
+                new Alternative(entityScore, page.orElseThrow().mentions().items().get(0).id()));
   }
 }

@@ -19,50 +19,57 @@ import java.util.concurrent.CompletableFuture;
  */
 public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   /** The most that a row can ask for, and how many of a name are scored however few it does. */
-  public static final int MOST_CANDIDATES = 20;
+  public static final int MAX_CANDIDATES = 20;
 
   /** A row: what it could be, and what it says. */
   public record ReconciliationRow(
       List<Mention.Type> types, String name, Map<String, String> attrs, int limit) {}
 
-  /** {@code chance} is the model's, that the row is of this entity and of no other or new one. */
-  public record RankedMatch(EntityScore fit, double chance) {}
+  /**
+   * {@code probability} is the model's, that the row is of this entity and of no other or new one.
+   */
+  public record RankedMatch(EntityScore entityScore, double probability) {}
 
   /** The likeliest first. */
   public CompletableFuture<List<RankedMatch>> candidates(ReconciliationRow row) {
     List<EntityScore> fits = new ArrayList<>();
     CompletableFuture<?> found = completedFuture(null);
     for (Mention.Type type : row.name.isBlank() ? List.<Mention.Type>of() : row.types) {
-      found = found.thenCompose(before -> fits(row, type)).thenAccept(fits::addAll);
+      found = found.thenCompose(before -> entityScores(row, type)).thenAccept(fits::addAll);
     }
     return found.thenApply(all -> weigh(fits, row.limit));
   }
 
   /** Entities of a like name, and any other that the row would join. */
-  private CompletableFuture<List<EntityScore>> fits(ReconciliationRow row, Mention.Type type) {
+  private CompletableFuture<List<EntityScore>> entityScores(
+      ReconciliationRow row, Mention.Type type) {
     Mention mention = new Mention("", null, type, row.name, row.attrs, null);
     return reader
-        .search(new SearchRequest(row.name, type, Map.of(), MOST_CANDIDATES, /* similar= */ true))
+        .search(new SearchRequest(row.name, type, Map.of(), MAX_CANDIDATES, /* similar= */ true))
         .thenApply(hits -> hits.stream().map(SearchHit::entity).map(EntityPreview::id).toList())
         .thenCompose(
             named ->
                 scorer
-                    .fits(mention, named)
+                    .entityScores(mention, named)
                     .thenApply(
                         fits ->
                             fits.stream()
-                                .filter(fit -> fit.gain() > 0 || named.contains(fit.entity().id()))
+                                .filter(
+                                    entityScore ->
+                                        entityScore.gain() > 0
+                                            || named.contains(entityScore.entity().id()))
                                 .toList()));
   }
 
   /** A gain is the log odds against the row's being of a new entity. */
   private static List<RankedMatch> weigh(List<EntityScore> fits, int limit) {
     long top = Math.max(0, fits.stream().mapToLong(EntityScore::gain).max().orElse(0));
-    double all = odds(-top) + fits.stream().mapToDouble(fit -> odds(fit.gain() - top)).sum();
+    double all =
+        odds(-top) + fits.stream().mapToDouble(entityScore -> odds(entityScore.gain() - top)).sum();
     return fits.stream()
         .sorted(Comparator.comparingLong(EntityScore::gain).reversed())
         .limit(limit)
-        .map(fit -> new RankedMatch(fit, odds(fit.gain() - top) / all))
+        .map(entityScore -> new RankedMatch(entityScore, odds(entityScore.gain() - top) / all))
         .toList();
   }
 

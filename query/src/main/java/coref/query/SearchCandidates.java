@@ -19,32 +19,32 @@ final class SearchCandidates {
           .thenComparingLong(hit -> -hit.entity().size())
           .thenComparing(hit -> hit.entity().id());
 
-  private record ScoredEntry(NamePosting namesake, int score) {
+  private record ScoredEntry(NamePosting posting, int score) {
     static final Comparator<ScoredEntry> BEST_FIRST =
         Comparator.comparingInt((ScoredEntry scored) -> -scored.score)
-            .thenComparing(ScoredEntry::namesake, NamePosting.MOST_MENTIONS_FIRST);
+            .thenComparing(ScoredEntry::posting, NamePosting.MOST_MENTIONS_FIRST);
   }
 
   private final Long2ObjectMap<ScoredEntry> byEntity = new Long2ObjectOpenHashMap<>();
-  private final Long2ObjectMap<EntityPreview> described = new Long2ObjectOpenHashMap<>();
+  private final Long2ObjectMap<EntityPreview> previews = new Long2ObjectOpenHashMap<>();
   private final LongSet rejected = new LongOpenHashSet();
 
   void add(List<NamePosting> namesakes, int score) {
-    for (NamePosting namesake : namesakes) {
-      ScoredEntry found = new ScoredEntry(namesake, score);
-      ScoredEntry known = byEntity.get(namesake.entity());
+    for (NamePosting posting : namesakes) {
+      ScoredEntry found = new ScoredEntry(posting, score);
+      ScoredEntry known = byEntity.get(posting.entity());
       if (known == null
-          ? !rejected.contains(namesake.entity())
+          ? !rejected.contains(posting.entity())
           : ScoredEntry.BEST_FIRST.compare(found, known) < 0) {
-        byEntity.put(namesake.entity(), found);
+        byEntity.put(posting.entity(), found);
       }
     }
   }
 
   /** Without a description, the entity lacks an attribute that was asked for. */
-  void describe(long entity, Optional<EntityPreview> description) {
+  void setPreview(long entity, Optional<EntityPreview> description) {
     if (description.isPresent()) {
-      described.put(entity, description.get());
+      previews.put(entity, description.get());
     } else {
       byEntity.remove(entity);
       rejected.add(entity);
@@ -61,19 +61,19 @@ final class SearchCandidates {
   }
 
   /** Those of the best so many that have not been described. */
-  List<Long> undescribed(int most) {
+  List<Long> withoutPreview(int most) {
     return best()
         .limit(most)
-        .map(scored -> scored.namesake.entity())
-        .filter(entity -> !described.containsKey((long) entity))
+        .map(scored -> scored.posting.entity())
+        .filter(entity -> !previews.containsKey((long) entity))
         .toList();
   }
 
   /** The best of those that have been described. */
   List<SearchHit> hits(int most) {
     return best()
-        .filter(scored -> described.containsKey(scored.namesake.entity()))
-        .map(scored -> new SearchHit(described.get(scored.namesake.entity()), scored.score))
+        .filter(scored -> previews.containsKey(scored.posting.entity()))
+        .map(scored -> new SearchHit(previews.get(scored.posting.entity()), scored.score))
         .sorted(BEST_HIT_FIRST)
         .limit(most)
         .toList();

@@ -48,11 +48,11 @@ public final class SnapshotReader {
   /** An entity that a search found. {@code score} is 100 if it has the very name, else lower. */
   public record SearchHit(EntityPreview entity, int score) {}
 
-  private final ShardClient asker;
+  private final ShardClient client;
   private final ResolutionState resolution;
 
   public SnapshotReader(Manifest manifest, ShardTransport shards) {
-    this.asker = new ShardClient(manifest.epoch(), manifest.sharding(), shards);
+    this.client = new ShardClient(manifest.epoch(), manifest.sharding(), shards);
     this.resolution = manifest.resolution();
   }
 
@@ -62,7 +62,7 @@ public final class SnapshotReader {
   }
 
   public CompletableFuture<Optional<ResolvedMention>> mention(String id) {
-    return asker.ask(new MentionByIdQuery(id));
+    return client.query(new MentionByIdQuery(id));
   }
 
   /**
@@ -74,27 +74,27 @@ public final class SnapshotReader {
       String id, int limit, PageCursor cursor) {
     checkLimit(limit, MAX_LIMIT);
     check(cursor, cursor == null || cursor.position() < resolution.mentions());
-    return new EntityPageReader(asker, limit, cursor).read(EntityIds.parse(id));
+    return new EntityPageReader(client, limit, cursor).read(EntityIds.parse(id));
   }
 
   /** The best entities first. */
   public CompletableFuture<List<SearchHit>> search(SearchRequest query) {
-    return new EntitySearch(asker, query).run();
+    return new EntitySearch(client, query).run();
   }
 
   /** A page of the feed, whose epochs this snapshot has to include. It may be short, or empty. */
   public CompletableFuture<ResultPage<EntityChange>> changes(ChangeFeed feed, int limit) {
     checkLimit(limit, MAX_LIMIT);
-    return feed.read(asker, limit);
+    return feed.read(client, limit);
   }
 
   /** With this snapshot's model. */
   public MentionScorer scorer(Model model, EntitySummaryCache sums) {
-    return new MentionScorer(asker, model, sums);
+    return new MentionScorer(client, model, sums);
   }
 
   public DecisionReader decisions() {
-    return new DecisionReader(asker);
+    return new DecisionReader(client);
   }
 
   /** A page of the conflicts. The last page may be empty. */
@@ -113,11 +113,11 @@ public final class SnapshotReader {
     }
     if (wanted.limit() == 0 || wanted.bytes() <= 0) {
       return completedFuture(
-          new ResultPage<>(found, new PageCursor(asker.epoch(), EntityIds.NONE, wanted.key())));
+          new ResultPage<>(found, new PageCursor(client.epoch(), EntityIds.NONE, wanted.key())));
     }
     long end = shardEnd(wanted.key());
-    return asker
-        .ask(wanted)
+    return client
+        .query(wanted)
         .thenCompose(
             answer -> {
               found.addAll(answer.conflicts());
@@ -146,10 +146,10 @@ public final class SnapshotReader {
     }
     if (found.size() == limit) {
       return completedFuture(
-          new ResultPage<>(found, new PageCursor(asker.epoch(), QUARANTINE_LISTING, from)));
+          new ResultPage<>(found, new PageCursor(client.epoch(), QUARANTINE_LISTING, from)));
     }
-    return asker
-        .ask(new QuarantineQuery(from, limit - found.size()))
+    return client
+        .query(new QuarantineQuery(from, limit - found.size()))
         .thenCompose(
             answer -> {
               found.addAll(answer.mentions());
@@ -174,15 +174,15 @@ public final class SnapshotReader {
 
   /** The start of the slice's lines of this kind. For decisions, see {@link #decisions}. */
   public CompletableFuture<LineChunk> lines(ExportFile kind, HandleRange slice) {
-    return asker.ask(new ExportLinesQuery(slice, shardEnd(slice.first()), kind));
+    return client.query(new ExportLinesQuery(slice, shardEnd(slice.first()), kind));
   }
 
   private long shardEnd(long key) {
-    return asker.sharding().lastKey(asker.sharding().shardOf(key));
+    return client.sharding().lastKey(client.sharding().shardOf(key));
   }
 
   private void check(PageCursor cursor, boolean fits) {
-    if (!fits || (cursor != null && cursor.epoch() != asker.epoch())) {
+    if (!fits || (cursor != null && cursor.epoch() != client.epoch())) {
       throw PageCursor.refused();
     }
   }

@@ -74,7 +74,7 @@ final class MentionScorerTest {
             "namesake",
             "Maria Okafor",
             Map.of("identifier", "71263980", "birth_date", "1988-11-23")));
-    MentionInput source =
+    MentionInput input =
         (part, parts, consumer) -> {
           for (int i = part; i < mentions.size(); i += parts) {
             consumer.accept(mentions.get(i));
@@ -84,7 +84,7 @@ final class MentionScorerTest {
     FusingWorkers pipeline = new FusingWorkers(workers);
     ResolutionState resolution =
         new EpochResolver(models, InferenceSettings.STANDARD, null)
-            .advance(pipeline, ResolutionState.EMPTY, source, false)
+            .runEpoch(pipeline, ResolutionState.EMPTY, input, false)
             .resolution();
     QueryIndex.update(pipeline, resolution, 1, PassPosition.ONLY);
     pipeline.flush();
@@ -145,8 +145,8 @@ final class MentionScorerTest {
       assertThat(explain(scorer, id).own().gain()).isPositive().isEqualTo(rest.gain(lone));
     }
     assertThat(explain(scorer, "namesake").alternatives())
-        .anyMatch(other -> other.fit().entity().id().equals(giant))
-        .noneMatch(other -> other.fit().estimated());
+        .anyMatch(other -> other.entityScore().entity().id().equals(giant))
+        .noneMatch(other -> other.entityScore().estimated());
   }
 
   @Test
@@ -158,7 +158,7 @@ final class MentionScorerTest {
   @Test
   void aboveTheLimitTheEntityIsStillAnAlternativeAndACandidateMarkedAsEstimated() {
     MentionScorer scorer = scorer(SMALL_LIMIT);
-    EntityScore alternative = explain(scorer, "namesake").alternatives().get(0).fit();
+    EntityScore alternative = explain(scorer, "namesake").alternatives().get(0).entityScore();
     assertThat(alternative.entity().id()).isEqualTo(giant);
     assertThat(alternative.estimated()).isTrue();
 
@@ -166,12 +166,12 @@ final class MentionScorerTest {
         new Reconciler.ReconciliationRow(List.of(Mention.Type.PERSON), "Maria Okafor", GIANT, 5);
     List<Reconciler.RankedMatch> candidates = new Reconciler(reader, scorer).candidates(row).join();
     assertThat(candidates)
-        .map(candidate -> candidate.fit().entity().id())
+        .map(candidate -> candidate.entityScore().entity().id())
         .startsWith(giant)
         .contains(entityOf("namesake"));
-    assertThat(candidates.get(0).fit().estimated()).isTrue();
-    assertThat(candidates.get(0).chance()).isBetween(0.9, 1.0);
-    assertThat(candidates.stream().mapToDouble(Reconciler.RankedMatch::chance).sum())
+    assertThat(candidates.get(0).entityScore().estimated()).isTrue();
+    assertThat(candidates.get(0).probability()).isBetween(0.9, 1.0);
+    assertThat(candidates.stream().mapToDouble(Reconciler.RankedMatch::probability).sum())
         .isLessThanOrEqualTo(1 + 1e-9);
   }
 

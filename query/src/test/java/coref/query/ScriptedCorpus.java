@@ -57,7 +57,7 @@ public final class ScriptedCorpus implements AutoCloseable {
   /** One in eight has a long id, as in a crowded bucket. */
   public static long entity(long number) {
     long hash = Sharding.key(Hashes.of(number, 0));
-    return number % 8 == 7 ? hash : EntityIds.mint(hash, number, id -> true);
+    return number % 8 == 7 ? hash : EntityIds.allocate(hash, number, id -> true);
   }
 
   /** Adds, revises or moves a mention. */
@@ -83,7 +83,7 @@ public final class ScriptedCorpus implements AutoCloseable {
   }
 
   void reject(Mention loser) {
-    long key = Sharding.beside(ShardLookup.keyOf(loser.id()), Hashes.of(rowOf(loser)));
+    long key = Sharding.colocatedKey(ShardLookup.keyOf(loser.id()), Hashes.of(rowOf(loser)));
     writes.add(new Write(InferenceTables.CONFLICTS, key, rowOf(loser)));
     conflicts++;
   }
@@ -116,7 +116,7 @@ public final class ScriptedCorpus implements AutoCloseable {
                   new Assignment(entityOf.get(id), EntityIds.NONE).toRow()));
           writes.add(new Write(InferenceTables.CHANGES, handle, change.toRow()));
         });
-    workers.run((shard, mail, tally) -> apply(shard));
+    workers.run((shard, exchange, counters) -> apply(shard));
     writes.clear();
     changes.clear();
     ResolutionState resolution =

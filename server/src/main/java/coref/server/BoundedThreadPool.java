@@ -26,7 +26,7 @@ public final class BoundedThreadPool implements AutoCloseable {
   }
 
   /** A pool that gives way to queries, in a JVM that heeds priorities. */
-  public static BoundedThreadPool yielding(String name, int size) {
+  public static BoundedThreadPool lowPriority(String name, int size) {
     return new BoundedThreadPool(name, size, Thread.MIN_PRIORITY);
   }
 

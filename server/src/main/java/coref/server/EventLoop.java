@@ -42,7 +42,7 @@ public final class EventLoop implements Executor, AutoCloseable {
   }
 
   /** Runs the task at once if this is the loop's thread, and otherwise hands it over. */
-  public void soonest(Runnable task) {
+  public void runInlineOrSchedule(Runnable task) {
     if (Thread.currentThread() == thread) {
       task.run();
     } else {

@@ -20,5 +20,5 @@ public interface ShardRunner extends Serializable {
   /**
    * @param writes what the stage changed, in a format of the runner's choice; empty for nothing
    */
-  record Result(byte[] writes, List<Packet> sent, Counters tally) {}
+  record Result(byte[] writes, List<Packet> sent, Counters counters) {}
 }

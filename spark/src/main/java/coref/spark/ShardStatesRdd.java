@@ -26,7 +26,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
 
   private final RDD<ShardRunner> runners;
   private final List<WritesRdd> writes;
-  private final List<RDD<Tuple2<Integer, byte[]>>> mail;
+  private final List<RDD<Tuple2<Integer, byte[]>>> messages;
   private final transient IntFunction<byte[]> piggyback;
   private transient volatile boolean retired;
 
@@ -55,14 +55,14 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
     super(runners, ClassTag$.MODULE$.apply(ShardState.class));
     this.runners = runners;
     this.writes = new ArrayList<>(writes);
-    this.mail = new ArrayList<>(mail);
+    this.messages = new ArrayList<>(mail);
     this.piggyback = piggyback;
   }
 
   private List<RDD<?>> parents() {
     List<RDD<?>> parents = new ArrayList<>(List.of(runners));
     writes.forEach(stage -> parents.add(stage.rdd()));
-    parents.addAll(mail);
+    parents.addAll(messages);
     return parents;
   }
 
@@ -101,7 +101,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
     }
     List<Packet> received = new ArrayList<>();
     PacketBatches.decode(inputs.piggyback(), received);
-    for (RDD<Tuple2<Integer, byte[]>> batches : mail) {
+    for (RDD<Tuple2<Integer, byte[]>> batches : messages) {
       for (var records = batches.iterator(parents.next(), context); records.hasNext(); ) {
         PacketBatches.decode(records.next()._2(), received);
       }

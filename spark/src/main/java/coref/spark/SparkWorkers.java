@@ -136,12 +136,12 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     }
     List<TaskReport> tasks = List.of(byShard);
     keepWrites(output, tasks, cacheKey);
-    deliverMail(output, tasks);
+    deliverMessages(output, tasks);
     completed.add(new CompletedStage(stage.name(), System.nanoTime() - began, tasks, lastExecutor));
     checkReruns();
-    Counters tally = new Counters();
-    tasks.forEach(task -> tally.add(task.tally()));
-    return tally;
+    Counters counters = new Counters();
+    tasks.forEach(task -> counters.add(task.counters()));
+    return counters;
   }
 
   /** Returns with the map stage. Nothing waits for the count, which is a further Spark stage. */
@@ -180,7 +180,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     }
   }
 
-  private void deliverMail(RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks) {
+  private void deliverMessages(RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks) {
     Set<Delivery> routes = EnumSet.noneOf(Delivery.class);
     List<Packet> piggyback = new ArrayList<>();
     for (TaskReport task : tasks) {

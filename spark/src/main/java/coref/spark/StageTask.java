@@ -72,7 +72,7 @@ record StageTask(
       byte[] piggyback) {
     int index = shard.index();
     long startNanos = shard.startNanos();
-    Counters tally = result.tally();
+    Counters counters = result.counters();
     long bytesWritten = result.writes().length;
     String executor = SparkEnv.get().executorId();
     TaskCompletionListener report =
@@ -82,7 +82,7 @@ record StageTask(
               new TaskReport(
                   index,
                   executor,
-                  tally,
+                  counters,
                   stageNanos,
                   exchangeNanos,
                   bytesSent,

@@ -14,7 +14,7 @@ import java.io.Serializable;
 public record TaskReport(
     int shard,
     String executor,
-    Counters tally,
+    Counters counters,
     long stageNanos,
     long exchangeNanos,
     long bytesSent,

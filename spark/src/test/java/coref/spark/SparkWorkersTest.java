@@ -48,7 +48,7 @@ import scala.Tuple2;
 final class SparkWorkersTest {
   private static final int TWO_HOPS_ABOVE = 4;
   private static final int STAGES = 5;
-  private static final Stage NOTHING = (shard, mail, tally) -> {};
+  private static final Stage NOTHING = (shard, exchange, counters) -> {};
 
   /** Counts the runs of a stage on any shard. */
   private static final AtomicInteger TASKS = new AtomicInteger();
@@ -65,25 +65,25 @@ final class SparkWorkersTest {
     public Result run(Stage stage, List<byte[]> earlierWrites, List<Packet> received) {
       long[] digest = {shard};
       earlierWrites.forEach(writes -> digest[0] = 31 * digest[0] + Arrays.hashCode(writes));
-      Exchange mail = new Exchange(shard, new Sharding(shards), received);
-      mail.each(0, (key, in) -> digest[0] = 31 * digest[0] + in.fixed64());
+      Exchange exchange = new Exchange(shard, new Sharding(shards), received);
+      exchange.forEach(0, (key, in) -> digest[0] = 31 * digest[0] + in.fixed64());
       SplittableRandom random = new SplittableRandom(digest[0]);
       for (int i = 0; i < (shard % 2 == 1 ? 2_000 : shard % 4 == 0 ? 20 : 5); i++) {
-        mail.post(0, Sharding.key(random.nextLong())).fixed64(random.nextLong());
+        exchange.send(0, Sharding.key(random.nextLong())).fixed64(random.nextLong());
       }
-      Counters tally = new Counters();
-      tally.add("digest of " + shard, digest[0]);
-      stage.run(null, mail, tally);
+      Counters counters = new Counters();
+      counters.add("digest of " + shard, digest[0]);
+      stage.run(null, exchange, counters);
       byte[] writes =
           random.nextBoolean() ? new byte[0] : new ByteWriter().fixed64(digest[0]).toBytes();
-      return new Result(writes, mail.close(), tally);
+      return new Result(writes, exchange.close(), counters);
     }
   }
 
   /** One task fails, and another deletes every shuffle file, as if the executor had been lost. */
   private record ShuffleLosingStage(int failing, int deleting) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       int task = TASKS.incrementAndGet();
       try {
         if (task == deleting) {
@@ -104,7 +104,7 @@ final class SparkWorkersTest {
     static final CountDownLatch KILLED = new CountDownLatch(1);
 
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       try {
         if (TASKS.incrementAndGet() == 1) {
           deleteShuffleFiles();
@@ -195,7 +195,8 @@ final class SparkWorkersTest {
 
   @Test
   void aStageThatIsNotPureFailsTheEpochWhenItRunsAgain() throws IOException {
-    Stage impure = (shard, mail, tally) -> mail.post(1, 0).bytes(new byte[TASKS.incrementAndGet()]);
+    Stage impure =
+        (shard, exchange, counters) -> exchange.send(1, 0).bytes(new byte[TASKS.incrementAndGet()]);
     try (SparkWorkers workers = workers(2)) {
       workers.run(impure);
       deleteShuffleFiles();
@@ -229,7 +230,8 @@ final class SparkWorkersTest {
 
   @Test
   void writesThatAnExecutorHasDroppedAreReadFromTheShuffle() {
-    Stage evicting = (shard, mail, tally) -> WriteCache.put(new WriteCache.StageKey(0, 0), 0, null);
+    Stage evicting =
+        (shard, exchange, counters) -> WriteCache.put(new WriteCache.StageKey(0, 0), 0, null);
     List<Map<String, Long>> tallies = new ArrayList<>();
     try (SparkWorkers workers = workers(TWO_HOPS_ABOVE)) {
       for (int stage = 0; stage < STAGES; stage++) {
@@ -274,7 +276,7 @@ final class SparkWorkersTest {
   @Test
   void aFailingStageNamesItsCause() {
     Stage failing =
-        (shard, mail, tally) -> {
+        (shard, exchange, counters) -> {
           throw new UncheckedIOException(new IOException("No space left on device"));
         };
     try (SparkWorkers workers = workers(2)) {
@@ -320,7 +322,7 @@ final class SparkWorkersTest {
     List<Map<String, Long>> tallies = new ArrayList<>();
     List<Packet> mail = List.of();
     for (int stage = 0; stage < STAGES; stage++) {
-      Counters tally = new Counters();
+      Counters counters = new Counters();
       List<Packet> sent = new ArrayList<>();
       for (int shard = 0; shard < shards; shard++) {
         int to = shard;
@@ -331,10 +333,10 @@ final class SparkWorkersTest {
           writes.get(shard).add(result.writes());
         }
         sent.addAll(result.sent());
-        tally.add(result.tally());
+        counters.add(result.counters());
       }
       mail = sent;
-      tallies.add(tally.sums());
+      tallies.add(counters.sums());
     }
     return tallies;
   }

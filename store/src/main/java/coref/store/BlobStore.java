@@ -56,7 +56,7 @@ public interface BlobStore {
   }
 
   /** On how many disks a blob is stored. */
-  default int copies() {
+  default int replicationFactor() {
     return 1;
   }
 
@@ -69,7 +69,7 @@ public interface BlobStore {
   }
 
   /** Reports that the blob's file in {@link #folderOnThisNode} is bad, so that it gets repaired. */
-  default void suspect(long id) {}
+  default void reportCorrupt(long id) {}
 
   /** Writes the blob to a new file. */
   void fetch(long id, Path file) throws IOException;

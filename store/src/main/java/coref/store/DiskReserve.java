@@ -14,7 +14,7 @@ import java.util.Objects;
  */
 public final class DiskReserve {
   private static final long BYTES = 128 << 20;
-  private static final int CHECK_EVERY_BYTES = 4 << 20;
+  private static final int CHECK_INTERVAL_BYTES = 4 << 20;
 
   /** A bookie stops taking entries before the reserve is reached, and goes on at this. */
   private static final long BOOKIE_BYTES = 384 << 20;
@@ -37,11 +37,11 @@ public final class DiskReserve {
   private DiskReserve() {}
 
   /** How many bytes epochs can write to the folder's disk. */
-  public static long room(Path folder) {
+  public static long usableBytes(Path folder) {
     return Math.max(0, folder.toFile().getUsableSpace() - BOOKIE_BYTES);
   }
 
-  /** How many mentions may wait for an epoch, for each node that has this {@link #room}. */
+  /** How many mentions may wait for an epoch, for each node that has this {@link #usableBytes}. */
   public static long mentionsThatFit(long room) {
     return Math.max(0, room - COMPACTION_BYTES) / BYTES_PER_MENTION;
   }
@@ -68,7 +68,8 @@ public final class DiskReserve {
    */
   public static void requireForCopy(Path folder, long bytes) throws IOException {
     require(folder, bytes);
-    if (room(folder) - bytes < 2 * COMPACTION_BYTES && bytesIn(folder) > COMPACTION_BYTES / 2) {
+    if (usableBytes(folder) - bytes < 2 * COMPACTION_BYTES
+        && bytesIn(folder) > COMPACTION_BYTES / 2) {
       throw new IOException(
           "No space left for more copies in %s: epochs need the rest. Add nodes or disk."
               .formatted(folder));
@@ -88,7 +89,7 @@ public final class DiskReserve {
       @Override
       public void write(byte[] bytes, int offset, int length) throws IOException {
         if (length > allowed) {
-          allowed = Math.max(length, CHECK_EVERY_BYTES);
+          allowed = Math.max(length, CHECK_INTERVAL_BYTES);
           require(folder, allowed);
         }
         allowed -= length;

@@ -73,7 +73,7 @@ public abstract class StorageContract {
             stream,
             from.of(stream).entries(),
             to.of(stream).entries(),
-            batch -> batch.forEach(mention -> ids.add(mention.id()), ruling -> {}));
+            batch -> batch.forEach(mention -> ids.add(mention.id()), event -> {}));
       }
     }
     return ids;

@@ -109,11 +109,11 @@ public final class InputOptions implements Serializable {
     IntStream.range(0, tables.size())
         .parallel()
         .forEach(i -> read(tables.get(i), note -> {}, mention -> collisions.add(i, mention)));
-    requireNone(collisions);
+    requireNoCollisions(collisions);
   }
 
   /** Refuses what was found, unless the user has said that the tables share their ids. */
-  public void requireNone(IdCollisionDetector collisions) {
+  public void requireNoCollisions(IdCollisionDetector collisions) {
     Optional<String> found = collisions.describe();
     if (found.isPresent() && !sharedIds) {
       throw new BadInputException(

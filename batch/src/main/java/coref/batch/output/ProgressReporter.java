@@ -8,7 +8,7 @@ import java.util.function.Supplier;
 
 /** Says every few seconds what long work is doing. Short work stays silent. */
 public final class ProgressReporter implements AutoCloseable {
-  private static final long EVERY_MILLIS = 3000;
+  private static final long INTERVAL_MILLIS = 3000;
 
   private final Timer timer = new Timer("progress", true);
   private volatile Supplier<String> activity = () -> "starting";
@@ -25,14 +25,14 @@ public final class ProgressReporter implements AutoCloseable {
             err.flush();
           }
         };
-    timer.schedule(say, EVERY_MILLIS, EVERY_MILLIS);
+    timer.schedule(say, INTERVAL_MILLIS, INTERVAL_MILLIS);
   }
 
-  public void doing(String activity) {
-    doing(() -> activity);
+  public void setActivity(String activity) {
+    setActivity(() -> activity);
   }
 
-  public void doing(Supplier<String> activity) {
+  public void setActivity(Supplier<String> activity) {
     this.activity = activity;
   }
 

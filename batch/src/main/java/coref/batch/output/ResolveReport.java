@@ -37,11 +37,11 @@ public final class ResolveReport {
     json.writeNumberField("moved_mentions", job.totals().get(CounterNames.MOVED_MENTIONS));
     json.writePOJOField("by_round", job.rounds().stream().map(Counters::sums).toList());
     json.writeArrayFieldStart("suspects");
-    for (SuspectedFalseMerge suspect : job.suspects(SUSPECTS)) {
+    for (SuspectedFalseMerge suspect : job.suspectedFalseMerges(SUSPECTS)) {
       json.writeStartObject();
       json.writeStringField("entity", EntityIds.format(suspect.entity()));
       json.writeNumberField("size", suspect.size());
-      json.writeNumberField("discord", Math.round(100 * suspect.discord()) / 100.0);
+      json.writeNumberField("discord", Math.round(100 * suspect.contradictionRate()) / 100.0);
       json.writePOJOField("names", suspect.names());
       json.writeEndObject();
     }

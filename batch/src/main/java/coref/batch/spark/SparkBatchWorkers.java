@@ -26,7 +26,7 @@ final class SparkBatchWorkers implements BatchWorkers {
       ShardTask.Result result =
           new ShardTask(stage, sharding, shard, List.of())
               .runWithoutStorage(earlierWrites.stream().map(StageWrites::new).toList(), received);
-      return new Result(result.writes().bytes(), result.packets(), result.tally());
+      return new Result(result.writes().bytes(), result.packets(), result.counters());
     }
   }
 

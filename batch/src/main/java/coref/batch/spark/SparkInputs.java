@@ -67,7 +67,7 @@ final class SparkInputs {
         collisions.add(i, MentionJson.parse(line, 0, line.length));
       }
     }
-    options.requireNone(collisions);
+    options.requireNoCollisions(collisions);
     return ndjson;
   }
 
@@ -77,11 +77,11 @@ final class SparkInputs {
     List<String> notes = new ArrayList<>();
     TreeMap<Long, byte[]> sample = new TreeMap<>();
     int sampled = options.formatOf(file).isPresent() ? sampleSize : 0;
-    MentionInput source = options.asSource(List.of(file), notes::add);
+    MentionInput input = options.asSource(List.of(file), notes::add);
     InputFile ndjson =
         staging.write(
             out ->
-                source.read(
+                input.read(
                     0,
                     1,
                     (Mention mention) -> {

@@ -42,7 +42,7 @@ final class SparkOutputs {
   private static void read(ShardState state, int generation, BiConsumer<String, String> row)
       throws IOException {
     state.run(
-        (shard, mail, tally) ->
+        (shard, exchange, counters) ->
             BatchJob.forEachAssignment(
                 new ShardLookup(shard, InferenceTables.of(generation)),
                 (id, entity) -> row.accept(id, EntityIds.format(entity))));
@@ -88,7 +88,8 @@ final class SparkOutputs {
   private static Iterator<byte[]> conflictRows(ShardState state) throws IOException {
     List<byte[]> rows = new ArrayList<>();
     state.run(
-        (shard, mail, tally) -> shard.scan(InferenceTables.CONFLICTS, (key, row) -> rows.add(row)));
+        (shard, exchange, counters) ->
+            shard.scan(InferenceTables.CONFLICTS, (key, row) -> rows.add(row)));
     return rows.iterator();
   }
 }

@@ -39,7 +39,7 @@ public final class SparkResolve implements Callable<Integer> {
    */
   private static final int MIN_HEAP_PER_INPUT_BYTE = 3;
 
-  private static final String MORE_MEMORY =
+  private static final String MORE_MEMORY_ADVICE =
       "Raise --shards, or spark.executor.memory (spark.driver.memory with a local master). Allow"
           + " each running task 1.2 GiB for a million mentions of its shard.";
 
@@ -69,7 +69,7 @@ public final class SparkResolve implements Callable<Integer> {
         throw e;
       }
     } catch (Exception e) { // Scala throws checked exceptions without declaring them.
-      throw explained(e);
+      throw unwrap(e);
     }
     return 0;
   }
@@ -88,20 +88,20 @@ public final class SparkResolve implements Callable<Integer> {
         StagedOutput savedModel = StagedOutput.create(files, options.savedModel, inputs);
         StagedOutput report = StagedOutput.create(files, options.report, inputs);
         ProgressReporter progress = new ProgressReporter(err)) {
-      progress.doing("waiting for an executor");
+      progress.setActivity("waiting for an executor");
       long heap = SparkConnection.probe(spark, inputs.get(0), out);
       hadExecutor = true;
-      progress.doing("converting the inputs");
+      progress.setActivity("converting the inputs");
       List<InputFile> ndjson =
           SparkInputs.asNdjson(spark, inputs, options.input, out, err::println);
       requireHeap(heap, ndjson.stream().mapToLong(InputFile::size).sum());
 
       SparkBatchWorkers workers = new SparkBatchWorkers(spark, options.shards);
       BatchJob job = new BatchJob(workers, new BroadcastModels(spark), options.settings(), model);
-      job.observe(stage -> progress.doing(stage.name()));
+      job.observe(stage -> progress.setActivity(stage.name()));
       ResolutionState resolution = job.resolve(new FileMentionInput(ndjson));
 
-      progress.doing("writing");
+      progress.setActivity("writing");
       if (savedModel != null) {
         savedModel.commit(savedModel.write(stream -> stream.write(job.model().toBytes())));
       }
@@ -122,7 +122,7 @@ public final class SparkResolve implements Callable<Integer> {
     if (heap < needed) {
       throw new IOException(
           "an executor has %d MiB of memory, and one of %d shards needs at least %d. %s"
-              .formatted(heap >> 20, options.shards, needed >> 20, MORE_MEMORY));
+              .formatted(heap >> 20, options.shards, needed >> 20, MORE_MEMORY_ADVICE));
     }
   }
 
@@ -145,7 +145,7 @@ public final class SparkResolve implements Callable<Integer> {
   }
 
   /** Spark wraps what a task threw in pages of its own. */
-  private static Exception explained(Exception failure) {
+  private static Exception unwrap(Exception failure) {
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
       if (cause instanceof BadInputException bad) {
         return bad;
@@ -158,7 +158,7 @@ public final class SparkResolve implements Callable<Integer> {
     boolean memory = failure instanceof StageFailedException stage && stage.isOutOfMemory();
     return new IOException(
         reason.replaceFirst("\\.?$", ". ")
-            + (memory ? MORE_MEMORY + " " : "")
+            + (memory ? MORE_MEMORY_ADVICE + " " : "")
             + "No assignment was written.",
         failure);
   }

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  */
 public final class SparkSubmit {
   /** What Spark's driver needs opened, when no spark-submit does that. */
-  private static final List<String> OPENED =
+  private static final List<String> ADD_OPENS =
       List.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
 
   private SparkSubmit() {}
@@ -68,7 +68,7 @@ public final class SparkSubmit {
     List<String> command = new ArrayList<>();
     command.add(Path.of(System.getProperty("java.home"), "bin", "java").toString());
     command.add("--enable-native-access=ALL-UNNAMED");
-    OPENED.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
+    ADD_OPENS.forEach(name -> command.add("--add-opens=java.base/" + name + "=ALL-UNNAMED"));
     if (settings.containsKey("spark.driver.memory")) {
       command.add("-Xmx" + settings.get("spark.driver.memory"));
     }

@@ -35,7 +35,7 @@ final class ColumnLayout {
     mapping
         .columns()
         .forEach((field, columns) -> sources.put(snakeCase(field), findAll(field, columns)));
-    takeTheRestByName();
+    mapRemainingByName();
     List<String> remedies = new ArrayList<>();
     if (isMissing("name", false)) {
       remedies.add("--map name=COLUMN (or name=FIRST+LAST)");
@@ -73,7 +73,7 @@ final class ColumnLayout {
   }
 
   /** A column without a name is a data frame's index, and no evidence. */
-  private void takeTheRestByName() {
+  private void mapRemainingByName() {
     Set<Integer> taken = new HashSet<>(ignored);
     sources.values().forEach(taken::addAll);
     for (int i = 0; i < header.size(); i++) {

@@ -24,7 +24,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "export", description = "Copies one snapshot into a folder, for `coref verify`.")
 public final class ExportCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -63,7 +63,7 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private JsonNode export(Path folder) throws IOException, InterruptedException {
-    ExportClient exporter = new ExportClient(service.client(PATIENCE), folder);
+    ExportClient exporter = new ExportClient(service.client(TIMEOUT), folder);
     String which = epoch == null ? "latest" : epoch.toString();
     return part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
   }

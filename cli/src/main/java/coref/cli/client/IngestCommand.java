@@ -28,7 +28,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "ingest", description = "Sends files of mentions to a running service.")
 public final class IngestCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -64,25 +64,25 @@ public final class IngestCommand implements Callable<Integer> {
     OptionChecks.check("--parallel", requests, 1, 4096);
     OptionChecks.check("--failure-timeout", failureTimeout, 0, Integer.MAX_VALUE);
     input.check(inputs());
-    CorefClient client = service.client(PATIENCE);
-    IngestClient feed = new IngestClient(client, requests);
+    CorefClient client = service.client(TIMEOUT);
+    IngestClient ingestClient = new IngestClient(client, requests);
     PrintWriter out = spec.commandLine().getOut();
     try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
       if (!unchecked) {
-        progress.doing("checking the files");
+        progress.setActivity("checking the files");
         check();
       }
-      progress.doing(() -> feed.acknowledged() + " mentions acknowledged so far");
-      send(feed);
-      out.println(feed.acknowledged() + " mentions acknowledged.");
+      progress.setActivity(() -> ingestClient.acknowledged() + " mentions acknowledged so far");
+      send(ingestClient);
+      out.println(ingestClient.acknowledged() + " mentions acknowledged.");
       if (await) {
         EpochFailureMonitor failures =
             new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout));
-        progress.doing(
+        progress.setActivity(
             () ->
                 Objects.requireNonNullElse(
                     failures.failure(), "waiting for a settled snapshot that holds them"));
-        out.println(StatusCommand.describe(feed.awaitSettled(failures)));
+        out.println(StatusCommand.describe(ingestClient.awaitSettled(failures)));
       }
     }
     return 0;
@@ -97,9 +97,9 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private void send(IngestClient feed) throws IOException, InterruptedException {
+  private void send(IngestClient ingestClient) throws IOException, InterruptedException {
     try {
-      feed.send(files, asLines(spec.commandLine().getErr()::println));
+      ingestClient.send(files, asLines(spec.commandLine().getErr()::println));
     } catch (BadInputException e) {
       throw new BadInputException(
           e.getMessage() + ". Other lines may be stored; sending them again does no harm.");

@@ -26,7 +26,7 @@ import picocli.CommandLine.Spec;
       "Every mention keeps its entity id. The export is checked first, and appears as one epoch or not at all. After any failure, run the command again."
     })
 public final class RestoreCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -65,7 +65,7 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new BadInputException("Give the folder that `coref export` wrote, or else --abort.");
     }
     RestoreClient client =
-        new RestoreClient(service.client(PATIENCE), spec.commandLine().getErr()::println);
+        new RestoreClient(service.client(TIMEOUT), spec.commandLine().getErr()::println);
     if (abort) {
       client.abort();
       spec.commandLine().getOut().println("Dropped what had been uploaded.");

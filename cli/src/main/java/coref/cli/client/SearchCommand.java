@@ -21,7 +21,7 @@ import picocli.CommandLine.Spec;
     name = "search",
     description = "The distinct people or companies with a name, and the filings that name each.")
 public final class SearchCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(5);
+  private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
@@ -61,11 +61,11 @@ public final class SearchCommand implements Callable<Integer> {
             attrs,
             limit,
             /* similar= */ true);
-    SearchResultPrinter findings = SearchResultPrinter.of(service.client(PATIENCE), query, filings);
+    SearchResultPrinter printer = SearchResultPrinter.of(service.client(TIMEOUT), query, filings);
     if (json) {
-      findings.entities().forEach(spec.commandLine().getOut()::println);
+      printer.entities().forEach(spec.commandLine().getOut()::println);
     } else {
-      findings.print(spec.commandLine().getOut());
+      printer.print(spec.commandLine().getOut());
     }
     return 0;
   }

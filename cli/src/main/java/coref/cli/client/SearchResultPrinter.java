@@ -69,7 +69,7 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
     long size = entity.path("size").asLong();
     out.println();
     out.println(
-        plain(
+        escapeControls(
             "%s (%s %s): %s"
                 .formatted(
                     entity.path("name").asText(),
@@ -96,7 +96,7 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
     if (attrs.codePointCount(0, attrs.length()) > room) {
       attrs = attrs.substring(0, attrs.offsetByCodePoints(0, room - 3)) + "...";
     }
-    return plain((start + attrs).stripTrailing());
+    return escapeControls((start + attrs).stripTrailing());
   }
 
   /** A mention that names no filing is shown by its own id. */
@@ -113,7 +113,7 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
   }
 
   /** Anyone can file a record, and must not get to steer the analyst's terminal. */
-  private static String plain(String text) {
+  private static String escapeControls(String text) {
     return text.replaceAll("\\p{Cc}", " ");
   }
 }

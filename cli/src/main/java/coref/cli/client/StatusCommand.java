@@ -17,7 +17,7 @@ import picocli.CommandLine.Spec;
 
 @Command(name = "status", description = "The newest snapshot, the backlog and the nodes.")
 public final class StatusCommand implements Callable<Integer> {
-  private static final Duration PATIENCE = Duration.ofSeconds(3);
+  private static final Duration TIMEOUT = Duration.ofSeconds(3);
   private static final int MAX_LEDGERS_SHOWN = 20;
 
   @Spec CommandSpec spec;
@@ -28,7 +28,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode status = service.client(PATIENCE).get("/v1/status");
+    JsonNode status = service.client(TIMEOUT).get("/v1/status");
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(status);

@@ -48,7 +48,7 @@ final class Demo {
   }
 
   /** Runs on a cluster of this many nodes, or in one process for null. */
-  void tell(Integer nodes) throws IOException, InterruptedException {
+  void run(Integer nodes) throws IOException, InterruptedException {
     generate();
     if (nodes == null) {
       step("Start the service, in one process", "serve --dir DIR");
@@ -75,8 +75,8 @@ final class Demo {
     if (nodes != null) {
       loseNode();
     }
-    say("%nDone; the demo's files and processes are being removed. For your own data, see");
-    say("docs/getting-started.md, which also shows the pages for analysts.");
+    print("%nDone; the demo's files and processes are being removed. For your own data, see");
+    print("docs/getting-started.md, which also shows the pages for analysts.");
   }
 
   private void generate() throws IOException {
@@ -84,18 +84,18 @@ final class Demo {
         "Make up a register of people and companies",
         "generate --mentions " + corpus.size(0) + " --out DIR");
     new CorpusFolder(corpus, CorpusPart.WHOLE, CORES).write(files, written -> {});
-    say(
+    print(
         "%,d mentions of history and %,d of one more day, with typos,",
         corpus.size(0), corpus.size(1));
-    say("gaps and namesakes. The generator knows who is who; coref is not told.");
+    print("gaps and namesakes. The generator knows who is who; coref is not told.");
   }
 
   private void ingest(int day) throws IOException, InterruptedException {
     long began = System.nanoTime();
-    IngestClient feed = new IngestClient(client, 4);
-    feed.send(List.of(CorpusFolder.file(files, day)));
-    JsonNode snapshot = feed.awaitSettled();
-    say(
+    IngestClient ingestClient = new IngestClient(client, 4);
+    ingestClient.send(List.of(CorpusFolder.file(files, day)));
+    JsonNode snapshot = ingestClient.awaitSettled();
+    print(
         "After %.1f s, epoch %d is settled: %,d mentions name %,d people and companies.",
         (System.nanoTime() - began) / 1e9,
         snapshot.path("epoch").asLong(),
@@ -109,12 +109,12 @@ final class Demo {
     ExportVerifier verifier =
         new ExportVerifier(service.folder(), CORES, Runtime.getRuntime().maxMemory() / 4);
     SnapshotClaim claim = verifier.verify(List.of(export));
-    say("Each of the %,d mentions is in exactly one entity, and the score", claim.mentions());
-    say("recomputes to the very integer that was published: %d.", claim.score());
+    print("Each of the %,d mentions is in exactly one entity, and the score", claim.mentions());
+    print("recomputes to the very integer that was published: %d.", claim.score());
     QualityScores scores =
         FileEvaluation.score(
             files.resolve("truth.tsv"), export.resolve("assignments-00000.tsv"), false);
-    say(
+    print(
         "Against the generator's truth (B-cubed): precision %.3f, recall %.3f, F1 %.3f.",
         scores.bCubed().precision(), scores.bCubed().recall(), scores.bCubed().f1());
   }
@@ -126,7 +126,7 @@ final class Demo {
     if (!SearchResultPrinter.of(client, QUESTION, 5).equals(before)) {
       throw new IOException("The answer changed when " + victim + " was killed. That is a bug.");
     }
-    say("All processes of %s are dead, and the answer is the same.", victim);
+    print("All processes of %s are dead, and the answer is the same.", victim);
   }
 
   private void step(String title, String command) {
@@ -134,7 +134,7 @@ final class Demo {
   }
 
   @FormatMethod
-  private void say(String format, Object... values) {
+  private void print(String format, Object... values) {
     String.format(Locale.ROOT, format, values)
         .lines()
         .forEach(line -> out.println(("   " + line).stripTrailing()));

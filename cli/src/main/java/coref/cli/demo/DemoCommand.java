@@ -33,11 +33,11 @@ public final class DemoCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     OptionChecks.check("--mentions", mentions, 1000, 200_000);
     if (nodes != null) {
-      OptionChecks.check("--nodes", nodes, NodeConfig.COPIES, 1000);
+      OptionChecks.check("--nodes", nodes, NodeConfig.REPLICATION_FACTOR, 1000);
     }
     Configurator.setLevel("coref", Level.WARN);
     try (DemoService service = new DemoService()) {
-      new Demo(service, mentions, spec.commandLine().getOut()).tell(nodes);
+      new Demo(service, mentions, spec.commandLine().getOut()).run(nodes);
     }
     return 0;
   }

@@ -22,7 +22,7 @@ import java.util.stream.Stream;
 
 /** The demo's processes and its temporary folder. None of them outlives it, even after Ctrl-C. */
 final class DemoService implements AutoCloseable {
-  private static final Duration PATIENCE = Duration.ofMinutes(2);
+  private static final Duration TIMEOUT = Duration.ofMinutes(2);
   private static final int NODE_MEMORY_MB = 2048;
   private static final int LOST_AFTER_SECONDS = 600;
 
@@ -46,17 +46,17 @@ final class DemoService implements AutoCloseable {
             ListenAddress.loopback(),
             token,
             LocalService.Settings.DEFAULT);
-    return new CorefClient(List.of(service.url()), token, PATIENCE);
+    return new CorefClient(List.of(service.url()), token, TIMEOUT);
   }
 
   CorefClient startCluster(int nodes) throws IOException, InterruptedException {
     cluster = new LocalCluster(folder.resolve("cluster"));
-    Settings plan =
+    Settings settings =
         new Settings(
             nodes, Optional.empty(), nodes, 1, NODE_MEMORY_MB, LOST_AFTER_SECONDS, Map.of());
-    ClusterFile listing = ClusterUpCommand.up(cluster, plan);
+    ClusterFile listing = ClusterUpCommand.up(cluster, settings);
     List<URI> urls = listing.nodes().stream().map(node -> URI.create(node.url())).toList();
-    return new CorefClient(urls, listing.token(), PATIENCE);
+    return new CorefClient(urls, listing.token(), TIMEOUT);
   }
 
   /** Kills all of one node's processes, and returns its id. */

@@ -27,9 +27,9 @@ public final class ClientOptions {
   Integer retrySeconds;
 
   /** A client with this patience, unless the user has asked for another. */
-  public CorefClient client(Duration patience) {
+  public CorefClient client(Duration timeout) {
     return new CorefClient(
-        urls, token(), retrySeconds == null ? patience : Duration.ofSeconds(retrySeconds));
+        urls, token(), retrySeconds == null ? timeout : Duration.ofSeconds(retrySeconds));
   }
 
   public static String token() {

@@ -49,7 +49,7 @@ final class ClusterDrainCommand implements Callable<Integer> {
     PrintWriter progress = spec.commandLine().getErr();
     while (true) {
       try {
-        List<String> duties = drain.duties();
+        List<String> duties = drain.remainingWork();
         if (duties.isEmpty()) {
           return;
         }

@@ -35,7 +35,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
 
   private static final int DEFAULT_NODES = 5;
   private static final int PROBE_MILLIS = 5_000;
-  private static final Duration PATIENCE = Duration.ofMinutes(10);
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   @Spec CommandSpec spec;
 
@@ -76,13 +76,13 @@ public final class ClusterUpCommand implements Callable<Integer> {
    * Returns when every node serves. A cluster that was down and does not come up is stopped, unless
    * it is upgrading: that would begin again.
    */
-  public static ClusterFile up(LocalCluster cluster, Settings plan)
+  public static ClusterFile up(LocalCluster cluster, Settings settings)
       throws IOException, InterruptedException {
-    cluster.plan(plan);
+    cluster.plan(settings);
     boolean wasDown = cluster.nodes().stream().allMatch(node -> cluster.processes(node).isEmpty());
     try {
       ClusterFile listing = cluster.start(List.of(MAIN_CLASS, "node", "--config"));
-      cluster.await(node -> probe(node) == Readiness.SERVING, PATIENCE);
+      cluster.await(node -> probe(node) == Readiness.SERVING, TIMEOUT);
       return listing;
     } catch (IOException e) {
       if (cluster.nodes().stream().anyMatch(node -> probe(node) == Readiness.UPGRADING)) {

@@ -114,7 +114,7 @@ public final class AblateCommand implements Runnable {
         ResolutionState resolution =
             round == 1
                 ? resolver.advance(new FileMentionInput(List.of(LocalFile.of(file))), false)
-                : settled ? resolver.searchAgain(++passes, 1) : resolver.advance();
+                : settled ? resolver.runIdleSearchPass(++passes, 1) : resolver.advance();
         spent += cpuSeconds() - start;
         settled = baseline.settles() && resolution.settled();
         Counters totals = resolver.totals();
@@ -152,19 +152,19 @@ public final class AblateCommand implements Runnable {
   private void printAcceptance(Model model, PrintWriter out) {
     List<UnpackedEntity> singletons = new ArrayList<>();
     MentionFiles.read(
-        file, m -> singletons.add(UnpackedEntity.of(MoveUnit.arrival(0, model.summarize(m)))));
+        file, m -> singletons.add(UnpackedEntity.of(MoveUnit.newMention(0, model.summarize(m)))));
     OwnedEntities entities = new OwnedEntities(model, singletons);
     Sampler settling = new Sampler(entities, SamplerSettings.STANDARD, seed, new WorkCounter());
     settling.anneal();
-    settling.settle();
+    settling.finishGreedily();
     out.println("temperature,acceptance,score");
     for (double temperature : TEMPERATURES) {
-      WorkCounter effort = new WorkCounter();
-      Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, seed, effort);
+      WorkCounter work = new WorkCounter();
+      Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, seed, work);
       for (int sweep = 0; sweep < 5; sweep++) {
         sampler.sweep(temperature);
       }
-      double accepted = effort.accepted() / (5.0 * entities.parts());
+      double accepted = work.accepted() / (5.0 * entities.units());
       out.printf(Locale.ROOT, "%s,%.5f,%d%n", temperature, accepted, entities.score());
     }
   }
@@ -176,29 +176,30 @@ public final class AblateCommand implements Runnable {
     MentionFiles.read(
         file,
         mention -> {
-          parts.add(MoveUnit.arrival(parts.size(), model.summarize(mention)));
+          parts.add(MoveUnit.newMention(parts.size(), model.summarize(mention)));
           labels.add(truth.get(mention.id()));
         });
     out.println("temperature,score,precision,recall,f1");
     for (double temperature : REHEATED_FROM) {
-      OwnedEntities entities = new OwnedEntities(model, Sampler.lineUp(parts));
+      OwnedEntities entities = new OwnedEntities(model, Sampler.initializationOrder(parts));
       Sampler placing =
           new Sampler(entities, new SamplerSettings(true, true, 0, 1), seed, new WorkCounter());
-      placing.place();
-      placing.settle();
-      SamplerSettings tactics =
+      placing.initialize();
+      placing.finishGreedily();
+      SamplerSettings samplerSettings =
           new SamplerSettings(true, true, temperature, REHEATED_SWEEPS, temperature > 0);
-      WorkCounter effort = new WorkCounter();
-      for (int run = 1; effort.work() < WORK_PER_MENTION * parts.size(); run++) {
-        Sampler sampler = new Sampler(entities, tactics, seed + run, effort);
-        sampler.reconsiderAll();
-        sampler.settle();
-        effort.score(parts.size() / 100 + 1); // So that it ends even if there is nothing to try.
+      WorkCounter work = new WorkCounter();
+      for (int run = 1; work.work() < WORK_PER_MENTION * parts.size(); run++) {
+        Sampler sampler = new Sampler(entities, samplerSettings, seed + run, work);
+        sampler.enqueueAll();
+        sampler.finishGreedily();
+        work.countProposal(
+            parts.size() / 100 + 1); // So that it ends even if there is nothing to try.
       }
       ClusteringEvaluation evaluation = new ClusteringEvaluation();
       for (UnpackedEntity entity : entities.entities()) {
-        long id = entity.parts().get(0).handle();
-        entity.parts().forEach(part -> evaluation.add(labels.get((int) part.handle()), id));
+        long id = entity.units().get(0).handle();
+        entity.units().forEach(unit -> evaluation.add(labels.get((int) unit.handle()), id));
       }
       PrecisionRecall quality = evaluation.scores().bCubed();
       out.printf(

@@ -139,7 +139,7 @@ public final class BenchCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    MainJobBenchmark.Settings plan = plan();
+    MainJobBenchmark.Settings settings = plan();
     Path scratch = Files.createTempDirectory(temporary, "coref-bench");
     BenchResult result;
     try (Cleanup cleanup = new Cleanup()) {
@@ -148,7 +148,7 @@ public final class BenchCommand implements Callable<Integer> {
           nodes == null
               ? new ServiceUnderTest(urls, ClientOptions.token(), totalCores, () -> Duration.ZERO)
               : startNodes(dir == null ? scratch.resolve("cluster") : dir, cleanup);
-      result = new MainJobBenchmark(service, plan, scratch, this::log).run();
+      result = new MainJobBenchmark(service, settings, scratch, this::log).run();
     }
     print(result);
     return result.failures().isEmpty() ? 0 : 1;
@@ -187,10 +187,10 @@ public final class BenchCommand implements Callable<Integer> {
     LocalCluster cluster = new LocalCluster(folder);
     // A day has to pass without it, and it would run up the CPU time between days.
     nodeOptions.settings.putIfAbsent("idle-search", "off");
-    LocalCluster.Settings plan = nodeOptions.plan(nodes, port);
-    cluster.plan(plan);
+    LocalCluster.Settings settings = nodeOptions.plan(nodes, port);
+    cluster.plan(settings);
     cleanup.add(cluster::stop);
-    LocalCluster.ClusterFile listing = ClusterUpCommand.up(cluster, plan);
+    LocalCluster.ClusterFile listing = ClusterUpCommand.up(cluster, settings);
     LocalNodes processes = new LocalNodes(cluster);
     if (firstCpu != null) {
       processes.pin(firstCpu);

@@ -22,7 +22,7 @@ final class FeaturesFuzzTarget implements FuzzTarget {
       List.of(
           "birth_date identifier gender address postcode phone email org associates other"
               .split(" "));
-  private static final int MOST_MENTIONS = 4;
+  private static final int MAX_MENTIONS = 4;
 
   @Override
   public List<byte[]> seeds() {
@@ -37,7 +37,7 @@ final class FeaturesFuzzTarget implements FuzzTarget {
 
   @Override
   public void read(byte[] input) {
-    List<String> lines = new String(input, UTF_8).lines().limit(MOST_MENTIONS).toList();
+    List<String> lines = new String(input, UTF_8).lines().limit(MAX_MENTIONS).toList();
     for (Mention.Type type : Mention.Type.values()) {
       Summary entity = FuzzSeeds.MODEL.empty();
       for (String line : lines) {

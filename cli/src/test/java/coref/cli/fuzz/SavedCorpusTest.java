@@ -19,16 +19,16 @@ final class SavedCorpusTest {
   @ParameterizedTest
   @MethodSource("names")
   void everyInputIsUnderstoodOrRefusedWithAMessage(String name) throws IOException {
-    FuzzTarget fuzzed = FuzzTarget.ALL.get(name);
-    for (byte[] seed : fuzzed.seeds()) {
-      fuzzed.read(seed);
+    FuzzTarget target = FuzzTarget.ALL.get(name);
+    for (byte[] seed : target.seeds()) {
+      target.read(seed);
     }
     int replayed = 0;
     try (ZipInputStream corpus =
         new ZipInputStream(SavedCorpusTest.class.getResourceAsStream("/fuzz/" + name + ".zip"))) {
       for (ZipEntry entry; (entry = corpus.getNextEntry()) != null; replayed++) {
         byte[] input = corpus.readAllBytes();
-        assertThatCode(() -> fuzzed.read(input)).as(entry.getName()).doesNotThrowAnyException();
+        assertThatCode(() -> target.read(input)).as(entry.getName()).doesNotThrowAnyException();
       }
     }
     assertThat(replayed).isPositive();

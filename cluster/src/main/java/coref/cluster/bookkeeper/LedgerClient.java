@@ -2,7 +2,7 @@ package coref.cluster.bookkeeper;
 
 import static coref.cluster.bookkeeper.naming.LedgerZnodes.BOOKIES;
 import static coref.cluster.bookkeeper.naming.LedgerZnodes.ROOT;
-import static coref.cluster.config.NodeConfig.COPIES;
+import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -63,13 +63,13 @@ public final class LedgerClient implements AutoCloseable {
   /** The layout is the one stored in ZooKeeper. The host is unused: we supply the session. */
   public static final String METADATA_URI = "zk+null://unused" + ROOT;
 
-  private static final int DELETE_AT_ONCE = 128;
+  private static final int DELETE_BATCH_SIZE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
-  private static final Duration PATIENCE = Duration.ofSeconds(30);
-  static final int READ_AT_ONCE = 8;
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+  static final int READ_BATCH_SIZE = 8;
 
   /** A request to ZooKeeper outlasts the loss of its leader. */
-  private static final Duration ELECTION = Duration.ofSeconds(9);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(9);
 
   private final RenewingZooKeeper zooKeeper;
   private final BookKeeper client;
@@ -81,12 +81,12 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Fails within seconds if ZooKeeper is out of reach, and so do its calls later. */
   public static LedgerClient connect(NodeConfig node) throws IOException {
-    return connect(node, ELECTION);
+    return connect(node, ELECTION_TIMEOUT);
   }
 
   /** With requests to ZooKeeper repeated for this long. */
-  public static LedgerClient connect(NodeConfig node, Duration patience) throws IOException {
-    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, patience);
+  public static LedgerClient connect(NodeConfig node, Duration timeout) throws IOException {
+    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, timeout);
     try {
       return ZooKeeperClients.call(
           () -> {
@@ -98,7 +98,7 @@ public final class LedgerClient implements AutoCloseable {
                     BOOKIES + "/readonly",
                     "/coref",
                     StreamPositions.ROOT,
-                    LedgerInventory.REFILLING,
+                    LedgerInventory.REPAIRING_ZNODE,
                     UnreadableLedgerDetector.REPORTS)) {
               createIfAbsent(zooKeeper, path, new byte[0]);
             }
@@ -143,17 +143,18 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   /** From now on, new and rebuilt copies of a shard's segments go to these nodes if they can. */
-  public void prefer(IntFunction<List<NodeAddress>> serversOfShard) {
-    ((ShardAwareEnsemblePolicy) client.getClientCtx().getPlacementPolicy()).prefer(serversOfShard);
+  public void setPreferredNodes(IntFunction<List<NodeAddress>> serversOfShard) {
+    ((ShardAwareEnsemblePolicy) client.getClientCtx().getPlacementPolicy())
+        .setPreferredNodes(serversOfShard);
   }
 
   public CompletableFuture<WriteAdvHandle> create(
       long id, Map<String, byte[]> metadata, EnumSet<WriteFlag> flags) {
     return client
         .newCreateLedgerOp()
-        .withEnsembleSize(COPIES)
-        .withWriteQuorumSize(COPIES)
-        .withAckQuorumSize(COPIES)
+        .withEnsembleSize(REPLICATION_FACTOR)
+        .withWriteQuorumSize(REPLICATION_FACTOR)
+        .withAckQuorumSize(REPLICATION_FACTOR)
         .withDigestType(DigestType.CRC32C)
         .withPassword(NO_PASSWORD)
         .withCustomMetadata(metadata)
@@ -192,7 +193,7 @@ public final class LedgerClient implements AutoCloseable {
     Deque<CompletableFuture<byte[]>> reading = new ArrayDeque<>();
     int asked = 0;
     for (long entry : entries) {
-      while (asked < entries.length && reading.size() < READ_AT_ONCE) {
+      while (asked < entries.length && reading.size() < READ_BATCH_SIZE) {
         long next = entries[asked++];
         reading.add(ledger.readUnconfirmedAsync(next, next).thenApply(LedgerClient::bytesOfOnly));
       }
@@ -226,7 +227,7 @@ public final class LedgerClient implements AutoCloseable {
 
   /** Passes over those that are gone already. */
   public void delete(List<Long> ids) throws IOException {
-    for (List<Long> some : Lists.partition(ids, DELETE_AT_ONCE)) {
+    for (List<Long> some : Lists.partition(ids, DELETE_BATCH_SIZE)) {
       for (var deleted :
           some.stream().map(id -> client.newDeleteLedgerOp().withLedgerId(id).execute()).toList()) {
         try {
@@ -286,7 +287,7 @@ public final class LedgerClient implements AutoCloseable {
   }
 
   public static <T> T await(Future<T> future) throws IOException {
-    return await(future, PATIENCE);
+    return await(future, TIMEOUT);
   }
 
   public static <T> T await(Future<T> future, Duration limit) throws IOException {

@@ -27,7 +27,7 @@ import org.apache.bookkeeper.versioning.Versioned;
 
 /** Which bookies there are, and which ledgers they should hold, as ZooKeeper has it now. */
 public final class LedgerInventory {
-  static final String REFILLING = "/coref/refilling";
+  static final String REPAIRING_ZNODE = "/coref/refilling";
 
   private static final long PING_MILLIS = 1_000;
 
@@ -38,20 +38,21 @@ public final class LedgerInventory {
   }
 
   /** How many ledgers count on this node for a copy. */
-  public long on(NodeAddress node) throws IOException {
+  public long countOn(NodeAddress node) throws IOException {
     return needed().stream().filter(it -> bookiesOf(it).contains(Bookies.id(node))).count();
   }
 
   /** The nodes of those bookies that have not yet checked that they lack nothing. */
-  public List<NodeAddress> refilling(Set<BookieId> bookies) throws IOException {
-    return ZooKeeperClients.call(() -> ledgers.zooKeeper().getChildren(REFILLING, false)).stream()
+  public List<NodeAddress> repairingNodes(Set<BookieId> bookies) throws IOException {
+    return ZooKeeperClients.call(() -> ledgers.zooKeeper().getChildren(REPAIRING_ZNODE, false))
+        .stream()
         .map(NodeAddress::parse)
         .filter(node -> bookies.contains(Bookies.id(node)))
         .toList();
   }
 
   /** The bookies that answer now. A dead one stays registered for some seconds. */
-  public Set<BookieId> answering() throws IOException {
+  public Set<BookieId> respondingBookies() throws IOException {
     Set<BookieId> answered = ConcurrentHashMap.newKeySet();
     List<CompletableFuture<?>> asked = new ArrayList<>();
     for (BookieId bookie : bookiesUp()) {
@@ -71,8 +72,8 @@ public final class LedgerInventory {
     return answered;
   }
 
-  public void setRefilling(NodeAddress node, boolean refilling) throws IOException {
-    String znode = REFILLING + "/" + node;
+  public void setRepairing(NodeAddress node, boolean refilling) throws IOException {
+    String znode = REPAIRING_ZNODE + "/" + node;
     ZooKeeperClients.call(
         () -> {
           if (refilling) {
@@ -85,7 +86,7 @@ public final class LedgerInventory {
   }
 
   /** How many ledgers count on a bookie other than these. */
-  public long shortOfCopies(Set<BookieId> up) throws IOException {
+  public long countUnderReplicated(Set<BookieId> up) throws IOException {
     return needed().stream().filter(ledger -> !up.containsAll(bookiesOf(ledger))).count();
   }
 

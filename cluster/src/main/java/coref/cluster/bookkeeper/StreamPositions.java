@@ -52,7 +52,7 @@ public final class StreamPositions {
 
   static final String ROOT = "/coref/log";
 
-  private static final int AT_ONCE = 256;
+  private static final int BATCH_SIZE = 256;
   private static final byte[] EMPTY = new byte[0];
 
   private final ZooKeeper zooKeeper;
@@ -63,13 +63,14 @@ public final class StreamPositions {
 
   public CompletableFuture<StreamState> create(long id) {
     StreamState stream = new StreamState(id, StreamPosition.START, false, 0);
-    return become(stream, Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT));
+    return compareAndSet(
+        stream, Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT));
   }
 
   /** Records entries that are durable. Fails if the stream has changed, as by being sealed. */
   public CompletableFuture<StreamState> advance(StreamState stream, StreamPosition to) {
     StreamState next = new StreamState(stream.id(), to, false, stream.version() + 1);
-    return become(
+    return compareAndSet(
         next,
         Op.setData(path(stream.id()), next.toBytes(), stream.version()),
         Op.setData(ROOT, EMPTY, -1));
@@ -78,7 +79,7 @@ public final class StreamPositions {
   /**
    * A request that is repeated after a lost connection may be refused for its own first success.
    */
-  private CompletableFuture<StreamState> become(StreamState next, Op... ops) {
+  private CompletableFuture<StreamState> compareAndSet(StreamState next, Op... ops) {
     return commit(ops)
         .thenApply(done -> next)
         .exceptionallyCompose(
@@ -115,7 +116,7 @@ public final class StreamPositions {
 
   /** If one is gone already, some others may stay. */
   public void delete(List<StreamState> sealed) throws IOException {
-    for (List<StreamState> some : Lists.partition(sealed, AT_ONCE)) {
+    for (List<StreamState> some : Lists.partition(sealed, BATCH_SIZE)) {
       tryCommit(some.stream().map(it -> Op.delete(path(it.id()), it.version())).toArray(Op[]::new));
     }
   }
@@ -124,7 +125,7 @@ public final class StreamPositions {
    * A number that changes whenever a stream advances. It is read after a round of ZooKeeper's
    * quorum, so it and all later reads see every advance that completed before this call.
    */
-  public int changes() throws IOException {
+  public int changeCount() throws IOException {
     LedgerClient.await(commit(Op.check(ROOT, -1)));
     return ZooKeeperClients.call(() -> zooKeeper.exists(ROOT, false)).getVersion();
   }
@@ -136,7 +137,7 @@ public final class StreamPositions {
             .toList();
     List<OpResult> results =
         ZooKeeperClients.readAll(
-            zooKeeper, ids.stream().map(id -> Op.getData(path(id))).toList(), AT_ONCE);
+            zooKeeper, ids.stream().map(id -> Op.getData(path(id))).toList(), BATCH_SIZE);
     List<StreamState> streams = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {
       if (results.get(i) instanceof OpResult.GetDataResult znode) {

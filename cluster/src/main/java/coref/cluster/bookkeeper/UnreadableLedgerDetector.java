@@ -31,7 +31,7 @@ import org.apache.zookeeper.ZooKeeper;
 public final class UnreadableLedgerDetector {
   static final String REPORTS = "/coref/unreadable";
 
-  /** A failed read of this entry, or of one of the next {@link LedgerClient#READ_AT_ONCE}. */
+  /** A failed read of this entry, or of one of the next {@link LedgerClient#READ_BATCH_SIZE}. */
   private record ReadFailure(long ledger, long entry) {
     static ReadFailure parse(String name) {
       String[] parts = name.split("-", -1);
@@ -55,7 +55,7 @@ public final class UnreadableLedgerDetector {
   private final LedgerClient ledgers;
 
   /** The unreadable ledgers, when their bookies' other ledgers were last tried. */
-  private Set<Long> surveyed = Set.of();
+  private Set<Long> lastScanned = Set.of();
 
   public UnreadableLedgerDetector(LedgerClient ledgers) {
     this.ledgers = ledgers;
@@ -102,10 +102,10 @@ public final class UnreadableLedgerDetector {
             });
     CheckRound probe = new CheckRound(needed);
     probe.check(reports());
-    if (!surveyed.containsAll(probe.found.keySet())) {
-      probe.survey();
+    if (!lastScanned.containsAll(probe.found.keySet())) {
+      probe.scanOtherLedgers();
     }
-    surveyed = Set.copyOf(probe.found.keySet());
+    lastScanned = Set.copyOf(probe.found.keySet());
     return List.copyOf(probe.found.values());
   }
 
@@ -192,7 +192,7 @@ public final class UnreadableLedgerDetector {
         if (!needed.containsKey(id)) {
           stands = existing.containsKey(id);
         } else if (existing.containsKey(id)) {
-          stands = lacks(existing.get(id), report.entry, LedgerClient.READ_AT_ONCE);
+          stands = lacks(existing.get(id), report.entry, LedgerClient.READ_BATCH_SIZE);
         } else {
           found.put(id, new UnreadableData(id, LedgerIds.isStream(id), List.of()));
           stands = true;
@@ -204,7 +204,7 @@ public final class UnreadableLedgerDetector {
     }
 
     /** A reader stops at its first failure, so most of what three bookies held is unreported. */
-    void survey() throws IOException {
+    void scanOtherLedgers() throws IOException {
       List<Long> ids = new ArrayList<>(needed.keySet());
       ids.removeAll(found.keySet());
       for (LedgerMetadata ledger : new LedgerInventory(ledgers).describe(ids)) {

@@ -42,11 +42,11 @@ public record NodeConfig(
     implements Serializable {
 
   /** Each mention is kept on this many nodes, so no cluster is smaller. */
-  public static final int COPIES = 3;
+  public static final int REPLICATION_FACTOR = 3;
 
   private static final String FILE = "node.json";
-  private static final int SHARDS_PER_SLACK = 256;
-  private static final int MOST_SLACK = 4;
+  private static final int SHARDS_PER_TIMEOUT_STEP = 256;
+  private static final int MAX_TIMEOUT_FACTOR = 4;
 
   public NodeConfig {
     if (!id.matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
@@ -54,10 +54,10 @@ public record NodeConfig(
           "The node's id is \"%s\"; use letters, digits, dots, dashes and underscores."
               .formatted(id));
     }
-    if (new HashSet<>(seeds).size() != seeds.size() || seeds.size() < COPIES) {
+    if (new HashSet<>(seeds).size() != seeds.size() || seeds.size() < REPLICATION_FACTOR) {
       throw new BadInputException(
           "The seeds are %s; name at least %d different nodes, since each mention is kept on %d. For one process, use `coref serve`."
-              .formatted(seeds, COPIES, COPIES));
+              .formatted(seeds, REPLICATION_FACTOR, REPLICATION_FACTOR));
     }
     parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
     if (!settings.getOrDefault("bulk-load", "off").matches("on|off")) {
@@ -129,8 +129,8 @@ public record NodeConfig(
    * By what factor sessions and leases are longer than in a small cluster. Each is kept alive by a
    * request to one of five voters, and a large network is more often slow.
    */
-  public int slack() {
-    return Math.max(1, Math.min(shards / SHARDS_PER_SLACK, MOST_SLACK));
+  public int timeoutFactor() {
+    return Math.max(1, Math.min(shards / SHARDS_PER_TIMEOUT_STEP, MAX_TIMEOUT_FACTOR));
   }
 
   /** How long the cluster is idle before the idle search runs; null if that is switched off. */

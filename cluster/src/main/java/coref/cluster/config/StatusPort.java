@@ -64,14 +64,14 @@ public final class StatusPort implements AutoCloseable {
       Collection<NodeAddress> nodes, NodePort port, ClusterSecret secret, Class<T> type) {
     Map<NodeAddress, CompletableFuture<Optional<T>>> asked = new HashMap<>();
     for (NodeAddress node : nodes) {
-      asked.put(node, askSoon(node, port, secret, type));
+      asked.put(node, askAsync(node, port, secret, type));
     }
     Map<NodeAddress, T> answers = new HashMap<>();
     asked.forEach((node, answer) -> answer.join().ifPresent(status -> answers.put(node, status)));
     return answers;
   }
 
-  public static <T> CompletableFuture<Optional<T>> askSoon(
+  public static <T> CompletableFuture<Optional<T>> askAsync(
       NodeAddress node, NodePort port, ClusterSecret secret, Class<T> type) {
     return CompletableFuture.supplyAsync(() -> ask(node, port, secret, type), ASKERS);
   }
@@ -91,7 +91,7 @@ public final class StatusPort implements AutoCloseable {
   }
 
   /** Whether the node's machine accepts or refuses a connection before TCP would try again. */
-  public static CompletableFuture<Boolean> knock(NodeAddress node, NodePort port) {
+  public static CompletableFuture<Boolean> isReachable(NodeAddress node, NodePort port) {
     return CompletableFuture.supplyAsync(
         () -> {
           try (Socket socket = new Socket()) {
@@ -108,7 +108,7 @@ public final class StatusPort implements AutoCloseable {
     while (!listener.isClosed()) {
       try {
         Socket socket = listener.accept();
-        makeRoomFor(socket);
+        evictOldestFor(socket);
         try {
           answerers.execute(() -> answer(socket));
         } catch (RejectedExecutionException e) {
@@ -121,7 +121,7 @@ public final class StatusPort implements AutoCloseable {
   }
 
   /** An honest asker is done within moments, so the oldest is likely a stranger who trickles. */
-  private void makeRoomFor(Socket socket) throws IOException {
+  private void evictOldestFor(Socket socket) throws IOException {
     open.removeIf(Socket::isClosed);
     if (open.size() == MAX_CONNECTIONS) {
       open.remove().close();

@@ -19,7 +19,7 @@ import org.slf4j.LoggerFactory;
 public final class DistributorCandidate {
   private static final Logger LOG = LoggerFactory.getLogger(DistributorCandidate.class);
 
-  private static final Duration CLOSE_LIMIT = Duration.ofSeconds(1);
+  private static final Duration CLOSE_TIMEOUT = Duration.ofSeconds(1);
 
   /** Reaches the shard servers, whose protocol belongs to the module above. */
   public interface ShardServerConnector {
@@ -29,7 +29,7 @@ public final class DistributorCandidate {
   private DistributorCandidate() {}
 
   /** Never returns. */
-  public static void stand(NodeConfig node, ShardServerConnector servers) throws IOException {
+  public static void run(NodeConfig node, ShardServerConnector servers) throws IOException {
     CuratorFramework curator = ZooKeeperClients.connect(node);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> exit(curator)));
     try {
@@ -45,9 +45,9 @@ public final class DistributorCandidate {
       election.awaitNextInLine();
       StandbyDistributor standby = StandbyDistributor.prepare(node, curator, servers);
       LOG.info("Ready to lead");
-      String leaderZnode = election.win();
+      String leaderZnode = election.awaitLeadership();
       LOG.info("Elected as {}", leaderZnode);
-      new DistributorTerm(node, curator, leaderZnode, standby).serve();
+      new DistributorTerm(node, curator, leaderZnode, standby).run();
     } catch (Exception | Error e) {
       LOG.error("Resigning", e);
     }
@@ -58,7 +58,7 @@ public final class DistributorCandidate {
   private static void exit(CuratorFramework curator) {
     Thread closing = new Thread(curator::close);
     closing.start();
-    Uninterruptibles.joinUninterruptibly(closing, CLOSE_LIMIT);
+    Uninterruptibles.joinUninterruptibly(closing, CLOSE_TIMEOUT);
     Runtime.getRuntime().halt(0);
   }
 }

@@ -20,7 +20,7 @@ final class DistributorElection {
   private static final String PATH = "/coref/distributor/candidates";
 
   /** A candidate moves up when the leader is lost, and its core is then needed for catching up. */
-  private static final Duration LOOK_EVERY = Duration.ofSeconds(30);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(30);
 
   private final CuratorFramework curator;
   private final LeaderLatch latch;
@@ -53,7 +53,7 @@ final class DistributorElection {
   /** Waits until this candidate leads, or has been next in line for a while. */
   void awaitNextInLine() throws InterruptedException {
     for (int looks = 0; looks < 2; looks = isNextInLine() ? looks + 1 : 0) {
-      if (elected.await(LOOK_EVERY.toMillis(), MILLISECONDS)) {
+      if (elected.await(POLL_INTERVAL.toMillis(), MILLISECONDS)) {
         return;
       }
     }
@@ -72,7 +72,7 @@ final class DistributorElection {
   }
 
   /** Waits to be elected, and returns the leader's znode. */
-  String win() throws InterruptedException {
+  String awaitLeadership() throws InterruptedException {
     elected.await();
     return latch.getLastPathIsLeader();
   }

@@ -22,7 +22,7 @@ public final class DistributorProcesses {
   /**
    * The children of this node.
    *
-   * @param candidateMain a class whose main method calls {@link DistributorCandidate#stand}
+   * @param candidateMain a class whose main method calls {@link DistributorCandidate#run}
    */
   public static List<ChildSpec> of(NodeConfig node, Class<?> candidateMain) {
     int heapMb = Math.max(MIN_HEAP_MB, node.memoryMb() * PERCENT_OF_MEMORY / 100);

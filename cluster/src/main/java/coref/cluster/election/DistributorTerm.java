@@ -24,24 +24,24 @@ import org.slf4j.LoggerFactory;
 final class DistributorTerm {
   private static final Logger LOG = LoggerFactory.getLogger(DistributorTerm.class);
 
-  private static final Duration IDLE_POLL = Duration.ofMillis(200);
+  private static final Duration IDLE_POLL_INTERVAL = Duration.ofMillis(200);
   private static final Duration BURST_WINDOW = Duration.ofMillis(200);
-  private static final Duration CHORES_EVERY = Duration.ofMillis(500);
+  private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
   /** The fault may be this node's own, such as a full disk or a broken link: let another try. */
   private static final int MAX_FAILED_EPOCHS = 3;
 
   /** Attempts fail quickly while ZooKeeper elects a leader, and no other node would do better. */
-  private static final Duration OUTAGE = Duration.ofSeconds(20);
+  private static final Duration OUTAGE_GRACE = Duration.ofSeconds(20);
 
   /** From a snapshot's retirement until the bookies have given back its space. */
-  private static final Duration COLLECTION = Duration.ofMinutes(5);
+  private static final Duration GC_DELAY = Duration.ofMinutes(5);
 
   private final NodeConfig node;
-  private final PlacementController placer;
+  private final PlacementController placementController;
   private final SparkDriver driver;
   private final EpochLoop epochs;
-  private final LeaderZnodes notices;
+  private final LeaderZnodes leaderZnodes;
   private long healthyAt = System.nanoTime();
   private boolean sharedFault;
   private boolean hasPublished;
@@ -52,10 +52,10 @@ final class DistributorTerm {
     this.node = node;
     // First of all, so that the executors start while the rest is set up.
     this.driver = new SparkDriver(node);
-    notices = new LeaderZnodes(curator, leaderZnode);
+    leaderZnodes = new LeaderZnodes(curator, leaderZnode);
     MembershipCache members = standby.members();
-    Storage storage = standby.storage().ledBy(leaderZnode);
-    placer =
+    Storage storage = standby.storage().fencedBy(leaderZnode);
+    placementController =
         new PlacementController(
             curator,
             leaderZnode,
@@ -63,18 +63,18 @@ final class DistributorTerm {
             storage.pointer(),
             standby.servers(),
             node.lostAfter().dividedBy(2));
-    placer.advance();
-    driver.follow(placer::current);
-    TaskEnvironment site =
+    placementController.advance();
+    driver.setPlacement(placementController::current);
+    TaskEnvironment environment =
         new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
     epochs =
         new EpochLoop(
-            site,
+            environment,
             driver,
             this::beforePublishing,
             new EpochLoop.Settings(
                 retention(node),
-                IDLE_POLL,
+                IDLE_POLL_INTERVAL,
                 BURST_WINDOW,
                 InferenceSettings.STANDARD
                     .withFullMentions(node.backlogPerShard())
@@ -87,18 +87,18 @@ final class DistributorTerm {
   }
 
   /** Returns when this distributor has been deposed, or should make way for another. */
-  void serve() throws InterruptedException {
+  void run() throws InterruptedException {
     Thread loop = new Thread(this::runEpochs, "epochs");
     loop.start();
-    while (loop.isAlive() && !driver.isStopped() && !shouldMakeWay()) {
+    while (loop.isAlive() && !driver.isStopped() && !shouldResign()) {
       try {
-        placer.advance();
-        notices.post(DistributorStatus.PATH, status().toBytes());
+        placementController.advance();
+        leaderZnodes.publish(DistributorStatus.PATH, status().toBytes());
       } catch (IOException e) {
         LOG.warn("Will try again: {}", e.getMessage());
       }
       // Every node reads each new placement, so a large cluster changes it less often.
-      MILLISECONDS.sleep(CHORES_EVERY.toMillis() * node.slack());
+      MILLISECONDS.sleep(MAINTENANCE_INTERVAL.toMillis() * node.timeoutFactor());
     }
     LOG.warn("Resigning: {}", status());
   }
@@ -107,22 +107,22 @@ final class DistributorTerm {
    * When the executors fail, as they do when the disks are full, a new leader would fare no better.
    * It would also start the retention anew, and so put off the collection that frees the disks.
    */
-  private boolean shouldMakeWay() {
+  private boolean shouldResign() {
     int failures = epochs.status().failuresInARow();
     if (failures == 0) {
       sharedFault = false;
       healthyAt = System.nanoTime();
     }
     sharedFault |= driver.hasSharedFault();
-    Duration patience = sharedFault ? retention(node).plus(COLLECTION) : OUTAGE;
-    return failures >= MAX_FAILED_EPOCHS && System.nanoTime() - healthyAt > patience.toNanos();
+    Duration timeout = sharedFault ? retention(node).plus(GC_DELAY) : OUTAGE_GRACE;
+    return failures >= MAX_FAILED_EPOCHS && System.nanoTime() - healthyAt > timeout.toNanos();
   }
 
   private void beforePublishing(Manifest next) throws InterruptedException {
-    placer.loadAhead(next);
+    placementController.loadBeforePublish(next);
     if (!hasPublished) {
       hasPublished = true;
-      ThreadPriority.DISTRIBUTOR.assume();
+      ThreadPriority.DISTRIBUTOR.apply();
       ThreadPriority.DISTRIBUTOR_COMPILER.applyToCompiler();
     }
   }

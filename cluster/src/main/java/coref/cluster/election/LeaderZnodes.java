@@ -15,7 +15,7 @@ import org.apache.zookeeper.CreateMode;
 final class LeaderZnodes {
   private final CuratorFramework curator;
   private final String leaderZnode;
-  private final Map<String, byte[]> posted = new HashMap<>();
+  private final Map<String, byte[]> published = new HashMap<>();
 
   LeaderZnodes(CuratorFramework curator, String leaderZnode) {
     this.curator = curator;
@@ -23,8 +23,8 @@ final class LeaderZnodes {
   }
 
   /** Replaces any notice at the path, a former leader's too. Does nothing if it is the same. */
-  void post(String path, byte[] notice) throws IOException {
-    if (Arrays.equals(posted.get(path), notice)) {
+  void publish(String path, byte[] notice) throws IOException {
+    if (Arrays.equals(published.get(path), notice)) {
       return;
     }
     ZooKeeperClients.call(
@@ -42,6 +42,6 @@ final class LeaderZnodes {
                   .forPath(path, notice));
           return curator.transaction().forOperations(steps);
         });
-    posted.put(path, notice);
+    published.put(path, notice);
   }
 }

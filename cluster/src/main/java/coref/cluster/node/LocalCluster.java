@@ -70,38 +70,38 @@ public final class LocalCluster {
   }
 
   /** Writes the settings of the nodes that are not there yet. */
-  public void plan(Settings plan) throws IOException {
+  public void plan(Settings settings) throws IOException {
     List<NodeConfig> old = nodes();
-    if (plan.nodes() < NodeConfig.COPIES) {
+    if (settings.nodes() < NodeConfig.REPLICATION_FACTOR) {
       throw new BadInputException(
           "--nodes is %d; a cluster needs %d, since each mention is kept on that many. For one process, use `coref serve`."
-              .formatted(plan.nodes(), NodeConfig.COPIES));
+              .formatted(settings.nodes(), NodeConfig.REPLICATION_FACTOR));
     }
-    if (plan.nodes() < old.size()) {
+    if (settings.nodes() < old.size()) {
       throw new BadInputException(
           "--nodes is %d, but %s has %d. Give that number, or a larger one to add nodes."
-              .formatted(plan.nodes(), dir, old.size()));
+              .formatted(settings.nodes(), dir, old.size()));
     }
     Path secret = dir.resolve("secret");
     ClusterSecret.readOrCreate(secret);
-    Optional<Integer> first = old.isEmpty() ? plan.port() : Optional.empty();
+    Optional<Integer> first = old.isEmpty() ? settings.port() : Optional.empty();
     List<NodeAddress> taken = old.stream().map(NodeConfig::address).toList();
-    List<NodeAddress> added = FreePorts.blocks(plan.nodes() - old.size(), first, taken);
+    List<NodeAddress> added = FreePorts.blocks(settings.nodes() - old.size(), first, taken);
     List<NodeAddress> seeds =
         old.isEmpty() ? added.stream().limit(VoterEnsemble.VOTERS).toList() : old.get(0).seeds();
     // The first is written last, so that an interrupted plan counts as none.
-    for (int i = plan.nodes() - 1; i >= old.size(); i--) {
+    for (int i = settings.nodes() - 1; i >= old.size(); i--) {
       new NodeConfig(
               id(i),
               dir.resolve(id(i)).toString(),
               added.get(i - old.size()),
               seeds,
               secret.toString(),
-              old.isEmpty() ? plan.shards() : old.get(0).shards(),
-              plan.cores(),
-              plan.memoryMb(),
-              plan.lostAfterSeconds(),
-              old.isEmpty() ? plan.settings() : old.get(0).settings())
+              old.isEmpty() ? settings.shards() : old.get(0).shards(),
+              settings.cores(),
+              settings.memoryMb(),
+              settings.lostAfterSeconds(),
+              old.isEmpty() ? settings.settings() : old.get(0).settings())
           .write(configFile(id(i)));
     }
   }

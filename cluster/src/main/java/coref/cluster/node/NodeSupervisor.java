@@ -42,7 +42,7 @@ import org.slf4j.LoggerFactory;
  * the wait for a timeout.
  */
 public final class NodeSupervisor {
-  private static final long TEND_EVERY_MILLIS = 200;
+  private static final long SUPERVISE_INTERVAL_MILLIS = 200;
 
   private final NodeConfig config;
   private final NodeRegistration registration;
@@ -121,14 +121,14 @@ public final class NodeSupervisor {
       registration.start();
       do {
         for (ChildProcess child : children) {
-          child.tend(registration.members());
+          child.supervise(registration.members());
         }
-      } while (!stopping.await(TEND_EVERY_MILLIS, MILLISECONDS));
+      } while (!stopping.await(SUPERVISE_INTERVAL_MILLIS, MILLISECONDS));
     } finally {
       registration.close();
-      children.forEach(ChildProcess::askToEnd);
+      children.forEach(ChildProcess::requestStop);
       for (ChildProcess child : children) {
-        child.awaitEnd();
+        child.awaitStop();
       }
       stopped.countDown();
     }

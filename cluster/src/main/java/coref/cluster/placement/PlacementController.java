@@ -30,7 +30,7 @@ import org.slf4j.LoggerFactory;
 public final class PlacementController {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
 
-  private static final Duration LOAD_AHEAD_PATIENCE = Duration.ofSeconds(10);
+  private static final Duration LOAD_TIMEOUT = Duration.ofSeconds(10);
 
   /** After this a move is asked for again. What the node has fetched by then, it keeps. */
   private static final long MOVE_SECONDS = 120;
@@ -84,8 +84,8 @@ public final class PlacementController {
   }
 
   /** Returns once a serving copy of each shard has loaded the segments, or none can. */
-  public void loadAhead(Manifest next) throws InterruptedException {
-    PrePublishLoader.await(servers, current, next, LOAD_AHEAD_PATIENCE);
+  public void loadBeforePublish(Manifest next) throws InterruptedException {
+    PrePublishLoader.await(servers, current, next, LOAD_TIMEOUT);
   }
 
   /** Takes the next steps, without waiting for any node. Call it every second or so. */

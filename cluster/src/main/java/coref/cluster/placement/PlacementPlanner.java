@@ -49,23 +49,24 @@ final class PlacementPlanner {
   /** The placement with a plan for these nodes. Nobody stops holding a shard yet. */
   static ShardPlacement plan(ShardPlacement old, Collection<String> nodes) {
     PlacementPlanner planner = new PlacementPlanner(old, nodes);
-    planner.fillVacancies();
-    planner.evenOut();
+    planner.fillMissingReplicas();
+    planner.rebalance();
     List<List<String>> ordered = TaskAssigner.balance(planner.planned, node -> 1);
     List<Replicas> copies = new ArrayList<>();
     for (int shard = 0; shard < old.shards(); shard++) {
       List<String> nodesOfShard = ordered.get(shard);
       boolean arrived =
-          old.holders(shard).containsAll(nodesOfShard)
-              && nodesOfShard.size() == ShardPlacement.HOLDERS;
-      copies.add(new Replicas(arrived ? nodesOfShard : old.holders(shard), nodesOfShard));
+          old.servingNodes(shard).containsAll(nodesOfShard)
+              && nodesOfShard.size() == ShardPlacement.SERVING_REPLICAS;
+      copies.add(new Replicas(arrived ? nodesOfShard : old.servingNodes(shard), nodesOfShard));
     }
     return new ShardPlacement(copies);
   }
 
-  private void fillVacancies() {
+  private void fillMissingReplicas() {
     for (int shard = 0; shard < planned.size(); shard++) {
-      while (planned.get(shard).size() < Math.min(ShardPlacement.HOLDERS, shardsOf.size())) {
+      while (planned.get(shard).size()
+          < Math.min(ShardPlacement.SERVING_REPLICAS, shardsOf.size())) {
         add(shard, bestNodeFor(shard));
       }
     }
@@ -81,7 +82,7 @@ final class PlacementPlanner {
         .orElseThrow();
   }
 
-  private void evenOut() {
+  private void rebalance() {
     Comparator<String> byLoad = comparingInt(this::load);
     while (true) {
       String from = Collections.max(shardsOf.keySet(), byLoad);
@@ -101,7 +102,7 @@ final class PlacementPlanner {
         .min(
             comparing((Integer shard) -> !holds(to, shard))
                 .thenComparing(shard -> holds(from, shard))
-                .thenComparing(shard -> !old.holders(shard).containsAll(planned.get(shard)))
+                .thenComparing(shard -> !old.servingNodes(shard).containsAll(planned.get(shard)))
                 .thenComparingInt(shard -> shared(to, planned.get(shard))))
         .orElseThrow();
   }
@@ -126,7 +127,7 @@ final class PlacementPlanner {
   }
 
   private boolean holds(String node, int shard) {
-    return old.holders(shard).contains(node);
+    return old.servingNodes(shard).contains(node);
   }
 
   private int load(String node) {

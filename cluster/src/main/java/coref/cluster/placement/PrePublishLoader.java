@@ -25,9 +25,9 @@ final class PrePublishLoader {
    * it lacks when it is asked, and an epoch that waited would help nobody.
    */
   static void await(
-      SegmentLoadClient servers, ShardPlacement placement, Manifest next, Duration patience)
+      SegmentLoadClient servers, ShardPlacement placement, Manifest next, Duration timeout)
       throws InterruptedException {
-    long deadline = System.nanoTime() + patience.toNanos();
+    long deadline = System.nanoTime() + timeout.toNanos();
     Map<String, Set<Integer>> held = placement.byNode(Replicas::holders);
     BlockingQueue<Set<Integer>> loaded = new LinkedBlockingQueue<>();
     held.forEach(

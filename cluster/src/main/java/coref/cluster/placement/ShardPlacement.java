@@ -18,7 +18,7 @@ import java.util.stream.Stream;
  */
 public record ShardPlacement(List<Replicas> copies) {
   /** How many nodes hold a shard. */
-  public static final int HOLDERS = 2;
+  public static final int SERVING_REPLICAS = 2;
 
   /** Before the first distributor has placed anything. */
   public static final ShardPlacement NONE = new ShardPlacement(List.of());
@@ -33,7 +33,7 @@ public record ShardPlacement(List<Replicas> copies) {
     static final Replicas NONE = new Replicas(List.of(), List.of());
 
     /** Every node that keeps its files, best first: one that has to fetch them comes last. */
-    public List<String> keepers() {
+    public List<String> storingNodes() {
       return Stream.of(
               planned.stream().filter(holders::contains), holders.stream(), planned.stream())
           .flatMap(nodes -> nodes)
@@ -56,7 +56,8 @@ public record ShardPlacement(List<Replicas> copies) {
       }
       Stream<String> ready = planned.stream().filter(n -> n.equals(node) || holders.contains(n));
       Stream<String> former = holders.stream().sorted(Comparator.comparing(live.negate()::test));
-      return new Replicas(Stream.concat(ready, former).distinct().limit(HOLDERS).toList(), planned);
+      return new Replicas(
+          Stream.concat(ready, former).distinct().limit(SERVING_REPLICAS).toList(), planned);
     }
   }
 
@@ -69,13 +70,13 @@ public record ShardPlacement(List<Replicas> copies) {
   }
 
   /** The ids of the nodes to ask about a shard, best first. They may be down. */
-  public List<String> holders(int shard) {
+  public List<String> servingNodes(int shard) {
     return shard < shards() ? copies.get(shard).holders() : List.of();
   }
 
   /** The shards whose files a node keeps: those it holds, and those on their way to it. */
-  public Set<Integer> keptBy(String node) {
-    return byNode(Replicas::keepers).getOrDefault(node, Set.of());
+  public Set<Integer> shardsStoredOn(String node) {
+    return byNode(Replicas::storingNodes).getOrDefault(node, Set.of());
   }
 
   /** For each node, the shards that name it in this role. */

@@ -42,16 +42,16 @@ public final class TaskAssigner {
    */
   public static List<List<String>> balance(
       List<List<String>> candidates, ToDoubleFunction<String> cost) {
-    TaskAssigner runners = new TaskAssigner(candidates, cost);
-    while (runners.relieveEach()) {}
-    return runners.nodes;
+    TaskAssigner assigner = new TaskAssigner(candidates, cost);
+    while (assigner.offloadEach()) {}
+    return assigner.nodes;
   }
 
-  private boolean relieveEach() {
+  private boolean offloadEach() {
     double least = runs.keySet().stream().mapToDouble(node -> time(node, 1)).min().orElse(0);
     boolean improved = false;
     for (String node : runs.keySet()) {
-      improved |= time(node, 0) > least && relieve(node);
+      improved |= time(node, 0) > least && offload(node);
     }
     return improved;
   }
@@ -61,13 +61,13 @@ public final class TaskAssigner {
     return (runs.get(node).size() + more) * cost.applyAsDouble(node);
   }
 
-  private boolean relieve(String busy) {
+  private boolean offload(String busy) {
     Map<String, Integer> reachedThrough = new HashMap<>();
     for (Queue<String> queue = new ArrayDeque<>(List.of(busy)); !queue.isEmpty(); ) {
       String node = queue.remove();
       if (time(node, 1) < time(busy, 0)) {
         while (!node.equals(busy)) {
-          node = handOver(reachedThrough.get(node));
+          node = reassign(reachedThrough.get(node));
         }
         return true;
       }
@@ -82,7 +82,7 @@ public final class TaskAssigner {
   }
 
   /** Makes the shard's other node its runner, and returns the former one. */
-  private String handOver(int shard) {
+  private String reassign(int shard) {
     String former = nodes.get(shard).get(0);
     Collections.reverse(nodes.get(shard));
     runs.get(former).remove(shard);

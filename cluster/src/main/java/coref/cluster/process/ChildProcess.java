@@ -21,21 +21,21 @@ public final class ChildProcess {
   private static final Logger LOG = LoggerFactory.getLogger(ChildProcess.class);
 
   /** A child that keeps failing is started at most this often, to leave the core to the others. */
-  private static final long START_EVERY_NANOS = SECONDS.toNanos(4);
+  private static final long START_INTERVAL_NANOS = SECONDS.toNanos(4);
 
   private static final long GRACE_SECONDS = 3;
 
   private final NodeConfig node;
   private final ChildSpec child;
   private final Path pidFile;
-  private long startedNanos = System.nanoTime() - START_EVERY_NANOS;
+  private long startedNanos = System.nanoTime() - START_INTERVAL_NANOS;
   private volatile Process process;
 
   public ChildProcess(NodeConfig node, ChildSpec child) {
     this.node = node;
     this.child = child;
     this.pidFile = node.path("pids").resolve(child.name() + ".pid");
-    killLeftover();
+    killOrphan();
   }
 
   public String name() {
@@ -48,28 +48,30 @@ public final class ChildProcess {
   }
 
   /** Starts or stops the child, if need be. */
-  public void tend(ClusterMembers members) throws InterruptedException {
+  public void supervise(ClusterMembers members) throws InterruptedException {
     if (process != null && !process.isAlive()) {
       LOG.warn("The {} exited with code {}", name(), process.exitValue());
-      awaitEnd();
+      awaitStop();
     }
     boolean wanted = child.wanted().test(members);
     if (process != null && !wanted) {
       LOG.info("This node no longer runs a {}", name());
-      askToEnd();
-      awaitEnd();
-    } else if (process == null && wanted && System.nanoTime() - startedNanos >= START_EVERY_NANOS) {
+      requestStop();
+      awaitStop();
+    } else if (process == null
+        && wanted
+        && System.nanoTime() - startedNanos >= START_INTERVAL_NANOS) {
       start();
     }
   }
 
-  public void askToEnd() {
+  public void requestStop() {
     if (process != null) {
       process.toHandle().destroy();
     }
   }
 
-  public void awaitEnd() throws InterruptedException {
+  public void awaitStop() throws InterruptedException {
     if (process != null && !process.waitFor(GRACE_SECONDS, SECONDS)) {
       process.destroyForcibly().waitFor();
     }
@@ -134,7 +136,7 @@ public final class ChildProcess {
   }
 
   /** A child that was paused when its supervisor died could not notice, and holds its ports. */
-  private void killLeftover() {
+  private void killOrphan() {
     try {
       ProcessHandle.of(Long.parseLong(Files.readString(pidFile).strip()))
           .filter(left -> JvmOptions.runsWith(left, node.dir()))

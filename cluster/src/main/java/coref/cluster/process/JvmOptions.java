@@ -27,7 +27,7 @@ public final class JvmOptions {
   /** The system property that says how much of the log is echoed to standard error. */
   public static final String ECHO_LEVEL = "coref.log.echo";
 
-  private static final List<String> OPENED =
+  private static final List<String> ADD_OPENS =
       List.of(
           "java.io",
           "java.lang",
@@ -56,7 +56,7 @@ public final class JvmOptions {
     options.add("-XX:-UsePerfData");
     options.add("-XX:ActiveProcessorCount=" + node.cores());
     options.add("--enable-native-access=ALL-UNNAMED");
-    OPENED.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
+    ADD_OPENS.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
     options.add("-Dio.netty.tryReflectionSetAccessible=true");
     options.add("-Djava.net.preferIPv4Stack=true");
     options.add("-Djava.io.tmpdir=" + scratch(node, name));

@@ -61,7 +61,7 @@ public enum ThreadPriority {
   /** Where Linux lists them. Only there has each thread a priority of its own. */
   private static final File THREADS = new File("/proc/self/task");
 
-  private static final ThreadLocal<Boolean> ASSUMED = ThreadLocal.withInitial(() -> false);
+  private static final ThreadLocal<Boolean> APPLIED = ThreadLocal.withInitial(() -> false);
 
   private final int value;
 
@@ -73,9 +73,9 @@ public enum ThreadPriority {
    * Applies to this thread, those that it starts, and the JVM's optimizing compiler and garbage
    * collector. Failure costs only speed.
    */
-  public void assume() {
-    if (!ASSUMED.get()) {
-      ASSUMED.set(true);
+  public void apply() {
+    if (!APPLIED.get()) {
+      APPLIED.set(true);
       applyTo(THIS_THREAD, /* computes= */ this != DISTRIBUTOR);
       applyToThreads(COMPILER + "|" + COLLECTOR, /* computes= */ true);
     }

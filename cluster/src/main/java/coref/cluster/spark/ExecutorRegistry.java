@@ -24,7 +24,7 @@ final class ExecutorRegistry extends SparkListener {
   private final Map<String, String> nodeById = new HashMap<>();
   private final Map<String, String> liveHostById = new HashMap<>();
   private final Set<String> excluded = new HashSet<>();
-  private final Map<String, Long> heardNanosById = new HashMap<>();
+  private final Map<String, Long> heartbeatNanosById = new HashMap<>();
   private final LongSupplier nanoTime;
   private long addedNanos;
   private long changedNanos;
@@ -48,7 +48,7 @@ final class ExecutorRegistry extends SparkListener {
 
   synchronized void add(String id, String host) {
     liveHostById.put(id, host);
-    heard(id);
+    recordHeartbeat(id);
     addIfComplete(id);
   }
 
@@ -68,7 +68,7 @@ final class ExecutorRegistry extends SparkListener {
 
   synchronized void remove(String id) {
     liveHostById.remove(id);
-    heardNanosById.remove(id);
+    heartbeatNanosById.remove(id);
     if (byNode.values().removeIf(executor -> executor.id.equals(id))) {
       changedNanos = nanoTime.getAsLong();
     }
@@ -87,20 +87,20 @@ final class ExecutorRegistry extends SparkListener {
   /** Spark posts this for each heartbeat that it accepts. */
   @Override
   public void onExecutorMetricsUpdate(SparkListenerExecutorMetricsUpdate event) {
-    heard(event.execId());
+    recordHeartbeat(event.execId());
   }
 
-  synchronized void heard(String id) {
+  synchronized void recordHeartbeat(String id) {
     if (liveHostById.containsKey(id)) {
-      heardNanosById.put(id, nanoTime.getAsLong());
+      heartbeatNanosById.put(id, nanoTime.getAsLong());
     }
   }
 
   /** Among the executors that Spark has not removed. */
-  synchronized Duration longestSilence() {
+  synchronized Duration longestHeartbeatGap() {
     long now = nanoTime.getAsLong();
     return Duration.ofNanos(
-        heardNanosById.values().stream().mapToLong(at -> now - at).max().orElse(0));
+        heartbeatNanosById.values().stream().mapToLong(at -> now - at).max().orElse(0));
   }
 
   /** The nodes that have an executor. */

@@ -20,22 +20,22 @@ final class NodeExecutor {
   private static volatile NodeExecutor instance;
 
   private final NodeConfig node;
-  private final TaskEnvironment site;
+  private final TaskEnvironment environment;
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
           1, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("stall-guard").build());
   private volatile long firstAttempt;
 
-  private NodeExecutor(NodeConfig node, TaskEnvironment site) {
+  private NodeExecutor(NodeConfig node, TaskEnvironment environment) {
     this.node = node;
-    this.site = site;
+    this.environment = environment;
     timer.setRemoveOnCancelPolicy(true);
     // Now, so that it does not inherit the priority of a task.
     timer.prestartCoreThread();
   }
 
-  static void install(NodeConfig node, TaskEnvironment site) {
-    instance = new NodeExecutor(node, site);
+  static void install(NodeConfig node, TaskEnvironment environment) {
+    instance = new NodeExecutor(node, environment);
   }
 
   static NodeExecutor ofThisProcess() {
@@ -54,17 +54,17 @@ final class NodeExecutor {
     if (firstAttempt == 0) {
       firstAttempt = attempt;
     } else if (attempt > firstAttempt) {
-      ThreadPriority.EXECUTOR.assume();
+      ThreadPriority.EXECUTOR.apply();
     }
     Future<?> guard = TaskWatchdog.watchThisThread(timer);
     try {
       ShardTask.Result result =
-          task.run(site, earlier.stream().map(StageWrites::new).toList(), received);
+          task.run(environment, earlier.stream().map(StageWrites::new).toList(), received);
       byte[] writes = result.writes().bytes();
       long mail = result.packets().stream().mapToLong(packet -> packet.bytes().length).sum();
       // Spark is about to write them, and would fill the disk to its last byte.
       DiskReserve.require(Path.of(node.dir()), writes.length + mail);
-      return new ShardRunner.Result(writes, result.packets(), result.tally());
+      return new ShardRunner.Result(writes, result.packets(), result.counters());
     } finally {
       guard.cancel(false);
     }

@@ -63,7 +63,7 @@ public class NodePlugin implements SparkPlugin {
           if (SparkSettings.externalMaster(node).isEmpty()) {
             ExecutorJvm.takeOver(node);
           }
-          NodeExecutor.install(node, openSite(node));
+          NodeExecutor.install(node, openEnvironment(node));
           context.send(new ExecutorReady(context.executorID(), node.id()));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
@@ -73,7 +73,7 @@ public class NodePlugin implements SparkPlugin {
   }
 
   /** Tests have it use local files. */
-  protected TaskEnvironment openSite(NodeConfig node) throws IOException {
+  protected TaskEnvironment openEnvironment(NodeConfig node) throws IOException {
     CuratorFramework curator = ZooKeeperClients.connect(node);
     ZooKeeperClients.call(
         () -> {
@@ -81,7 +81,8 @@ public class NodePlugin implements SparkPlugin {
           return curator;
         });
     ClusterStorage storage = ClusterStorage.open(node, curator);
-    storage.prefer(new PreferredBookies(new PlacementCache(curator), new MembershipCache(curator)));
+    storage.setPreferredNodes(
+        new PreferredBookies(new PlacementCache(curator), new MembershipCache(curator)));
     return new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
   }
 }

@@ -43,7 +43,7 @@ public final class SparkDaemons {
         new ChildSpec(
             "master",
             SparkMasterMain.class,
-            MASTER_HEAP_MB * node.slack(),
+            MASTER_HEAP_MB * node.timeoutFactor(),
             OPTIONS,
             Map.of("SPARK_LOCAL_IP", host, "SPARK_LOCAL_HOSTNAME", host),
             members -> SparkMasters.among(members.voters()).contains(node.address())),

@@ -31,15 +31,15 @@ import org.slf4j.LoggerFactory;
 public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SparkDriver.class);
 
-  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** Executors that were started together are ready within about this time of each other. */
-  private static final Duration JOINING = Duration.ofSeconds(3);
+  private static final Duration EXECUTOR_JOIN_WINDOW = Duration.ofSeconds(3);
 
   /** Without executors for this long, the fault may be this node's: let another lead. */
   private static final Duration NO_EXECUTORS_TIMEOUT = Duration.ofSeconds(40);
 
-  private static final Duration USUAL_START = Duration.ofSeconds(30);
+  private static final Duration USUAL_START_TIME = Duration.ofSeconds(30);
   private static final Duration FIRST_EXECUTOR_TIMEOUT = Duration.ofMinutes(3);
 
   /**
@@ -52,7 +52,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private final NodeConfig node;
   private final SparkConf conf = new SparkConf();
   private final ExecutorRegistry executors = new ExecutorRegistry(System::nanoTime);
-  private final StragglerDetector slowNodes = new StragglerDetector(System::nanoTime);
+  private final StragglerDetector stragglers = new StragglerDetector(System::nanoTime);
   private final Thread starter = new Thread(this::start, "spark-start");
   private long attempts;
   private volatile Supplier<ShardPlacement> placement = () -> ShardPlacement.NONE;
@@ -104,7 +104,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
           LOG.warn("Waiting. {}", e.getMessage());
         }
         startProblem = e.getMessage();
-        MILLISECONDS.sleep(5 * POLL.toMillis());
+        MILLISECONDS.sleep(5 * POLL_INTERVAL.toMillis());
       }
     }
   }
@@ -127,7 +127,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   }
 
   /** Says where the shards' files are. Call it before the first epoch. */
-  public void follow(Supplier<ShardPlacement> placement) {
+  public void setPlacement(Supplier<ShardPlacement> placement) {
     this.placement = placement;
   }
 
@@ -135,14 +135,14 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   public EpochWorkers begin(Manifest base, long mentions) throws IOException {
     try {
       while (spark == null || shouldWaitForExecutors()) {
-        MILLISECONDS.sleep(POLL.toMillis());
+        MILLISECONDS.sleep(POLL_INTERVAL.toMillis());
       }
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Stopped while waiting for executors");
     }
     stageFailed = false;
-    TaskLocality locality = new TaskLocality(executors, placement.get(), slowNodes.nodes());
+    TaskLocality locality = new TaskLocality(executors, placement.get(), stragglers.nodes());
     return new SparkEpochWorkers(
         new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts).toJavaRDD(), locality::of),
         locality);
@@ -152,7 +152,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private boolean shouldWaitForExecutors() {
     List<String> present = executors.nodes();
     List<List<String>> keepers =
-        placement.get().copies().stream().map(ShardPlacement.Replicas::keepers).toList();
+        placement.get().copies().stream().map(ShardPlacement.Replicas::storingNodes).toList();
     if (present.isEmpty()) {
       return true;
     }
@@ -160,7 +160,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
       return executors.sinceLastChange().toMillis() < conf.getTimeAsMs("spark.coref.executorWait");
     }
     return !keepers.stream().allMatch(present::containsAll)
-        && executors.sinceLastAdded().compareTo(JOINING) < 0;
+        && executors.sinceLastAdded().compareTo(EXECUTOR_JOIN_WINDOW) < 0;
   }
 
   /** One attempt at an epoch. */
@@ -182,13 +182,13 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     public Counters run(Stage next) {
       stage = next.name();
       try {
-        Set<String> runners = locality.runners();
-        Counters tally = workers.run(next);
+        Set<String> runners = locality.preferredNodes();
+        Counters counters = workers.run(next);
         undeliveredStages.set(0);
-        slowNodes.observe(
+        stragglers.observe(
             runners, Iterables.getLast(workers.completed()).tasks(), executors::nodeOf);
-        locality.avoid(slowNodes.nodes());
-        return tally;
+        locality.avoid(stragglers.nodes());
+        return counters;
       } catch (StageFailedException e) {
         stageFailed = true;
         undeliveredStages.addAndGet(e.isCodeUnavailable() ? 1 : 0);
@@ -222,7 +222,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
 
   /** The nodes whose shards run on their other holders for now. */
   public List<String> slow() {
-    return slowNodes.nodes();
+    return stragglers.nodes();
   }
 
   /** The name of the stage under way, or null. */
@@ -236,10 +236,10 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     if (startProblem != null) {
       // The nodes' own masters are still starting or electing, as a rule.
       boolean expected =
-          SparkSettings.externalMaster(node).isEmpty() && waited.compareTo(USUAL_START) < 0;
+          SparkSettings.externalMaster(node).isEmpty() && waited.compareTo(USUAL_START_TIME) < 0;
       return expected ? null : startProblem;
     }
-    return !executors.nodes().isEmpty() || waited.compareTo(USUAL_START) < 0
+    return !executors.nodes().isEmpty() || waited.compareTo(USUAL_START_TIME) < 0
         ? null
         : "Spark has started no executor. Each node needs a worker beside it, with a free core and %s of memory. The workers' logs tell more."
             .formatted(conf.get("spark.executor.memory"));
@@ -277,7 +277,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
         conf.getTimeAsMs("spark.storage.blockManagerHeartbeatTimeoutMs")
             + ZooKeeperClients.sessionMillis(node)
             + 2 * conf.getTimeAsMs("spark.deploy.recoveryTimeout");
-    return executors.longestSilence().toMillis() > millis;
+    return executors.longestHeartbeatGap().toMillis() > millis;
   }
 
   @Override

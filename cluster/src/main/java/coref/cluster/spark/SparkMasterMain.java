@@ -15,7 +15,7 @@ import org.slf4j.LoggerFactory;
 
 /** Starts Spark's master as {@code sbin/start-master.sh} does, with the node's settings. */
 final class SparkMasterMain {
-  private static final Duration CHECK_EVERY = Duration.ofSeconds(2);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(2);
 
   /** Three times {@code spark.deploy.recoveryTimeout}. */
   static final int MAX_CHECKS_IN_RECOVERY = 8;
@@ -43,7 +43,7 @@ final class SparkMasterMain {
     System.setProperty("spark.deploy.zookeeper.url", String.join(",", voters));
     System.getProperties().putAll(SparkSettings.forDaemon(node));
     SparkMasters masters = SparkMasters.of(node);
-    Duration pause = CHECK_EVERY.multipliedBy(node.slack());
+    Duration pause = CHECK_INTERVAL.multipliedBy(node.timeoutFactor());
     Thread watchdog =
         new Thread(
             () -> {

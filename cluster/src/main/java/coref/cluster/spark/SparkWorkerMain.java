@@ -19,8 +19,8 @@ import org.slf4j.LoggerFactory;
 final class SparkWorkerMain {
   private static final Logger LOG = LoggerFactory.getLogger(SparkWorkerMain.class);
 
-  private static final Duration POLL = Duration.ofMillis(500);
-  private static final Duration CHECK_EVERY = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration CHECK_INTERVAL = Duration.ofSeconds(3);
 
   /** From its start until it has registered, on a busy core. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
@@ -37,7 +37,7 @@ final class SparkWorkerMain {
         .forEach(ProcessHandle::destroyForcibly);
     DurableFiles.deleteTree(node.path("spark"));
     while (isDiskFull(node)) {
-      MILLISECONDS.sleep(CHECK_EVERY.toMillis());
+      MILLISECONDS.sleep(CHECK_INTERVAL.toMillis());
     }
     // Spark insists on this folder in its home. The jars are on SPARK_DIST_CLASSPATH.
     Files.createDirectories(node.path("spark").resolve("jars"));
@@ -45,7 +45,7 @@ final class SparkWorkerMain {
     System.getProperties().putAll(SparkSettings.forDaemon(node));
     String masters = awaitMaster(node);
 
-    Thread watchdog = new Thread(() -> exitWhenStranded(node), "registration-check");
+    Thread watchdog = new Thread(() -> exitWhenUnregistered(node), "registration-check");
     watchdog.setDaemon(true);
     watchdog.start();
     ChildMain.run(
@@ -74,7 +74,7 @@ final class SparkWorkerMain {
         if (attempt % 60 == 0) {
           LOG.warn("Still waiting. {}", e.getMessage());
         }
-        MILLISECONDS.sleep(POLL.toMillis() * node.slack() * node.slack());
+        MILLISECONDS.sleep(POLL_INTERVAL.toMillis() * node.timeoutFactor() * node.timeoutFactor());
       }
     }
   }
@@ -84,12 +84,12 @@ final class SparkWorkerMain {
    * minutes. Starting anew is the only way to send it to the present one. A worker with an executor
    * does not ask, so a large cluster puts no load on the master.
    */
-  private static void exitWhenStranded(NodeConfig node) {
+  private static void exitWhenUnregistered(NodeConfig node) {
     long began = System.nanoTime();
     boolean registered = false;
     for (int misses = 0; misses < 2; ) {
       try {
-        MILLISECONDS.sleep(CHECK_EVERY.toMillis() * node.slack() * node.slack());
+        MILLISECONDS.sleep(CHECK_INTERVAL.toMillis() * node.timeoutFactor() * node.timeoutFactor());
         if (ProcessHandle.current().children().findAny().isPresent()
             || (!isDiskFull(node) && SparkMasters.of(node).active().hasWorker(node.address()))) {
           registered = true;

@@ -17,7 +17,7 @@ import java.util.function.UnaryOperator;
  */
 final class StragglerDetector {
   private static final int STAGES_IN_A_ROW = 2;
-  private static final Duration AVOID_FOR = Duration.ofMinutes(1);
+  private static final Duration EXCLUSION_TIME = Duration.ofMinutes(1);
 
   /** A straggler takes this many times the usual time for a task, and the margin on top. */
   private static final int MIN_SLOWDOWN = 3;
@@ -50,10 +50,10 @@ final class StragglerDetector {
           .accept(task.stageNanos() + task.exchangeNanos());
     }
     double[] sorted =
-        byNode.values().stream().mapToDouble(StragglerDetector::ordinary).sorted().toArray();
+        byNode.values().stream().mapToDouble(StragglerDetector::typicalTime).sorted().toArray();
     double limit = MIN_SLOWDOWN * sorted[(sorted.length - 1) / 2] + MARGIN.toNanos();
     for (String node : runners) {
-      if (byNode.containsKey(node) && ordinary(byNode.get(node)) < limit) {
+      if (byNode.containsKey(node) && typicalTime(byNode.get(node)) < limit) {
         lateInARow.remove(node);
       } else if (lateInARow.merge(node, 1, Integer::sum) >= STAGES_IN_A_ROW
           && nodes().size() < Math.max(1, runners.size() / NODES_PER_AVOIDED)) {
@@ -64,14 +64,16 @@ final class StragglerDetector {
   }
 
   /** The mean of all but the slowest task, since a heavy shard is slow anywhere. */
-  private static double ordinary(LongSummaryStatistics tasks) {
+  private static double typicalTime(LongSummaryStatistics tasks) {
     return tasks.getCount() == 1
         ? tasks.getSum()
         : (tasks.getSum() - tasks.getMax()) / (tasks.getCount() - 1.0);
   }
 
   synchronized List<String> nodes() {
-    avoidedSince.values().removeIf(since -> nanoTime.getAsLong() - since > AVOID_FOR.toNanos());
+    avoidedSince
+        .values()
+        .removeIf(since -> nanoTime.getAsLong() - since > EXCLUSION_TIME.toNanos());
     return List.copyOf(avoidedSince.keySet());
   }
 }

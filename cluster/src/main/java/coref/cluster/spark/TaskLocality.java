@@ -31,12 +31,12 @@ final class TaskLocality {
     List<List<String>> candidates = new ArrayList<>();
     for (int shard = 0; shard < placement.shards(); shard++) {
       List<String> nodes =
-          withoutAvoided(onHolders(shard)).stream().map(RegisteredExecutor::node).toList();
+          withoutAvoided(onReplicas(shard)).stream().map(RegisteredExecutor::node).toList();
       // A name of its own keeps a shard without any from being balanced against the others.
       candidates.add(nodes.isEmpty() ? List.of("#" + shard) : nodes);
     }
     for (List<String> balanced : TaskAssigner.balance(candidates, node -> 1)) {
-      List<RegisteredExecutor> holders = new ArrayList<>(onHolders(chosen.size()));
+      List<RegisteredExecutor> holders = new ArrayList<>(onReplicas(chosen.size()));
       holders.sort(Comparator.comparing(holder -> !holder.node().equals(balanced.get(0))));
       chosen.add(holders);
     }
@@ -58,7 +58,7 @@ final class TaskLocality {
   }
 
   /** The nodes that come first for some shard. */
-  Set<String> runners() {
+  Set<String> preferredNodes() {
     Set<String> nodes = new TreeSet<>();
     for (int shard = 0; shard < chosen.size(); shard++) {
       preferred(shard).stream().findFirst().ifPresent(first -> nodes.add(first.node()));
@@ -71,12 +71,12 @@ final class TaskLocality {
       return List.of();
     }
     List<RegisteredExecutor> left = chosen.get(shard).stream().filter(this::isUsable).toList();
-    return left.isEmpty() ? oldestOnHolders(shard) : withoutAvoided(left);
+    return left.isEmpty() ? oldestOnReplicas(shard) : withoutAvoided(left);
   }
 
   /** A node whose executors keep dying always has the newest. Spark numbers them in order. */
-  private List<RegisteredExecutor> oldestOnHolders(int shard) {
-    return onHolders(shard).stream()
+  private List<RegisteredExecutor> oldestOnReplicas(int shard) {
+    return onReplicas(shard).stream()
         .sorted(Comparator.comparingInt(executor -> Integer.parseInt(executor.id())))
         .limit(1)
         .toList();
@@ -92,11 +92,11 @@ final class TaskLocality {
     return executors.usableOn(executor.node()).equals(Optional.of(executor));
   }
 
-  private List<RegisteredExecutor> onHolders(int shard) {
-    return placement.copies().get(shard).keepers().stream()
+  private List<RegisteredExecutor> onReplicas(int shard) {
+    return placement.copies().get(shard).storingNodes().stream()
         .map(executors::usableOn)
         .flatMap(Optional::stream)
-        .limit(ShardPlacement.HOLDERS)
+        .limit(ShardPlacement.SERVING_REPLICAS)
         .toList();
   }
 }

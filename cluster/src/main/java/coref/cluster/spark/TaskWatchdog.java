@@ -17,7 +17,7 @@ import org.slf4j.LoggerFactory;
  */
 final class TaskWatchdog {
   private static final Logger LOG = LoggerFactory.getLogger(TaskWatchdog.class);
-  private static final long PATIENCE_SECONDS = 20;
+  private static final long TIMEOUT_SECONDS = 20;
 
   private TaskWatchdog() {}
 
@@ -31,11 +31,11 @@ final class TaskWatchdog {
           if (cpu > 0 && lastCpu.getAndSet(cpu) == cpu) {
             Exception where = new Exception(thread.getName());
             where.setStackTrace(thread.getStackTrace());
-            LOG.error("A task has not moved for {} s; restarting", PATIENCE_SECONDS, where);
+            LOG.error("A task has not moved for {} s; restarting", TIMEOUT_SECONDS, where);
             Runtime.getRuntime().halt(1);
           }
         };
-    return timer.scheduleWithFixedDelay(check, 1, PATIENCE_SECONDS, SECONDS);
+    return timer.scheduleWithFixedDelay(check, 1, TIMEOUT_SECONDS, SECONDS);
   }
 
   /**

@@ -31,7 +31,7 @@ public final class ClusterStorage implements Storage {
   private final LazyLedgerClient ledgers;
   private final EpochPointerReader latest;
   private final LedgerIngestLog log;
-  private final UnderReplicatedCount shortfall = new UnderReplicatedCount();
+  private final UnderReplicatedCount underReplicated = new UnderReplicatedCount();
   private final Optional<String> leaderZnode;
   private UnreadableLedgerDetector unreadable;
 
@@ -62,13 +62,13 @@ public final class ClusterStorage implements Storage {
    * A view of this storage whose pointer publishes for as long as the leader's znode exists. It
    * needs no closing.
    */
-  public Storage ledBy(String leaderZnode) {
+  public Storage fencedBy(String leaderZnode) {
     return new ClusterStorage(node, curator, ledgers, latest, Optional.of(leaderZnode));
   }
 
   /** Has each shard's segments stored on these nodes, where it can. */
-  public void prefer(IntFunction<List<NodeAddress>> serversOfShard) {
-    ledgers.onceConnected(connected -> connected.prefer(serversOfShard));
+  public void setPreferredNodes(IntFunction<List<NodeAddress>> serversOfShard) {
+    ledgers.onceConnected(connected -> connected.setPreferredNodes(serversOfShard));
   }
 
   @Override
@@ -107,7 +107,7 @@ public final class ClusterStorage implements Storage {
     ClusterSecret secret = node.secret();
     // At the same time, since a silent node keeps each of the two waiting.
     var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, secret));
-    var up = census.answering();
+    var up = census.respondingBookies();
     Map<NodeAddress, VoterStatus> voters = asked.join();
     var trees = TreeDigests.of(voters).map(StorageHealth.HexTreeDigests::of);
     Optional<Map.Entry<NodeAddress, VoterStatus>> leader =
@@ -128,12 +128,12 @@ public final class ClusterStorage implements Storage {
             .map(NodeAddress::toString)
             .sorted()
             .toList(),
-        shortfall.count(census, up) + lostOnRunningNodes(),
-        census.refilling(up).stream().map(NodeAddress::toString).sorted().toList());
+        underReplicated.count(census, up) + lostOnRunningNodes(),
+        census.repairingNodes(up).stream().map(NodeAddress::toString).sorted().toList());
   }
 
   private long lostOnRunningNodes() throws IOException {
-    return pointer().damage().ledgers().stream().filter(it -> it.downNodes().isEmpty()).count();
+    return pointer().dataLoss().ledgers().stream().filter(it -> it.downNodes().isEmpty()).count();
   }
 
   /** Says which voters the others wait for, if that is why ZooKeeper does not serve. May block. */

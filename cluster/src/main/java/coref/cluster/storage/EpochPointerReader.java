@@ -45,19 +45,20 @@ final class EpochPointerReader implements AutoCloseable {
   private static final int MANIFESTS_CACHED = 8;
 
   /** The term is zero unless it is a lease. */
-  record PointerRead(EpochPointerState pointer, Manifest manifest, long begunNanos, Duration term) {
+  record PointerRead(
+      EpochPointerState pointer, Manifest manifest, long begunNanos, Duration leaseDuration) {
     boolean leased() {
-      return !term.isZero();
+      return !leaseDuration.isZero();
     }
 
     boolean holdsAt(long nanos) {
-      return nanos - begunNanos <= term.toNanos();
+      return nanos - begunNanos <= leaseDuration.toNanos();
     }
   }
 
   private final AtomicBoolean warnedOfShards = new AtomicBoolean();
   private final NodeConfig node;
-  private final Duration term;
+  private final Duration leaseDuration;
 
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(ThreadUtils.newGenericThreadFactory("latest-epoch"));
@@ -92,7 +93,7 @@ final class EpochPointerReader implements AutoCloseable {
   EpochPointerReader(NodeConfig node, HedgedSessions sessions) {
     this.sessions = sessions;
     this.node = node;
-    this.term = ReadLeases.termOf(node);
+    this.leaseDuration = ReadLeases.durationOf(node);
   }
 
   PointerRead read() throws IOException {
@@ -102,23 +103,23 @@ final class EpochPointerReader implements AutoCloseable {
       return leased.get();
     }
     // A round under way may have begun too early. The one after it cannot have.
-    PointerRead reading;
+    PointerRead pointerRead;
     do {
-      reading = LedgerClient.await(round());
-    } while (!reading.holdsAt(now));
-    return reading;
+      pointerRead = LedgerClient.await(round());
+    } while (!pointerRead.holdsAt(now));
+    return pointerRead;
   }
 
   /** The last lease, if it holds. One that is nearly spent is renewed in the background. */
   Optional<PointerRead> leasedAt(long now) {
-    PointerRead reading = lease;
-    if (reading == null || !reading.holdsAt(now)) {
+    PointerRead pointerRead = lease;
+    if (pointerRead == null || !pointerRead.holdsAt(now)) {
       return Optional.empty();
     }
-    if (!reading.holdsAt(now + term.toNanos() / 3)) {
+    if (!pointerRead.holdsAt(now + leaseDuration.toNanos() / 3)) {
       var unusedRenewal = round();
     }
-    return Optional.of(reading);
+    return Optional.of(pointerRead);
   }
 
   /** A manifest that is known to have been published. */
@@ -155,16 +156,16 @@ final class EpochPointerReader implements AutoCloseable {
   private PointerRead readAndLease() throws IOException {
     String znode = leaseZnode;
     long epoch = leaseEpoch;
-    PointerRead reading = sessions().call(session -> round(session, znode, epoch));
-    if (reading.leased()) {
-      lease = reading;
-    } else if (znode != null || reading.pointer().moving()) {
-      giveBack();
+    PointerRead pointerRead = sessions().call(session -> round(session, znode, epoch));
+    if (pointerRead.leased()) {
+      lease = pointerRead;
+    } else if (znode != null || pointerRead.pointer().moving()) {
+      releaseLease();
     } else {
-      leaseZnode = ReadLeases.newZnode(term);
-      leaseEpoch = reading.pointer().epoch();
+      leaseZnode = ReadLeases.newZnode(leaseDuration);
+      leaseEpoch = pointerRead.pointer().epoch();
     }
-    return reading;
+    return pointerRead;
   }
 
   private CompletableFuture<PointerRead> round(ZooKeeper session, String znode, long epoch) {
@@ -184,7 +185,8 @@ final class EpochPointerReader implements AutoCloseable {
                       .thenApply(EpochPointerState::fromBytes)
                       .thenCompose(
                           at -> reading(session, at, begun, znode != null && at.epoch() == epoch));
-              case NONODE -> found(session).thenCompose(outcome -> round(session, znode, epoch));
+              case NONODE ->
+                  initializeCluster(session).thenCompose(outcome -> round(session, znode, epoch));
               default -> failedFuture(KeeperException.create(code));
             });
   }
@@ -195,16 +197,19 @@ final class EpochPointerReader implements AutoCloseable {
         .thenApply(
             it ->
                 new PointerRead(
-                    pointer, it, begun, registered && !pointer.moving() ? term : Duration.ZERO));
+                    pointer,
+                    it,
+                    begun,
+                    registered && !pointer.moving() ? leaseDuration : Duration.ZERO));
   }
 
   private synchronized void pointerChanged(WatchedEvent event) {
     if (event.getType() == EventType.NodeDataChanged && !thread.isShutdown()) {
-      thread.execute(this::giveBack);
+      thread.execute(this::releaseLease);
     }
   }
 
-  private void giveBack() {
+  private void releaseLease() {
     String znode = leaseZnode;
     lease = null;
     leaseZnode = null;
@@ -227,7 +232,7 @@ final class EpochPointerReader implements AutoCloseable {
   }
 
   /** Publishes epoch 0 of a new cluster. Whoever is first decides the number of shards. */
-  private CompletableFuture<Code> found(ZooKeeper session) {
+  private CompletableFuture<Code> initializeCluster(ZooKeeper session) {
     Manifest empty = Manifest.empty(node.shards(), System.currentTimeMillis());
     var unusedParent = HedgedSessions.commit(session, create("/coref", new byte[0]));
     return HedgedSessions.commit(
@@ -278,7 +283,7 @@ final class EpochPointerReader implements AutoCloseable {
   @Override
   public synchronized void close() {
     if (!thread.isShutdown()) {
-      thread.execute(this::giveBack);
+      thread.execute(this::releaseLease);
       thread.execute(this::closeSessions);
       thread.shutdown();
     }

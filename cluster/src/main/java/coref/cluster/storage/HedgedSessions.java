@@ -30,7 +30,7 @@ class HedgedSessions implements AutoCloseable {
   private static final Duration RETRY_AFTER = Duration.ofMillis(20);
 
   /** After this long without an answer the node is cut off, and no request is kept waiting. */
-  private static final Duration ELECTION = Duration.ofSeconds(6);
+  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(6);
 
   private static final int FIRST_CONNECT_MILLIS = 5_000;
 
@@ -57,7 +57,7 @@ class HedgedSessions implements AutoCloseable {
         long now = System.nanoTime();
         if (!isLostConnection(e)
             || now - deadline > 0
-            || now - answeredNanos > ELECTION.toNanos()) {
+            || now - answeredNanos > ELECTION_TIMEOUT.toNanos()) {
           throw e;
         }
         LockSupport.parkNanos(RETRY_AFTER.toNanos());

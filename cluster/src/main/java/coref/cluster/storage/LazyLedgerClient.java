@@ -12,7 +12,7 @@ import org.slf4j.LoggerFactory;
 /** A BookKeeper client that connects in the background, so a process can start without a quorum. */
 final class LazyLedgerClient implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LazyLedgerClient.class);
-  private static final Duration PATIENCE = Duration.ofSeconds(10);
+  private static final Duration TIMEOUT = Duration.ofSeconds(10);
   private static final long RETRY_MILLIS = 500;
 
   private final CompletableFuture<LedgerClient> ledgers = new CompletableFuture<>();
@@ -42,7 +42,7 @@ final class LazyLedgerClient implements AutoCloseable {
   }
 
   LedgerClient get() throws IOException {
-    return LedgerClient.await(ledgers, PATIENCE);
+    return LedgerClient.await(ledgers, TIMEOUT);
   }
 
   void onceConnected(Consumer<LedgerClient> action) {

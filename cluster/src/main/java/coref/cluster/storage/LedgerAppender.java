@@ -203,7 +203,7 @@ final class LedgerAppender implements IngestLog.Appender {
       throw new IOException("they did not answer in time");
     }
     int bookies = await(new LedgerInventory(ledgers.get()).writable(), deadline).size();
-    if (bookies < NodeConfig.COPIES) {
+    if (bookies < NodeConfig.REPLICATION_FACTOR) {
       throw new IOException("only %d take writes".formatted(bookies));
     }
     // The znode comes first, so a ledger without one is garbage.

@@ -36,7 +36,7 @@ final class LedgerBlobStore implements BlobStore {
   private static final int LARGE_BYTES = 2 * ENTRY_BYTES;
 
   /** A deferred write cannot pass over a dead bookie, and asks much of a slow disk at its end. */
-  private static final Duration WARY_FOR = Duration.ofMinutes(1);
+  private static final Duration SYNC_FALLBACK_DURATION = Duration.ofMinutes(1);
 
   /**
    * A failure may mean a slow disk, so each attempt asks for less than the last.
@@ -55,7 +55,7 @@ final class LedgerBlobStore implements BlobStore {
 
   private final NodeConfig node;
   private final LazyLedgerClient ledgers;
-  private volatile long waryUntil = System.nanoTime();
+  private volatile long syncFallbackUntil = System.nanoTime();
 
   LedgerBlobStore(NodeConfig node, LazyLedgerClient ledgers) {
     this.node = node;
@@ -63,8 +63,8 @@ final class LedgerBlobStore implements BlobStore {
   }
 
   @Override
-  public int copies() {
-    return NodeConfig.COPIES;
+  public int replicationFactor() {
+    return NodeConfig.REPLICATION_FACTOR;
   }
 
   @Override
@@ -85,34 +85,34 @@ final class LedgerBlobStore implements BlobStore {
   private long put(Path file, long epoch, int shard, Map<String, byte[]> metadata)
       throws IOException {
     IOException failure = null;
-    boolean defer = Files.size(file) >= LARGE_BYTES && System.nanoTime() - waryUntil >= 0;
-    for (WriteMode attempt : WriteMode.ALL.subList(defer ? 0 : 1, WriteMode.ALL.size())) {
+    boolean defer = Files.size(file) >= LARGE_BYTES && System.nanoTime() - syncFallbackUntil >= 0;
+    for (WriteMode mode : WriteMode.ALL.subList(defer ? 0 : 1, WriteMode.ALL.size())) {
       try {
-        return write(file, LedgerIds.newBlob(epoch, shard), metadata, attempt);
+        return write(file, LedgerIds.newBlob(epoch, shard), metadata, mode);
       } catch (InterruptedIOException e) {
         throw e;
       } catch (IOException e) {
         // What was written is garbage, and goes when the epoch is published.
         LOG.warn("Could not store {}: {}", file.getFileName(), e.toString());
         failure = e;
-        waryUntil = System.nanoTime() + WARY_FOR.toNanos();
+        syncFallbackUntil = System.nanoTime() + SYNC_FALLBACK_DURATION.toNanos();
       }
     }
     throw failure;
   }
 
-  private long write(Path file, long id, Map<String, byte[]> metadata, WriteMode attempt)
+  private long write(Path file, long id, Map<String, byte[]> metadata, WriteMode mode)
       throws IOException {
     try (InputStream in = Files.newInputStream(file)) {
       EnumSet<WriteFlag> flags =
-          attempt.deferred ? EnumSet.of(WriteFlag.DEFERRED_SYNC) : WriteFlag.NONE;
+          mode.deferred ? EnumSet.of(WriteFlag.DEFERRED_SYNC) : WriteFlag.NONE;
       WriteAdvHandle ledger = LedgerClient.await(ledgers.get().create(id, metadata, flags));
       Deque<CompletableFuture<Long>> inFlight = new ArrayDeque<>();
       long entry = 0;
       for (byte[] bytes = in.readNBytes(ENTRY_BYTES);
           bytes.length > 0;
           bytes = in.readNBytes(ENTRY_BYTES)) {
-        if (inFlight.size() == attempt.window) {
+        if (inFlight.size() == mode.window) {
           LedgerClient.await(inFlight.remove());
         }
         inFlight.add(ledger.writeAsync(entry++, bytes));
@@ -120,7 +120,7 @@ final class LedgerBlobStore implements BlobStore {
       for (CompletableFuture<Long> write : inFlight) {
         LedgerClient.await(write);
       }
-      if (attempt.deferred) {
+      if (mode.deferred) {
         LedgerClient.await(ledger.force());
       }
       LedgerClient.await(ledger.closeAsync());
@@ -147,9 +147,9 @@ final class LedgerBlobStore implements BlobStore {
   }
 
   @Override
-  public void suspect(long id) {
+  public void reportCorrupt(long id) {
     try {
-      BlobFiles.suspect(node, id);
+      BlobFiles.requestCheck(node, id);
     } catch (IOException e) {
       LOG.warn("Blob {} will not be checked until the next scrub: {}", id, e.toString());
     }

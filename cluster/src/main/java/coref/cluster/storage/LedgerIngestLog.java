@@ -52,7 +52,7 @@ final class LedgerIngestLog implements IngestLog {
   @Override
   public Cut cut(Cut previous) throws IOException {
     StreamPositions streams = ledgers.get().streams();
-    int changes = streams.changes();
+    int changes = streams.changeCount();
     if (new LastCut(changes, previous).equals(last)) {
       return previous;
     }
@@ -108,7 +108,7 @@ final class LedgerIngestLog implements IngestLog {
     all.forEach(stream -> orphans.remove(stream.id()));
     ledgers.get().delete(List.copyOf(orphans));
     List<StreamState> covered = all.stream().filter(s -> covers(published, s)).toList();
-    Set<StreamState> abandoned = idle.tooLong(covered);
+    Set<StreamState> abandoned = idle.timedOut(covered);
     List<StreamState> ended = new ArrayList<>();
     for (StreamState stream : covered) {
       if (stream.sealed()) {

@@ -46,10 +46,10 @@ public final class NodeDrain implements AutoCloseable {
                     new BadInputException("No node is called %s; there are %s.".formatted(id, ids)))
             .address();
     long others = membership.get().available().stream().filter(m -> !m.id().equals(id)).count();
-    if (others < NodeConfig.COPIES) {
+    if (others < NodeConfig.REPLICATION_FACTOR) {
       throw new BadInputException(
           "Only %d other nodes are in service, and each mention needs %d. Add a node first."
-              .formatted(others, NodeConfig.COPIES));
+              .formatted(others, NodeConfig.REPLICATION_FACTOR));
     }
     membership.setDraining(id, true);
   }
@@ -59,17 +59,17 @@ public final class NodeDrain implements AutoCloseable {
   }
 
   /** What the cluster still needs the node for, in words. Once it is empty the node may go. */
-  public List<String> duties() throws IOException {
+  public List<String> remainingWork() throws IOException {
     List<String> duties = new ArrayList<>();
     LedgerInventory census = new LedgerInventory(ledgers);
     if (census.writable(address)) {
       duties.add("taking new entries");
     }
-    long held = census.on(address);
+    long held = census.countOn(address);
     if (held > 0) {
       duties.add(held + " ledgers");
     }
-    int shards = placements.current().keptBy(id).size();
+    int shards = placements.current().shardsStoredOn(id).size();
     if (shards > 0) {
       duties.add(shards + " shards");
     }

@@ -21,14 +21,14 @@ import org.apache.zookeeper.ZooKeeper;
 final class ReadLeases {
   static final String ZNODE = "/coref/leases";
 
-  private static final Duration SHORTEST_TERM = Duration.ofMillis(1_500);
+  private static final Duration MIN_DURATION = Duration.ofMillis(1_500);
 
   private static final long POLL_MILLIS = 5;
 
   private ReadLeases() {}
 
-  static Duration termOf(NodeConfig reader) {
-    return SHORTEST_TERM.multipliedBy(reader.slack());
+  static Duration durationOf(NodeConfig reader) {
+    return MIN_DURATION.multipliedBy(reader.timeoutFactor());
   }
 
   /** Its name tells the term, so that nodes need not agree on one. */

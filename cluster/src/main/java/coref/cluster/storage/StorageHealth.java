@@ -33,12 +33,12 @@ public record StorageHealth(
   }
 
   /** Also counts shards that lack a serving copy: the next failure would be felt there too. */
-  public StorageHealth plusShort(long shards) {
+  public StorageHealth plusUnderReplicated(long shards) {
     return new StorageHealth(
         zookeeperLeader, voters, trees, bookies, shortOfCopies + shards, refilling);
   }
 
-  public boolean allCopiesThere() {
+  public boolean fullyReplicated() {
     return shortOfCopies == 0 && refilling.isEmpty();
   }
 }

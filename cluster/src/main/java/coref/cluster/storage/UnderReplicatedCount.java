@@ -12,8 +12,8 @@ import org.apache.bookkeeper.net.BookieId;
  * count stands for a few times as long as it took.
  */
 final class UnderReplicatedCount {
-  private static final int REST = 5;
-  private static final Duration LONGEST_REST = Duration.ofSeconds(20);
+  private static final int CACHE_TIME_FACTOR = 5;
+  private static final Duration MAX_CACHE_TIME = Duration.ofSeconds(20);
 
   private Set<BookieId> countedFor;
   private long count;
@@ -22,10 +22,10 @@ final class UnderReplicatedCount {
   synchronized long count(LedgerInventory census, Set<BookieId> up) throws IOException {
     long start = System.nanoTime();
     if (!up.equals(countedFor) || start - staleAtNanos >= 0) {
-      count = census.shortOfCopies(up);
+      count = census.countUnderReplicated(up);
       countedFor = Set.copyOf(up);
       long end = System.nanoTime();
-      staleAtNanos = end + Math.min(REST * (end - start), LONGEST_REST.toNanos());
+      staleAtNanos = end + Math.min(CACHE_TIME_FACTOR * (end - start), MAX_CACHE_TIME.toNanos());
     }
     return count;
   }

@@ -23,7 +23,7 @@ import org.apache.zookeeper.data.Stat;
  * was read.
  */
 final class ZooKeeperEpochPointer implements EpochPointer {
-  private static final int RETIRE_AT_ONCE = 500;
+  private static final int RETIRE_BATCH_SIZE = 500;
 
   private final CuratorFramework curator;
   private final EpochPointerReader latest;
@@ -108,7 +108,7 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     int version = stat.getVersion();
     for (long oldest = now.oldest(); oldest < target; ) {
       List<Op> ops = new ArrayList<>();
-      for (; oldest < target && ops.size() < RETIRE_AT_ONCE; oldest++) {
+      for (; oldest < target && ops.size() < RETIRE_BATCH_SIZE; oldest++) {
         ops.add(Op.delete(EpochPointerState.manifestZnode(oldest), -1));
         ops.add(Op.delete(EpochPointerState.outlineZnode(oldest), -1));
       }
@@ -142,14 +142,14 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   }
 
   @Override
-  public DataLoss damage() throws IOException {
+  public DataLoss dataLoss() throws IOException {
     Optional<byte[]> stored = read(EpochPointerState.DAMAGE);
     return stored.isEmpty() ? DataLoss.NONE : DataLoss.fromBytes(stored.get());
   }
 
   @Override
-  public void record(DataLoss damage) throws IOException, DeposedException {
-    writeAsLeader(EpochPointerState.DAMAGE, damage.toBytes());
+  public void record(DataLoss dataLoss) throws IOException, DeposedException {
+    writeAsLeader(EpochPointerState.DAMAGE, dataLoss.toBytes());
   }
 
   @Override

@@ -34,12 +34,12 @@ final class EnsembleReconfigurer {
   private static final Logger LOG = LoggerFactory.getLogger(EnsembleReconfigurer.class);
 
   /** How long a newcomer may take to start and to copy the tree, before another is tried. */
-  private static final Duration JOINING = Duration.ofMinutes(1);
+  private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(1);
 
   private final NodeConfig node;
   private final RecoveringQuorumPeer peer;
   private final FailureDetector<NodeAddress> silentVoters;
-  private final FailureDetector<NodeAddress> silentNewcomers = new FailureDetector<>(JOINING);
+  private final FailureDetector<NodeAddress> silentObservers = new FailureDetector<>(JOIN_TIMEOUT);
   private final FailureDetector<ClusterMember> downMembers;
 
   private MembershipCache membership;
@@ -54,38 +54,38 @@ final class EnsembleReconfigurer {
   void step() {
     try {
       if (peer.status().filter(VoterStatus::leads).isEmpty()) {
-        silentVoters.forget();
-        silentNewcomers.forget();
-        downMembers.forget();
+        silentVoters.reset();
+        silentObservers.reset();
+        downMembers.reset();
         return;
       }
       if (membership == null) {
         membership = new MembershipCache(ZooKeeperClients.connect(node));
       }
       ClusterMembers members = membership.get();
-      forgetLostMembers(members);
-      keepVoters(members);
+      removeLostMembers(members);
+      maintainVoters(members);
     } catch (IOException | RuntimeException e) {
       LOG.warn("Could not tend the voters: {}", e.toString());
     }
   }
 
-  private void forgetLostMembers(ClusterMembers members) throws IOException {
+  private void removeLostMembers(ClusterMembers members) throws IOException {
     for (ClusterMember lost :
-        downMembers.tooLong(members.all().stream().filter(member -> !member.live()).toList())) {
+        downMembers.timedOut(members.all().stream().filter(member -> !member.live()).toList())) {
       LOG.warn("Node {} is lost, and no longer a member", lost.id());
       membership.remove(lost);
     }
   }
 
-  private void keepVoters(ClusterMembers members) throws IOException {
+  private void maintainVoters(ClusterMembers members) throws IOException {
     VoterEnsemble now = peer.ensemble();
     Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(now, node.secret());
     heard.values().removeIf(voter -> !voter.follows(peer.getMyId()));
     Set<NodeAddress> lost = new HashSet<>();
-    lost.addAll(silentVoters.tooLong(Sets.difference(Set.copyOf(now.voters()), heard.keySet())));
+    lost.addAll(silentVoters.timedOut(Sets.difference(Set.copyOf(now.voters()), heard.keySet())));
     lost.addAll(
-        silentNewcomers.tooLong(
+        silentObservers.timedOut(
             Sets.difference(Set.copyOf(now.joining().values()), heard.keySet())));
     VoterEnsemble next = next(now, members, heard.keySet(), lost);
     if (!next.equals(now)) {
@@ -133,7 +133,7 @@ final class EnsembleReconfigurer {
     }
     // Without a spare, a node that is up would only be chosen again.
     return leaving
-        .filter(voter -> now.size() > NodeConfig.COPIES && !available.contains(voter))
+        .filter(voter -> now.size() > NodeConfig.REPLICATION_FACTOR && !available.contains(voter))
         .map(voter -> ifSafe(now, now.without(voter), serving))
         .orElse(now);
   }

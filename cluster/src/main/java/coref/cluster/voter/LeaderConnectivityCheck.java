@@ -20,12 +20,12 @@ import org.slf4j.LoggerFactory;
  * <p>A probe only opens a connection. The kernel answers that, so a busy voter does not fail it.
  */
 final class LeaderConnectivityCheck {
-  static final Duration EVERY = Duration.ofMillis(500);
+  static final Duration INTERVAL = Duration.ofMillis(500);
 
   private static final Logger LOG = LoggerFactory.getLogger(LeaderConnectivityCheck.class);
 
   /** If the whole network is bad, no other leader does better. */
-  private static final Duration BETWEEN_RESIGNATIONS = Duration.ofSeconds(20);
+  private static final Duration MIN_RESIGNATION_INTERVAL = Duration.ofSeconds(20);
 
   /** The outcomes of the last eight probes of one voter, a bit for each that failed. */
   record ProbeHistory(int failures) {
@@ -61,14 +61,14 @@ final class LeaderConnectivityCheck {
     for (NodeAddress other : others) {
       links.putIfAbsent(other, ProbeHistory.GOOD);
       var unused =
-          StatusPort.knock(other, NodePort.VOTER_STATUS)
+          StatusPort.isReachable(other, NodePort.VOTER_STATUS)
               .thenAccept(
                   answered -> links.computeIfPresent(other, (at, link) -> link.after(answered)));
     }
     if (others.stream().map(links::get).allMatch(ProbeHistory::isBad)
         && System.nanoTime() - mayResignAtNanos >= 0) {
       LOG.warn("Packets to all other voters are being lost: check this node's network. Resigning");
-      mayResignAtNanos = System.nanoTime() + BETWEEN_RESIGNATIONS.toNanos();
+      mayResignAtNanos = System.nanoTime() + MIN_RESIGNATION_INTERVAL.toNanos();
       peer.resign();
     }
   }

@@ -26,7 +26,7 @@ final class TreeDivergenceCheck {
   private static final long NEVER = Long.MAX_VALUE;
 
   /** A follower that has its leader's tree need not ask. Now and then keeps the routes warm. */
-  private static final int ASK_ANYWAY_EVERY = 8;
+  private static final int FORCED_CHECK_INTERVAL = 8;
 
   private final NodeConfig node;
   private final RecoveringQuorumPeer peer;
@@ -42,7 +42,7 @@ final class TreeDivergenceCheck {
 
   void step() {
     try {
-      boolean due = ++steps % ASK_ANYWAY_EVERY == 0;
+      boolean due = ++steps % FORCED_CHECK_INTERVAL == 0;
       if (peer.status().filter(it -> due || it.leads() || it.agreement() != SAME).isPresent()) {
         compare(peer.ensemble());
       }
@@ -54,9 +54,9 @@ final class TreeDivergenceCheck {
   /** It takes two differences: a tree is not whole for the first moments after a snapshot. */
   private void compare(VoterEnsemble ensemble) throws IOException {
     Optional<TreeDigests> outvoting =
-        against(node.address(), ensemble, VoterStatus.askAll(ensemble, node.secret()));
+        contradictingDigests(node.address(), ensemble, VoterStatus.askAll(ensemble, node.secret()));
     if (outvoting.isPresent() && outvoting.get().zxid() > outvotedSince) {
-      folder.setAsideAndHalt("the others', in " + outvoting.get());
+      folder.discardDataAndHalt("the others', in " + outvoting.get());
     }
     outvotedSince = outvoting.map(TreeDigests::zxid).orElse(NEVER);
   }
@@ -65,7 +65,7 @@ final class TreeDivergenceCheck {
    * The digests, if they show this node to be wrong. Voters that have strayed prove nothing, since
    * one bad log may have been sent to them all. Against such a voter the leader's word is enough.
    */
-  static Optional<TreeDigests> against(
+  static Optional<TreeDigests> contradictingDigests(
       NodeAddress self, VoterEnsemble ensemble, Map<NodeAddress, VoterStatus> heard) {
     List<NodeAddress> sound =
         ensemble.voters().stream()

@@ -81,7 +81,7 @@ public final class VoterMain {
     return new ChildSpec(
         "voter",
         VoterMain.class,
-        HEAP_MB * node.slack(),
+        HEAP_MB * node.timeoutFactor(),
         options,
         Map.of(),
         members -> isVoter.getAsBoolean());
@@ -103,7 +103,7 @@ public final class VoterMain {
     ScheduledExecutorService chores =
         Executors.newScheduledThreadPool(4, ThreadUtils.newGenericThreadFactory("chores"));
     repeat(chores, new EnsembleReconfigurer(node, peer)::step, Duration.ofSeconds(2));
-    repeat(chores, new LeaderConnectivityCheck(node, peer)::step, LeaderConnectivityCheck.EVERY);
+    repeat(chores, new LeaderConnectivityCheck(node, peer)::step, LeaderConnectivityCheck.INTERVAL);
     repeat(chores, new TreeDivergenceCheck(node, peer, folder)::step, Duration.ofSeconds(2));
     repeat(chores, this::exitIfRenumbered, Duration.ofSeconds(2));
     repeat(chores, this::logLoad, Duration.ofSeconds(10));
@@ -115,7 +115,7 @@ public final class VoterMain {
             () -> peer.status().orElse(null))) {
       peer.serve(folder.configure(known));
     } catch (RuntimeException e) {
-      startAfreshIfSafe(known, e);
+      resetIfSafe(known, e);
       throw e;
     } finally {
       chores.shutdownNow();
@@ -132,7 +132,7 @@ public final class VoterMain {
    * loss of power the others would wait for ever for this voter, so it then answers as an empty
    * one.
    */
-  private void startAfreshIfSafe(VoterEnsemble known, RuntimeException failure) throws IOException {
+  private void resetIfSafe(VoterEnsemble known, RuntimeException failure) throws IOException {
     if (peer.status().isPresent()) {
       return;
     }
@@ -145,9 +145,9 @@ public final class VoterMain {
       log.error("Cannot load this voter's files. Deleting them, to copy the leader's");
       folder.delete();
     } else if (isOfReading(failure)
-        && RecoveryQuorum.of(known, id, heard, Set.of()).canDoWithoutSelf()) {
+        && RecoveryQuorum.of(known, id, heard, Set.of()).canDiscardOwnDisk()) {
       log.error("Cannot load this voter's files", failure);
-      folder.setAsideAndHalt("what ZooKeeper can load");
+      folder.discardDataAndHalt("what ZooKeeper can load");
     }
   }
 

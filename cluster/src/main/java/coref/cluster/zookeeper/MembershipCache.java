@@ -33,7 +33,7 @@ public final class MembershipCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(MembershipCache.class);
 
   /** Changes come in bursts, and every process hears of each. The more there are, the longer. */
-  private static final long GATHER_MILLIS = 200;
+  private static final long DEBOUNCE_MILLIS = 200;
 
   private static final long SPREAD_MILLIS_PER_MEMBER = 3;
 
@@ -101,7 +101,7 @@ public final class MembershipCache implements AutoCloseable {
     if (!thread.isShutdown() && scheduled.compareAndSet(false, true)) {
       long spread =
           ThreadLocalRandom.current().nextLong(1 + SPREAD_MILLIS_PER_MEMBER * members.all().size());
-      var unused = thread.schedule(this::refresh, GATHER_MILLIS + spread, MILLISECONDS);
+      var unused = thread.schedule(this::refresh, DEBOUNCE_MILLIS + spread, MILLISECONDS);
     }
   }
 

@@ -28,9 +28,9 @@ import org.slf4j.LoggerFactory;
  */
 public final class NodeRegistration implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRegistration.class);
-  private static final long CHECK_EVERY_MILLIS = 1_000;
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
   private static final int SEEDS_ASKED = 8;
-  private static final long GOODBYE_MILLIS = 500;
+  private static final long DEREGISTER_TIMEOUT_MILLIS = 500;
 
   private final NodeConfig node;
   private final ClusterSecret secret;
@@ -41,7 +41,7 @@ public final class NodeRegistration implements AutoCloseable {
   private volatile MembershipCache membership;
   private volatile boolean joined;
   private long registeredSession;
-  private int checksOutOfTouch;
+  private int disconnectedChecks;
 
   public NodeRegistration(NodeConfig node) throws IOException {
     this.node = node;
@@ -52,7 +52,7 @@ public final class NodeRegistration implements AutoCloseable {
   /** Returns once peers have been asked for the voters, so that no child starts on stale ones. */
   public void start() {
     askPeersForVoters();
-    var unused = thread.scheduleWithFixedDelay(this::check, 0, CHECK_EVERY_MILLIS, MILLISECONDS);
+    var unused = thread.scheduleWithFixedDelay(this::check, 0, CHECK_INTERVAL_MILLIS, MILLISECONDS);
   }
 
   public VoterEnsemble ensemble() {
@@ -84,7 +84,7 @@ public final class NodeRegistration implements AutoCloseable {
       } else {
         joined = false;
         // Seldom in a large cluster: all would ask the voters' nodes, in the middle of an election.
-        if (++checksOutOfTouch % (node.slack() * node.slack()) == 0) {
+        if (++disconnectedChecks % (node.timeoutFactor() * node.timeoutFactor()) == 0) {
           askPeersForVoters();
         }
       }
@@ -158,7 +158,7 @@ public final class NodeRegistration implements AutoCloseable {
       goodbye.setDaemon(true);
       goodbye.start();
       try {
-        goodbye.join(GOODBYE_MILLIS);
+        goodbye.join(DEREGISTER_TIMEOUT_MILLIS);
       } catch (InterruptedException e) {
         Thread.currentThread().interrupt();
       }

@@ -29,7 +29,7 @@ import org.apache.zookeeper.client.HostProvider;
  */
 final class ServingVoterProvider implements HostProvider {
   /** How long to wait for an answer before the next voter is asked as well. */
-  private static final long[] PATIENCE_MILLIS = {50, 100, 150, 200, 250, 300, 350, 400};
+  private static final long[] HEDGE_DELAY_MILLIS = {50, 100, 150, 200, 250, 300, 350, 400};
 
   /**
    * When the leader is lost, all sessions ask at once, on the ports that the election needs too. So
@@ -56,18 +56,20 @@ final class ServingVoterProvider implements HostProvider {
   public InetSocketAddress next(long spinDelay) {
     List<NodeAddress> voters = candidates();
     BlockingQueue<NodeAddress> serving = new LinkedBlockingQueue<>();
-    long pause = PAUSE_MILLIS * (node.slack() - 1);
+    long pause = PAUSE_MILLIS * (node.timeoutFactor() - 1);
     try {
       if (connectedBefore) {
         MILLISECONDS.sleep(ThreadLocalRandom.current().nextLong(pause + 1));
       }
-      for (int asked = 0; asked < (pause == 0 ? PATIENCE_MILLIS.length : voters.size()); asked++) {
+      for (int asked = 0;
+          asked < (pause == 0 ? HEDGE_DELAY_MILLIS.length : voters.size());
+          asked++) {
         NodeAddress voter = voters.get(asked % voters.size());
         var unused =
-            StatusPort.askSoon(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
+            StatusPort.askAsync(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
                 .thenApply(
                     status -> status.filter(VoterStatus::serving).map(it -> serving.add(voter)));
-        NodeAddress found = serving.poll(Math.max(PATIENCE_MILLIS[asked], pause), MILLISECONDS);
+        NodeAddress found = serving.poll(Math.max(HEDGE_DELAY_MILLIS[asked], pause), MILLISECONDS);
         if (found != null) {
           return found.socket(NodePort.VOTER_CLIENT);
         }

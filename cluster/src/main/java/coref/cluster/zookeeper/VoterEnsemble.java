@@ -42,7 +42,7 @@ public record VoterEnsemble(
   }
 
   /** The first five seeds, whatever the order in which each node was given them. */
-  public static VoterEnsemble founders(List<NodeAddress> seeds) {
+  public static VoterEnsemble initial(List<NodeAddress> seeds) {
     SortedMap<Long, NodeAddress> voters = new TreeMap<>();
     seeds.stream()
         .sorted(Comparator.comparing(NodeAddress::host).thenComparing(NodeAddress::basePort))
@@ -55,7 +55,7 @@ public record VoterEnsemble(
   public static VoterEnsemble known(NodeConfig node) throws IOException {
     return DurableFiles.readChecked(node.path(FILE))
         .map(VoterEnsemble::parse)
-        .orElse(founders(node.seeds()));
+        .orElse(initial(node.seeds()));
   }
 
   void save(NodeConfig node) throws IOException {

@@ -38,7 +38,7 @@ public final class ZooKeeperClients {
    * two thirds of this time.
    */
   public static int shortSessionMillis(NodeConfig node) {
-    return SHORT_SESSION_MILLIS * node.slack();
+    return SHORT_SESSION_MILLIS * node.timeoutFactor();
   }
 
   /** The longest session that a voter grants. Spark's masters always ask for a minute. */

@@ -48,7 +48,7 @@ class PlacementPlannerTest {
     ShardPlacement before = settledOn(nodes(7));
     ShardPlacement after = PlacementPlanner.plan(before, nodes(8));
     assertThat(after.byNode(Replicas::joining)).containsOnlyKeys("n7");
-    assertThat(after.keptBy("n7")).hasSize(2 * SHARDS / 8);
+    assertThat(after.shardsStoredOn("n7")).hasSize(2 * SHARDS / 8);
   }
 
   @Test
@@ -56,7 +56,7 @@ class PlacementPlannerTest {
     ShardPlacement before = settledOn(nodes(8));
     ShardPlacement after = PlacementPlanner.plan(before, nodes(7));
     assertThat(after.byNode(Replicas::joining).values().stream().flatMap(Set::stream))
-        .containsExactlyInAnyOrderElementsOf(before.keptBy("n7"));
+        .containsExactlyInAnyOrderElementsOf(before.shardsStoredOn("n7"));
   }
 
   @Test
@@ -83,14 +83,14 @@ class PlacementPlannerTest {
     ShardPlacement placement =
         new ShardPlacement(List.of(new Replicas(List.of("a", "b"), List.of("a", "b"))));
     placement = PlacementPlanner.plan(placement, List.of("c", "d"));
-    assertThat(placement.holders(0)).containsExactly("a", "b");
+    assertThat(placement.servingNodes(0)).containsExactly("a", "b");
 
     placement = placement.loadedBy("d", Set.of(0), node -> !node.equals("a"));
-    assertThat(placement.holders(0)).containsExactly("d", "b");
+    assertThat(placement.servingNodes(0)).containsExactly("d", "b");
 
     placement = placement.loadedBy("c", Set.of(0), node -> true);
-    assertThat(placement.holders(0)).containsExactlyInAnyOrder("c", "d");
-    assertThat(placement.keptBy("b")).isEmpty();
+    assertThat(placement.servingNodes(0)).containsExactlyInAnyOrder("c", "d");
+    assertThat(placement.shardsStoredOn("b")).isEmpty();
   }
 
   @Test

@@ -52,10 +52,10 @@ class PrePublishLoaderTest {
     await(Duration.ofMillis(10));
   }
 
-  private void await(Duration patience) {
+  private void await(Duration timeout) {
     try {
       PrePublishLoader.await(
-          (node, shards, next) -> loads.get(node), PLACEMENT, Manifest.empty(2, 0), patience);
+          (node, shards, next) -> loads.get(node), PLACEMENT, Manifest.empty(2, 0), timeout);
     } catch (InterruptedException e) {
       throw new AssertionError(e);
     }

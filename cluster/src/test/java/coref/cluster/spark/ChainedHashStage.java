@@ -18,9 +18,9 @@ record ChainedHashStage(int messages) implements Stage {
   private static final Table HEARD = new Table(0, "heard", Table.Kind.PACKED);
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     long[] digest = {shard.index()};
-    mail.each(
+    exchange.forEach(
         0,
         (key, in) -> {
           digest[0] = 31 * digest[0] + in.fixed64();
@@ -35,9 +35,9 @@ record ChainedHashStage(int messages) implements Stage {
     SplittableRandom random = new SplittableRandom(digest[0]);
     for (int i = 0; i < messages; i++) {
       long key = Sharding.key(random.nextLong());
-      mail.post(0, key).fixed64(key);
+      exchange.send(0, key).fixed64(key);
     }
-    tally.add("digest", digest[0]);
-    tally.add("shards", 1);
+    counters.add("digest", digest[0]);
+    counters.add("shards", 1);
   }
 }

@@ -57,7 +57,7 @@ class SparkDriverTest {
   private static final Manifest BASE = Manifest.empty(SHARDS, 0);
 
   @TempDir static Path dir;
-  private static SparkTestCluster rig;
+  private static SparkTestCluster fixture;
   private static List<Map<String, Long>> expected;
 
   private enum Fault {
@@ -75,8 +75,8 @@ class SparkDriverTest {
     }
 
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      GOSSIP.run(shard, mail, tally);
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      GOSSIP.run(shard, exchange, counters);
       if (victims.contains(NodeExecutor.ofThisProcess().node())) {
         try {
           switch (fault) {
@@ -84,7 +84,7 @@ class SparkDriverTest {
               Files.write(Path.of(folder, "halted-" + ProcessHandle.current().pid()), new byte[0]);
               Runtime.getRuntime().halt(1);
             }
-            case OUT_OF_MEMORY -> tally.note(new byte[Integer.MAX_VALUE - 8]);
+            case OUT_OF_MEMORY -> counters.addPayload(new byte[Integer.MAX_VALUE - 8]);
             case SLOW -> Thread.sleep(200);
             case ENDLESS -> {
               while (true) {
@@ -103,7 +103,7 @@ class SparkDriverTest {
   /** Gossip, but on node_1 no task ends, and the first to make the file stops its own process. */
   private record PausingStage(String file) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       try {
         if (NodeExecutor.ofThisProcess().node().equals("node_1")
             && new File(file).createNewFile()) {
@@ -112,26 +112,26 @@ class SparkDriverTest {
       } catch (IOException | InterruptedException e) {
         throw new IllegalStateException(e);
       }
-      new FaultyStage(Fault.ENDLESS, Set.of("node_1")).run(shard, mail, tally);
+      new FaultyStage(Fault.ENDLESS, Set.of("node_1")).run(shard, exchange, counters);
     }
   }
 
   private record ReportNodeStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      tally.add(NodeExecutor.ofThisProcess().node(), 1);
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      counters.add(NodeExecutor.ofThisProcess().node(), 1);
     }
   }
 
   @BeforeAll
   static void start() throws IOException {
-    TaskEnvironment site = SparkTestCluster.localSite(dir.resolve("pool"), SHARDS);
-    try (ThreadPoolWorkers pool = new ThreadPoolWorkers(site, 1)) {
+    TaskEnvironment environment = SparkTestCluster.localSite(dir.resolve("pool"), SHARDS);
+    try (ThreadPoolWorkers pool = new ThreadPoolWorkers(environment, 1)) {
       expected = epoch(pool, GOSSIP);
     }
-    site.segments().close();
-    site.storage().close();
-    rig =
+    environment.segments().close();
+    environment.storage().close();
+    fixture =
         new SparkTestCluster(
             dir,
             NODES,
@@ -154,18 +154,18 @@ class SparkDriverTest {
 
   @BeforeEach
   void awaitExecutors() throws Exception {
-    rig.awaitExecutors();
+    fixture.awaitExecutors();
   }
 
   @AfterAll
   static void stop() {
-    rig.close();
+    fixture.close();
   }
 
   @Test
   @Order(1)
   void anEpochGivesTheThreadPoolsTalliesAndLeavesNoShuffleFile() throws Exception {
-    try (EpochWorkers workers = rig.driver.begin(BASE, 0)) {
+    try (EpochWorkers workers = fixture.driver.begin(BASE, 0)) {
       workers.run(GOSSIP);
       assertThat(shuffleFiles()).isNotEmpty();
       assertThat(workers.reports())
@@ -181,15 +181,15 @@ class SparkDriverTest {
       }
     }
     awaitNoShuffleFiles();
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
   }
 
   @Test
   @Order(2)
   void aTaskThatIsSlowOrNeverEndsIsRelievedByTheSecondHolders() throws Exception {
-    assertThat(epoch(rig.driver, new FaultyStage(Fault.SLOW, Set.of("node_0"))))
+    assertThat(epoch(fixture.driver, new FaultyStage(Fault.SLOW, Set.of("node_0"))))
         .isEqualTo(expected);
-    assertThat(epoch(rig.driver, new FaultyStage(Fault.ENDLESS, Set.of("node_2"))))
+    assertThat(epoch(fixture.driver, new FaultyStage(Fault.ENDLESS, Set.of("node_2"))))
         .isEqualTo(expected);
   }
 
@@ -202,9 +202,9 @@ class SparkDriverTest {
   @Test
   @Order(4)
   void withOneHopAKilledExecutorChangesNothing() throws Exception {
-    ProcessHandle victim = rig.executor("node_2");
+    ProcessHandle victim = fixture.executor("node_2");
     while (victim.isAlive()) {
-      assertThat(epoch(rig.driver, new FaultyStage(Fault.KILLED, Set.of("node_2"))))
+      assertThat(epoch(fixture.driver, new FaultyStage(Fault.KILLED, Set.of("node_2"))))
           .isEqualTo(expected);
     }
     requireHaltedInATask(victim);
@@ -214,13 +214,13 @@ class SparkDriverTest {
   @Test
   @Order(5)
   void aPausedDriverLosesItsExecutorsToItsSuccessor() throws Exception {
-    rig.driver.begin(BASE, 0).run(new ChainedHashStage(7));
-    rig.driver.close();
-    SparkTestCluster.signal(rig.startOtherDriver(), "STOP");
+    fixture.driver.begin(BASE, 0).run(new ChainedHashStage(7));
+    fixture.driver.close();
+    SparkTestCluster.signal(fixture.startOtherDriver(), "STOP");
 
-    NodeConfig node = rig.node(0);
+    NodeConfig node = fixture.node(0);
     Path secret = Files.writeString(dir.resolve("spark-secret"), node.secret().derive("spark"));
-    rig.startDriver(
+    fixture.startDriver(
         Map.of(
             "spark.coref.twoHopsAbove", "1",
             "spark.coref.shardsPerRelay", "1",
@@ -235,7 +235,7 @@ class SparkDriverTest {
     awaitExecutors();
 
     awaitNoShuffleFiles();
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
   }
 
   @Test
@@ -248,22 +248,22 @@ class SparkDriverTest {
   @Order(7)
   void aStageThatFailsEverywhereFailsTheEpochWithItsCause() throws Exception {
     Stage broken = new FaultyStage(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
-    assertThatThrownBy(() -> epoch(rig.driver, broken))
+    assertThatThrownBy(() -> epoch(fixture.driver, broken))
         .isInstanceOf(StageFailedException.class)
         .hasMessageContaining("No space left");
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
   }
 
   @Test
   @Order(8)
   void theLossOfBothHoldersOfAShardChangesNothing() throws Exception {
-    Set<String> holders = Set.copyOf(rig.placement.holders(1));
+    Set<String> holders = Set.copyOf(fixture.placement.servingNodes(1));
     List<ProcessHandle> victims;
     // An epoch passes over an executor that Spark has excluded.
     do {
       awaitExecutors();
-      victims = holders.stream().map(rig::executor).toList();
-      assertThat(epoch(rig.driver, new FaultyStage(Fault.KILLED, holders))).isEqualTo(expected);
+      victims = holders.stream().map(fixture::executor).toList();
+      assertThat(epoch(fixture.driver, new FaultyStage(Fault.KILLED, holders))).isEqualTo(expected);
     } while (victims.stream().anyMatch(ProcessHandle::isAlive));
     victims.forEach(SparkDriverTest::requireHaltedInATask);
   }
@@ -271,25 +271,25 @@ class SparkDriverTest {
   @Test
   @Order(9)
   void aStageThatFailsOnOneNodeRunsOnTheOthers() throws Exception {
-    assertThat(epoch(rig.driver, new FaultyStage(Fault.THROWS, Set.of("node_0"))))
+    assertThat(epoch(fixture.driver, new FaultyStage(Fault.THROWS, Set.of("node_0"))))
         .isEqualTo(expected);
   }
 
   @Test
   @Order(10)
   void aShardGoesToAThirdNodeWhenBothItsHoldersDisksAreFull() throws Exception {
-    Set<String> holders = Set.copyOf(rig.placement.holders(0));
-    assertThat(epoch(rig.driver, new FaultyStage(Fault.THROWS, holders))).isEqualTo(expected);
+    Set<String> holders = Set.copyOf(fixture.placement.servingNodes(0));
+    assertThat(epoch(fixture.driver, new FaultyStage(Fault.THROWS, holders))).isEqualTo(expected);
   }
 
   @Test
   @Order(11)
   void aStageThatKeepsRunningOutOfMemoryFailsTheEpochWithItsCause() throws Exception {
     Stage greedy = new FaultyStage(Fault.OUT_OF_MEMORY, Set.of("node_0", "node_1", "node_2"));
-    assertThatThrownBy(() -> epoch(rig.driver, greedy))
+    assertThatThrownBy(() -> epoch(fixture.driver, greedy))
         .isInstanceOf(StageFailedException.class)
         .hasMessageContaining("ran out of memory");
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
   }
 
   /** Spark may begin a third run before it hears of the cancellation. That run would never end. */
@@ -300,16 +300,16 @@ class SparkDriverTest {
     String nodes = Files.createDirectory(dir.resolve("nodes-that-threw")).toString();
     Stage endless = new FaultyStage(Fault.ENDLESS, Set.of("node_0", "node_1", "node_2"));
     Stage buggy =
-        (shard, mail, tally) -> {
+        (shard, exchange, counters) -> {
           if (shard.index() == 0) {
             if (new File(runs, "first").mkdir() || new File(runs, "second").mkdir()) {
               new File(nodes, NodeExecutor.ofThisProcess().node()).mkdir();
               throw new ArithmeticException("a bug");
             }
-            endless.run(shard, mail, tally);
+            endless.run(shard, exchange, counters);
           }
         };
-    assertThatThrownBy(() -> epoch(rig.driver, buggy))
+    assertThatThrownBy(() -> epoch(fixture.driver, buggy))
         .hasMessageContaining("a bug")
         .hasCauseInstanceOf(ArithmeticException.class);
     assertThat(new File(nodes).list()).hasSize(2);
@@ -320,18 +320,18 @@ class SparkDriverTest {
   @Order(13)
   void aDriverWhoseExecutorsCannotFetchItsStagesIsGivenUp() throws Exception {
     Stage unfetchable =
-        (shard, mail, tally) -> {
+        (shard, exchange, counters) -> {
           throw new IllegalStateException(
               "[INTERNAL_ERROR_BROADCAST] Failed to get broadcast_153_piece0 of broadcast_153");
         };
     awaitExecutors();
     for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(rig.driver.isStopped()).isFalse();
-      try (EpochWorkers workers = rig.driver.begin(BASE, 0)) {
+      assertThat(fixture.driver.isStopped()).isFalse();
+      try (EpochWorkers workers = fixture.driver.begin(BASE, 0)) {
         assertThatThrownBy(() -> workers.run(unfetchable)).isInstanceOf(StageFailedException.class);
       }
     }
-    assertThat(rig.driver.isStopped()).isTrue();
+    assertThat(fixture.driver.isStopped()).isTrue();
   }
 
   private static void requireHaltedInATask(ProcessHandle executor) {
@@ -340,12 +340,14 @@ class SparkDriverTest {
 
   /** Goes on until node_1 has been paused from inside a stage to the end of its epoch. */
   private void pauseInATask(Path inTask) throws Exception {
-    ProcessHandle victim = rig.executor("node_1");
+    ProcessHandle victim = fixture.executor("node_1");
     for (AtomicBoolean paused = new AtomicBoolean(); !paused.get(); ) {
       Files.deleteIfExists(inTask);
       try {
         Stage pausing = new PausingStage(inTask.toString());
-        assertThat(epoch(rig.driver, pausing, () -> paused.set(SparkTestCluster.isStopped(victim))))
+        assertThat(
+                epoch(
+                    fixture.driver, pausing, () -> paused.set(SparkTestCluster.isStopped(victim))))
             .isEqualTo(expected);
         assertThat(paused.get() || victim.isAlive())
             .as("the stage ends before Spark has killed the paused executor")
@@ -360,7 +362,7 @@ class SparkDriverTest {
       }
     }
     awaitExecutors();
-    assertThat(epoch(rig.driver, GOSSIP)).isEqualTo(expected);
+    assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
   }
 
   private static List<Map<String, Long>> epoch(EpochWorkers.Factory factory, Stage middle)

@@ -43,7 +43,7 @@ final class SparkTestCluster implements AutoCloseable {
   /** Keeps each executor's segments in a folder of its own. */
   public static final class LocalFiles extends NodePlugin {
     @Override
-    protected TaskEnvironment openSite(NodeConfig node) throws IOException {
+    protected TaskEnvironment openEnvironment(NodeConfig node) throws IOException {
       return localSite(Files.createTempDirectory(Path.of(node.dir()), "site"), node.shards());
     }
   }
@@ -98,7 +98,7 @@ final class SparkTestCluster implements AutoCloseable {
     Map<String, String> settings = new TreeMap<>(node.settings());
     settings.putAll(more);
     driver = new SparkDriver(config(0, node.cores(), node.shards(), settings));
-    driver.follow(() -> placement);
+    driver.setPlacement(() -> placement);
   }
 
   /** Starts a driver on the last node, in a process of its own, and waits for its executors. */

@@ -45,7 +45,7 @@ final class TaskLocalityTest {
   void aSlowNodeRunsOnlyWhatNoOtherHolderCan() {
     TaskLocality epoch = newEpoch();
     epoch.avoid(List.of("node_0"));
-    assertThat(epoch.runners()).doesNotContain("node_0");
+    assertThat(epoch.preferredNodes()).doesNotContain("node_0");
     executors.remove("1");
     assertThat(epoch.of(0)).containsExactly("executor_host0_0");
     executors.remove("0");
@@ -93,10 +93,10 @@ final class TaskLocalityTest {
   @Test
   void anExecutorsSilenceCountsUntilSparkRemovesIt() {
     clock.set(Duration.ofSeconds(40).toNanos());
-    List.of("0", "1", "2", "driver").forEach(executors::heard);
-    assertThat(executors.longestSilence()).hasSeconds(40);
+    List.of("0", "1", "2", "driver").forEach(executors::recordHeartbeat);
+    assertThat(executors.longestHeartbeatGap()).hasSeconds(40);
     executors.remove("3");
-    assertThat(executors.longestSilence()).isZero();
+    assertThat(executors.longestHeartbeatGap()).isZero();
   }
 
   private void observe(int... secondsByNode) {

@@ -55,27 +55,27 @@ import org.junit.jupiter.api.io.TempDir;
 /** The storage of the smallest cluster, while nothing fails. */
 class ClusterStorageTest extends StorageContract {
   @TempDir static Path dir;
-  private static StorageTestCluster rig;
+  private static StorageTestCluster fixture;
   private static CuratorFramework curator;
 
   @BeforeAll
   static void startCluster() throws Exception {
-    rig = new StorageTestCluster(dir, 600);
-    rig.up(3);
-    curator = rig.curator(0);
+    fixture = new StorageTestCluster(dir, 600);
+    fixture.up(3);
+    curator = fixture.curator(0);
     curator.blockUntilConnected();
   }
 
   @AfterAll
   static void stopCluster() throws Exception {
-    rig.close();
+    fixture.close();
   }
 
   @Override
   protected Storage open() throws Exception {
     ZooKeeperClients.ensure(curator, "/leader");
-    ClusterStorage storage = ClusterStorage.open(rig.node(0), curator);
-    Storage led = storage.ledBy("/leader");
+    ClusterStorage storage = ClusterStorage.open(fixture.node(0), curator);
+    Storage led = storage.fencedBy("/leader");
     StorageTestCluster.retry(led.pointer()::latest);
     return new Storage() {
       @Override
@@ -107,7 +107,7 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void eachPartitionGetsAnEntryOfItsOwnNumberWhateverCameBefore() throws Exception {
-    IngestLog log = rig.storage(1).log();
+    IngestLog log = fixture.storage(1).log();
     Cut before = StorageTestCluster.retry(() -> log.cut(Cut.EMPTY));
     try (IngestLog.Appender appender = log.appender()) {
       for (int i = 0; i < 2; i++) {
@@ -131,7 +131,7 @@ class ClusterStorageTest extends StorageContract {
   @Test
   void aDeposedLeaderCanNeitherPublishNorRetire() throws Exception {
     ZooKeeperClients.ensure(curator, "/deposed");
-    EpochPointer pointer = rig.storage(1).ledBy("/deposed").pointer();
+    EpochPointer pointer = fixture.storage(1).fencedBy("/deposed").pointer();
     pointer.publish(after(StorageTestCluster.retry(pointer::latest)));
     Manifest last = pointer.latest();
 
@@ -145,8 +145,8 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void noLeaseOutlivesThePublishingOfTheNextEpoch() throws Exception {
-    EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
-    EpochPointer reader = rig.storage(2).pointer();
+    EpochPointer publisher = fixture.leading(fixture.storage(0)).pointer();
+    EpochPointer reader = fixture.storage(2).pointer();
     long target = publisher.latest().epoch() + 6;
     AtomicLong published = new AtomicLong();
     FutureTask<Void> reading =
@@ -172,7 +172,7 @@ class ClusterStorageTest extends StorageContract {
   /** The reader is deaf to its watch, as it is while its session moves to another voter. */
   @Test
   void aReaderWhoseZnodeIsDeletedInMidRoundGetsNoLeaseOnTheNextEpoch() throws Exception {
-    EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
+    EpochPointer publisher = fixture.leading(fixture.storage(0)).pointer();
     // As a distributor does that has waited the leases out.
     Callable<Void> overtake =
         () -> {
@@ -182,8 +182,8 @@ class ClusterStorageTest extends StorageContract {
           publisher.publish(after(publisher.latest()));
           return null;
         };
-    try (InterceptingSessions rounds = new InterceptingSessions(rig.node(0));
-        EpochPointerReader reader = new EpochPointerReader(rig.node(0), rounds)) {
+    try (InterceptingSessions rounds = new InterceptingSessions(fixture.node(0));
+        EpochPointerReader reader = new EpochPointerReader(fixture.node(0), rounds)) {
       reader.read();
       rounds.beforeTheNextRead(overtake);
       Manifest seen = reader.read().manifest();
@@ -198,7 +198,7 @@ class ClusterStorageTest extends StorageContract {
     byte[] noise = new byte[600_000];
     new Random(1).nextBytes(noise);
     Path original = Files.write(dir.resolve("noise"), noise);
-    BlobStore blobs = rig.storage(1).blobs();
+    BlobStore blobs = fixture.storage(1).blobs();
     long blob = StorageTestCluster.retry(() -> blobs.put(original, 1, 0));
     Path file = blobs.folderOnThisNode().orElseThrow().resolve(Long.toString(blob));
     assertThat(file).hasSameBinaryContentAs(original);
@@ -206,7 +206,7 @@ class ClusterStorageTest extends StorageContract {
     Files.write(file, new byte[300_000]);
     blobs.fetch(blob, dir.resolve("fetched"));
     assertThat(dir.resolve("fetched")).hasSameBinaryContentAs(original);
-    blobs.suspect(blob);
+    blobs.reportCorrupt(blob);
     StorageTestCluster.await("the repair", () -> Files.mismatch(file, original) < 0);
 
     blobs.delete(blob);
@@ -215,12 +215,12 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void aBlobIsUnreadableOnlyWhileNoBookieHasItIntact() throws Exception {
-    ClusterStorage storage = rig.storage(1);
+    ClusterStorage storage = fixture.storage(1);
     Path original = Files.write(dir.resolve("text"), "all three copies".getBytes(US_ASCII));
     long read = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
     long unread = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
     long whole = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
-    List<Path> folders = rig.cluster.nodes().stream().map(BlobFiles::folder).toList();
+    List<Path> folders = fixture.cluster.nodes().stream().map(BlobFiles::folder).toList();
     for (long blob : List.of(read, unread)) {
       Files.delete(folders.get(0).resolve(Long.toString(blob)));
       Files.writeString(folders.get(1).resolve(Long.toString(blob)), "all three broken");
@@ -246,18 +246,18 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void aBookieWhoseDiskFailsAReadMayStillHaveItsCopy() throws Exception {
-    ClusterStorage storage = rig.storage(1);
+    ClusterStorage storage = fixture.storage(1);
     Path original = Files.write(dir.resolve("text"), "one copy is left".getBytes(US_ASCII));
     long blob = StorageTestCluster.retry(() -> storage.blobs().put(original, 1, 0));
-    for (NodeConfig node : rig.cluster.nodes()) {
+    for (NodeConfig node : fixture.cluster.nodes()) {
       Files.delete(BlobFiles.folder(node).resolve(Long.toString(blob)));
     }
     // Reading a directory is an I/O error, even for root.
-    Files.createDirectory(BlobFiles.folder(rig.node(2)).resolve(Long.toString(blob)));
+    Files.createDirectory(BlobFiles.folder(fixture.node(2)).resolve(Long.toString(blob)));
 
     assertThatThrownBy(() -> storage.blobs().fetch(blob, dir.resolve("fetched")))
         .isInstanceOf(IOException.class);
-    List<String> failing = List.of(rig.node(2).address().toString());
+    List<String> failing = List.of(fixture.node(2).address().toString());
     Callable<List<UnreadableData>> find =
         () -> storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY);
     StorageTestCluster.await("the report", () -> !find.call().isEmpty());
@@ -268,9 +268,10 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void bookKeeperPlacesASegmentOnTheServersOfItsShard() throws Exception {
-    List<NodeAddress> servers = List.of(rig.node(2).address(), rig.node(0).address());
-    try (LedgerClient ledgers = StorageTestCluster.retry(() -> LedgerClient.connect(rig.node(0)))) {
-      ledgers.prefer(shard -> servers);
+    List<NodeAddress> servers = List.of(fixture.node(2).address(), fixture.node(0).address());
+    try (LedgerClient ledgers =
+        StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
+      ledgers.setPreferredNodes(shard -> servers);
       for (int i = 0; i < 5; i++) {
         WriteAdvHandle blob =
             StorageTestCluster.retry(
@@ -303,9 +304,10 @@ class ClusterStorageTest extends StorageContract {
     ServerConfiguration settings = new ServerConfiguration();
     settings.setMetadataServiceUri("zk+null://unused/registry");
     ZooKeeperClients.ensure(curator, "/registry/available");
-    try (RenewingZooKeeper first = new RenewingZooKeeper(rig.node(0), StorageTestCluster.PATIENCE);
+    try (RenewingZooKeeper first =
+            new RenewingZooKeeper(fixture.node(0), StorageTestCluster.TIMEOUT);
         RenewingZooKeeper second =
-            new RenewingZooKeeper(rig.node(0), StorageTestCluster.PATIENCE)) {
+            new RenewingZooKeeper(fixture.node(0), StorageTestCluster.TIMEOUT)) {
       for (RenewingZooKeeper session : List.of(first, second)) {
         session.connect();
         StorageTestCluster.await("a session of our own making", session::usesOwnSession);
@@ -319,10 +321,10 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void aLeaseThatIsNotGivenBackIsWaitedOutAndForgotten() throws Exception {
-    EpochPointer publisher = rig.leading(rig.storage(0)).pointer();
+    EpochPointer publisher = fixture.leading(fixture.storage(0)).pointer();
     Manifest next = after(StorageTestCluster.retry(publisher::latest));
     // Longer than the distributor's own, as that of a node with other settings may be.
-    Duration term = ReadLeases.termOf(rig.node(0)).plusMillis(500);
+    Duration term = ReadLeases.durationOf(fixture.node(0)).plusMillis(500);
     String silent = ReadLeases.newZnode(term);
     ZooKeeperClients.ensure(curator, silent);
     long began = System.nanoTime();
@@ -334,8 +336,8 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void eachNodeLeadsAProcessGroupThatHoldsItsChildren() throws Exception {
-    long supervisor = rig.status(1).pid();
-    for (long pid : List.of(supervisor, rig.pid(1, "voter"), rig.pid(1, "bookie"))) {
+    long supervisor = fixture.status(1).pid();
+    for (long pid : List.of(supervisor, fixture.pid(1, "voter"), fixture.pid(1, "bookie"))) {
       String stat = Files.readString(Path.of("/proc/" + pid + "/stat"));
       assertThat(stat.split(" ", -1)[4]).isEqualTo(Long.toString(supervisor));
     }
@@ -345,10 +347,10 @@ class ClusterStorageTest extends StorageContract {
   void aStrangerCanUseNeitherZooKeeperNorABookie() throws Exception {
     try (Storage storage = open()) {
       long blob = storage.blobs().put(Files.writeString(dir.resolve("blob"), "confidential"), 1);
-      assertThat(StockClientMain.attempts(rig.node(0), blob, StockClientMain.Password.RIGHT))
+      assertThat(StockClientMain.attempts(fixture.node(0), blob, StockClientMain.Password.RIGHT))
           .containsExactly("zookeeper admits", "bookie admits");
       for (var password : List.of(StockClientMain.Password.NONE, StockClientMain.Password.WRONG)) {
-        assertThat(StockClientMain.attempts(rig.node(0), blob, password))
+        assertThat(StockClientMain.attempts(fixture.node(0), blob, password))
             .containsExactly("zookeeper refuses", "bookie refuses");
       }
     }
@@ -359,7 +361,7 @@ class ClusterStorageTest extends StorageContract {
     for (NodePort port :
         List.of(NodePort.VOTER_CLIENT, NodePort.VOTER_STATUS, NodePort.SUPERVISOR)) {
       try (Socket socket = new Socket()) {
-        socket.connect(rig.node(0).address().socket(port));
+        socket.connect(fixture.node(0).address().socket(port));
         socket.getOutputStream().write("srvr".getBytes(US_ASCII));
         assertThat(socket.getInputStream().readAllBytes()).as("%s", port).isEmpty();
       }
@@ -368,7 +370,7 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void noFileOfANodeHoldsAPassword() throws IOException {
-    NodeConfig node = rig.node(0);
+    NodeConfig node = fixture.node(0);
     String secret = Files.readString(Path.of(node.secretFile())).strip();
     try (Stream<Path> logs = Files.list(node.path("logs"))) {
       for (Path file : Stream.concat(logs, Stream.of(node.path("node.json"))).toList()) {

@@ -26,20 +26,20 @@ import java.util.stream.Stream;
 final class StorageBench {
   private static final int NODES = 5;
   private static final int GATEWAYS = 8;
-  private static final int QUERIES_A_SECOND = 250;
+  private static final int QUERIES_PER_SECOND = 250;
 
-  private final StorageTestCluster rig;
+  private final StorageTestCluster fixture;
   private final ExecutorService threads = Executors.newCachedThreadPool();
 
-  private StorageBench(StorageTestCluster rig) {
-    this.rig = rig;
+  private StorageBench(StorageTestCluster fixture) {
+    this.fixture = fixture;
   }
 
   public static void main(String[] args) throws Exception {
     Path dir = Files.createTempDirectory("coref-timings");
-    try (StorageTestCluster rig = new StorageTestCluster(dir, 600)) {
-      rig.up(NODES);
-      StorageBench timings = new StorageBench(rig);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir, 600)) {
+      fixture.up(NODES);
+      StorageBench timings = new StorageBench(fixture);
       for (String part : args) {
         switch (part) {
           case "idle" -> timings.idle();
@@ -69,11 +69,11 @@ final class StorageBench {
   private void queries() throws Exception {
     List<Callable<?>> gateways = new ArrayList<>();
     for (int i = 0; i < GATEWAYS; i++) {
-      EpochPointer pointer = rig.storage(i % NODES).pointer();
+      EpochPointer pointer = fixture.storage(i % NODES).pointer();
       StorageTestCluster.retry(pointer::latest);
       gateways.add(pointer::latest);
     }
-    EpochPointer leader = rig.leading(rig.storage(0)).pointer();
+    EpochPointer leader = fixture.leading(fixture.storage(0)).pointer();
     var publishing =
         threads.submit(
             () -> {
@@ -81,25 +81,25 @@ final class StorageBench {
                 leader.publish(ClusterStorageTest.after(leader.latest()));
               }
             });
-    load("latest, warming up", gateways, QUERIES_A_SECOND, 10);
+    load("latest, warming up", gateways, QUERIES_PER_SECOND, 10);
     long before = cpuMillis("voter");
-    load("latest, an epoch every 5 s", gateways, QUERIES_A_SECOND, 20);
+    load("latest, an epoch every 5 s", gateways, QUERIES_PER_SECOND, 20);
     System.out.printf(
         "  voters' CPU: %.0f ms a second each%n", (cpuMillis("voter") - before) / 20.0 / NODES);
     publishing.cancel(true);
-    eachNodePaused("latest", gateways, QUERIES_A_SECOND);
+    eachNodePaused("latest", gateways, QUERIES_PER_SECOND);
   }
 
   private void appends() throws Exception {
     List<Callable<?>> gateways = new ArrayList<>();
     for (int i = 0; i < GATEWAYS; i++) {
-      IngestLog.Appender appender = rig.storage(i % NODES).log().appender();
+      IngestLog.Appender appender = fixture.storage(i % NODES).log().appender();
       gateways.add(() -> appender.append(batch("m")).get());
     }
     load("append, warming up", gateways, 20, 3);
     load("append", gateways, 20, 5);
     eachNodePaused("append", gateways, 20);
-    IngestLog log = rig.storage(0).log();
+    IngestLog log = fixture.storage(0).log();
     Cut cut = log.cut(Cut.EMPTY);
     load("empty cut", List.of(() -> log.cut(cut)), 20, 5);
   }
@@ -108,7 +108,7 @@ final class StorageBench {
     byte[] bytes = new byte[100 << 20];
     new Random(1).nextBytes(bytes);
     Path file = Files.write(dir.resolve("blob"), bytes);
-    var blobs = rig.storage(0).blobs();
+    var blobs = fixture.storage(0).blobs();
     List<Long> ids = new ArrayList<>();
     long before = cpuMillis("bookie");
     load("put of 100 MB", List.of(() -> ids.add(blobs.put(file, 1))), 1, 1);
@@ -133,19 +133,20 @@ final class StorageBench {
   }
 
   private void eachNodePaused(String what, List<Callable<?>> clients, int rate) throws Exception {
-    ClusterStorage storage = rig.storage(0);
+    ClusterStorage storage = fixture.storage(0);
     for (int node = 0; node < NODES; node++) {
       boolean leads =
-          rig.node(node)
+          fixture
+              .node(node)
               .address()
               .toString()
               .equals(StorageTestCluster.retry(storage::health).zookeeperLeader());
-      long group = -rig.cluster.status(rig.node(node)).orElseThrow().pid();
+      long group = -fixture.cluster.status(fixture.node(node)).orElseThrow().pid();
       StorageTestCluster.signal("STOP", group);
       load(what + (leads ? ", ZooKeeper's leader" : ", a node") + " paused", clients, rate, 8);
       StorageTestCluster.signal("CONT", group);
       StorageTestCluster.await("its return", () -> storage.health().voters().size() == NODES);
-      rig.awaitBookies(rig.cluster.nodes());
+      fixture.awaitBookies(fixture.cluster.nodes());
     }
   }
 
@@ -189,7 +190,7 @@ final class StorageBench {
     long sum = 0;
     for (int node = 0; node < NODES; node++) {
       sum +=
-          ProcessHandle.of(rig.pid(node, child))
+          ProcessHandle.of(fixture.pid(node, child))
               .orElseThrow()
               .info()
               .totalCpuDuration()
@@ -202,7 +203,7 @@ final class StorageBench {
   private long bookieBytes() throws IOException {
     long sum = 0;
     for (int node = 0; node < NODES; node++) {
-      try (Stream<Path> files = Files.walk(rig.node(node).path("bookie"))) {
+      try (Stream<Path> files = Files.walk(fixture.node(node).path("bookie"))) {
         sum += files.mapToLong(file -> file.toFile().length()).sum();
       }
     }

@@ -58,15 +58,15 @@ class StorageFaultsTest {
    */
   @Test
   void anOldDiskMakesNoQuorumAndIsRefilled() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      rig.up(5);
-      rig.awaitVoters(5); // So that 3 and 4 return with disks that are behind, and not empty.
-      ClusterStorage client = rig.storage(0);
-      Storage storage = rig.leading(client);
-      rig.kill(3, 4);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(5);
+      fixture.awaitVoters(5); // So that 3 and 4 return with disks that are behind, and not empty.
+      ClusterStorage client = fixture.storage(0);
+      Storage storage = fixture.leading(client);
+      fixture.kill(3, 4);
       IngestLog.Appender appender = storage.log().appender();
       write(storage, appender);
-      Path oldCopy = copyWhilePaused(rig, 2);
+      Path oldCopy = copyWhilePaused(fixture, 2);
       write(storage, appender);
       Manifest next = ClusterStorageTest.after(StorageTestCluster.retry(storage.pointer()::latest));
       StorageTestCluster.retry(
@@ -75,28 +75,28 @@ class StorageFaultsTest {
             return null;
           });
 
-      rig.kill(0, 1, 2);
-      DurableFiles.deleteTree(Path.of(rig.node(2).dir()));
-      Files.move(oldCopy, Path.of(rig.node(2).dir()));
-      corruptBlobs(rig.node(0));
-      rig.start(2, 3, 4);
-      for (NodeConfig node : rig.cluster.nodes().subList(2, 5)) {
+      fixture.kill(0, 1, 2);
+      DurableFiles.deleteTree(Path.of(fixture.node(2).dir()));
+      Files.move(oldCopy, Path.of(fixture.node(2).dir()));
+      corruptBlobs(fixture.node(0));
+      fixture.start(2, 3, 4);
+      for (NodeConfig node : fixture.cluster.nodes().subList(2, 5)) {
         StorageTestCluster.await(
             "a voter that waits", () -> lastLogLine(node).contains("2 of 4 other voters"));
       }
-      assertThatThrownBy(rig.storage(2).pointer()::latest).isInstanceOf(IOException.class);
+      assertThatThrownBy(fixture.storage(2).pointer()::latest).isInstanceOf(IOException.class);
 
-      assertThat(rig.storage(2).outage().orElseThrow())
-          .contains(rig.node(0).address().toString(), rig.node(1).address().toString())
-          .doesNotContain(rig.node(2).address().toString());
+      assertThat(fixture.storage(2).outage().orElseThrow())
+          .contains(fixture.node(0).address().toString(), fixture.node(1).address().toString())
+          .doesNotContain(fixture.node(2).address().toString());
 
-      rig.start(0, 1);
+      fixture.start(0, 1);
       assertThat(StorageTestCluster.retry(storage.pointer()::latest)).isEqualTo(next);
-      rig.awaitBookies(rig.cluster.nodes());
-      StorageTestCluster.await("the refill", () -> client.health().allCopiesThere());
-      rig.kill(1);
+      fixture.awaitBookies(fixture.cluster.nodes());
+      StorageTestCluster.await("the refill", () -> client.health().fullyReplicated());
+      fixture.kill(1);
       for (int other : new int[] {0, 2}) {
-        long bookie = rig.pid(other, "bookie");
+        long bookie = fixture.pid(other, "bookie");
         StorageTestCluster.signal("STOP", bookie);
         assertAllThere(storage);
         StorageTestCluster.signal("CONT", bookie);
@@ -106,31 +106,31 @@ class StorageFaultsTest {
 
   @Test
   void nodesLostOneAfterAnotherLoseNothing() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 5)) {
-      rig.up(3);
-      ClusterStorage client = rig.storage(0);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 5)) {
+      fixture.up(3);
+      ClusterStorage client = fixture.storage(0);
       IngestLog.Appender appender = client.log().appender();
       write(client, appender);
-      rig.up(6);
+      fixture.up(6);
 
-      ClusterStorage survivor = rig.storage(5);
+      ClusterStorage survivor = fixture.storage(5);
 
       // All three first copies go, and with them every seed and founding voter.
       for (int lost = 0; lost < 3; lost++) {
-        rig.kill(lost);
-        NodeAddress gone = rig.node(lost).address();
+        fixture.kill(lost);
+        NodeAddress gone = fixture.node(lost).address();
         write(survivor, survivor.log().appender());
         int left = 5 - lost;
         StorageTestCluster.await(
             "copies and voters without " + gone,
             () ->
-                !VoterEnsemble.known(rig.node(5)).voters().contains(gone)
+                !VoterEnsemble.known(fixture.node(5)).voters().contains(gone)
                     && survivor.health().voters().size() == left
-                    && survivor.health().allCopiesThere());
+                    && survivor.health().fullyReplicated());
       }
       assertAllThere(survivor);
 
-      rig.kill(3);
+      fixture.kill(3);
       assertThatThrownBy(survivor.log().appender().append(batch("refused"))::get)
           .isInstanceOf(ExecutionException.class);
       assertAllThere(survivor);
@@ -140,21 +140,21 @@ class StorageFaultsTest {
   /** One bookie returns with a disk that has the stream's first entry, and two with empty ones. */
   @Test
   void aLogEntryThatNoBookieHasIsFoundAndTheOthersAreRead() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      rig.up(3);
-      ClusterStorage storage = rig.storage(0);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
+      ClusterStorage storage = fixture.storage(0);
       IngestLog.Appender appender = storage.log().appender();
       StorageTestCluster.retry(() -> appender.append(batch("kept")).get());
-      Path oldCopy = copyWhilePaused(rig, 0);
+      Path oldCopy = copyWhilePaused(fixture, 0);
       StorageTestCluster.retry(() -> appender.append(batch("lost")).get());
       Cut cut = StorageTestCluster.retry(() -> storage.log().cut(Cut.EMPTY));
 
-      rig.kill(0, 1, 2);
-      for (NodeConfig node : rig.cluster.nodes()) {
+      fixture.kill(0, 1, 2);
+      for (NodeConfig node : fixture.cluster.nodes()) {
         DurableFiles.deleteTree(node.path("bookie"));
       }
-      Files.move(oldCopy.resolve("bookie"), rig.node(0).path("bookie"));
-      rig.start(0, 1, 2);
+      Files.move(oldCopy.resolve("bookie"), fixture.node(0).path("bookie"));
+      fixture.start(0, 1, 2);
       StorageTestCluster.await(
           "the bookies to report it",
           () ->
@@ -164,8 +164,8 @@ class StorageFaultsTest {
       assertThat(survivors(storage, cut, List.of())).containsExactly("kept");
 
       // A node that goes down during a salvage may have an entry that the others lack.
-      rig.kill(1);
-      List<String> down = List.of(rig.node(1).address().toString());
+      fixture.kill(1);
+      List<String> down = List.of(fixture.node(1).address().toString());
       assertThat(StorageTestCluster.retry(() -> survivors(storage, cut, down)))
           .containsExactly("kept");
       assertThatThrownBy(() -> survivors(storage, cut, List.of()))
@@ -184,7 +184,7 @@ class StorageFaultsTest {
               0,
               stream.getValue().entries(),
               goneNodes,
-              batch -> batch.forEach(mention -> ids.add(mention.id()), ruling -> {}));
+              batch -> batch.forEach(mention -> ids.add(mention.id()), event -> {}));
     }
     return ids;
   }
@@ -192,18 +192,18 @@ class StorageFaultsTest {
   /** The new node's voter cannot start until a founder is lost: its port is taken. */
   @Test
   void aNodeCanBeLostBeforeANewVoterHasCaughtUp() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      rig.up(3);
-      rig.plan(4);
-      ClusterStorage storage = rig.storage(1);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
+      fixture.plan(4);
+      ClusterStorage storage = fixture.storage(1);
       try (ServerSocket taken = new ServerSocket()) {
-        taken.bind(rig.node(3).address().socket(NodePort.VOTER_STATUS));
-        rig.start(3);
-        NodeAddress added = rig.node(3).address();
+        taken.bind(fixture.node(3).address().socket(NodePort.VOTER_STATUS));
+        fixture.start(3);
+        NodeAddress added = fixture.node(3).address();
         StorageTestCluster.await(
-            "its choice", () -> VoterEnsemble.known(rig.node(1)).idOf(added).isPresent());
-        rig.awaitBookies(rig.cluster.nodes());
-        rig.kill(0);
+            "its choice", () -> VoterEnsemble.known(fixture.node(1)).idOf(added).isPresent());
+        fixture.awaitBookies(fixture.cluster.nodes());
+        fixture.kill(0);
         write(storage, storage.log().appender());
       }
       assertAllThere(storage);
@@ -212,30 +212,32 @@ class StorageFaultsTest {
 
   @Test
   void ingestGoesOnPastASilentBookieAndADrainedNodeCanGo() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      rig.up(3);
-      ClusterStorage storage = rig.storage(0);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
+      ClusterStorage storage = fixture.storage(0);
       IngestLog.Appender appender = storage.log().appender();
       write(storage, appender);
-      rig.up(4);
+      fixture.up(4);
 
-      long bookie = rig.pid(1, "bookie");
+      long bookie = fixture.pid(1, "bookie");
       StorageTestCluster.signal("STOP", bookie);
       write(storage, appender);
       StorageTestCluster.signal("KILL", bookie);
       StorageTestCluster.await(
-          "the supervisor to start the bookie again", () -> storage.health().allCopiesThere());
+          "the supervisor to start the bookie again", () -> storage.health().fullyReplicated());
 
-      try (NodeDrain drain = new NodeDrain(rig.node(0), "node2")) {
+      try (NodeDrain drain = new NodeDrain(fixture.node(0), "node2")) {
         drain.begin();
-        StorageTestCluster.await("the drain", () -> drain.duties().isEmpty());
+        StorageTestCluster.await("the drain", () -> drain.remainingWork().isEmpty());
       }
-      assertThat(rig.node(3).path("logs/bookie.log")).content().contains("Taking rebuilt copies");
-      StorageTestCluster.signal("KILL", rig.status(2).pid());
+      assertThat(fixture.node(3).path("logs/bookie.log"))
+          .content()
+          .contains("Taking rebuilt copies");
+      StorageTestCluster.signal("KILL", fixture.status(2).pid());
       StorageTestCluster.await(
-          "children to die with it", () -> rig.cluster.processes(rig.node(2)).isEmpty());
-      StorageTestCluster.signal("STOP", rig.pid(0, "bookie"));
-      StorageTestCluster.signal("STOP", rig.pid(1, "bookie"));
+          "children to die with it", () -> fixture.cluster.processes(fixture.node(2)).isEmpty());
+      StorageTestCluster.signal("STOP", fixture.pid(0, "bookie"));
+      StorageTestCluster.signal("STOP", fixture.pid(1, "bookie"));
       assertAllThere(storage);
     }
   }
@@ -243,10 +245,10 @@ class StorageFaultsTest {
   /** Had the power failed, the bookie would have lost the entry that it had not synced. */
   @Test
   void aBlobIsNotConfirmedByABookieThatRestartedHalfWay() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      rig.up(3);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
       try (LedgerClient ledgers =
-          StorageTestCluster.retry(() -> LedgerClient.connect(rig.node(0)))) {
+          StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
         Callable<WriteAdvHandle> begin =
             () -> {
               WriteAdvHandle blob =
@@ -258,7 +260,7 @@ class StorageFaultsTest {
               return blob;
             };
         WriteAdvHandle interrupted = StorageTestCluster.retry(begin);
-        long bookie = rig.pid(1, "bookie");
+        long bookie = fixture.pid(1, "bookie");
         StorageTestCluster.signal("KILL", bookie);
         StorageTestCluster.await("the bookie to die", () -> ProcessHandle.of(bookie).isEmpty());
         StorageTestCluster.retry(() -> begin.call().force().get());
@@ -270,21 +272,22 @@ class StorageFaultsTest {
   /** A leader that leaves names its successor, so there is no election. */
   @Test
   void aSpareJoinsTheVotersWhenTheirLeaderIsDrained() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      rig.up(6);
-      ClusterStorage storage = rig.storage(5);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(6);
+      ClusterStorage storage = fixture.storage(5);
       String leader =
           StorageTestCluster.retry(
               () ->
                   Optional.ofNullable(storage.health().zookeeperLeader())
                       .orElseThrow(() -> new IOException("no leader")));
       List<String> nodes =
-          rig.cluster.nodes().stream().map(node -> node.address().toString()).toList();
+          fixture.cluster.nodes().stream().map(node -> node.address().toString()).toList();
       List<String> others = nodes.stream().filter(node -> !node.equals(leader)).toList();
 
-      try (NodeDrain drain = new NodeDrain(rig.node(5), rig.node(nodes.indexOf(leader)).id())) {
+      try (NodeDrain drain =
+          new NodeDrain(fixture.node(5), fixture.node(nodes.indexOf(leader)).id())) {
         drain.begin();
-        StorageTestCluster.await("the drain", () -> drain.duties().isEmpty());
+        StorageTestCluster.await("the drain", () -> drain.remainingWork().isEmpty());
       }
       StorageTestCluster.await(
           "the other five to vote", () -> storage.health().voters().containsAll(others));
@@ -295,9 +298,9 @@ class StorageFaultsTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void aFullDiskSpoilsNoEntry() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      rig.up(3);
-      ClusterStorage storage = rig.storage(0);
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
+      ClusterStorage storage = fixture.storage(0);
       IngestLog.Appender appender = storage.log().appender();
       write(storage, appender);
       for (int i = 0; i < 3; i++) {
@@ -308,15 +311,16 @@ class StorageFaultsTest {
         StorageTestCluster.retry(() -> appender.append(batch(id)).get());
         acknowledged.add(id);
       }
-      long bookie = rig.pid(0, "bookie");
+      long bookie = fixture.pid(0, "bookie");
       assertThat(limitFileSize(bookie, "1000000").waitFor()).isZero();
-      StorageTestCluster.signal("STOP", rig.pid(1, "bookie"));
-      StorageTestCluster.signal("STOP", rig.pid(2, "bookie"));
+      StorageTestCluster.signal("STOP", fixture.pid(1, "bookie"));
+      StorageTestCluster.signal("STOP", fixture.pid(2, "bookie"));
 
-      StorageTestCluster.await("a write that fails", () -> entryLogBytes(rig.node(0)) >= 1_000_000);
+      StorageTestCluster.await(
+          "a write that fails", () -> entryLogBytes(fixture.node(0)) >= 1_000_000);
       limitFileSize(bookie, "unlimited").waitFor();
       StorageTestCluster.await(
-          "the entries to move", () -> entryLogBytes(rig.node(0)) >= 1_800_000);
+          "the entries to move", () -> entryLogBytes(fixture.node(0)) >= 1_800_000);
       assertAllThere(storage);
     }
   }
@@ -325,15 +329,15 @@ class StorageFaultsTest {
   @Test
   @EnabledOnOs(OS.LINUX)
   void aVoterThatCannotWriteItsLogStartsAgainFromItsDisk() throws Exception {
-    try (StorageTestCluster rig = new StorageTestCluster(dir.resolve("cluster"), 600)) {
-      rig.up(3);
-      ClusterStorage storage = rig.storage(0);
-      long voter = rig.pid(1, "voter");
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
+      ClusterStorage storage = fixture.storage(0);
+      long voter = fixture.pid(1, "voter");
       assertThat(limitFileSize(voter, "1").waitFor()).isZero();
       write(storage, storage.log().appender());
 
       StorageTestCluster.await("the voter to end", () -> ProcessHandle.of(voter).isEmpty());
-      rig.awaitVoters(3);
+      fixture.awaitVoters(3);
       assertAllThere(storage);
     }
   }
@@ -369,11 +373,11 @@ class StorageFaultsTest {
   }
 
   /** A snapshot of a running node's disk: no restart lies between it and the later writes. */
-  private Path copyWhilePaused(StorageTestCluster rig, int node) throws Exception {
-    long group = -rig.status(node).pid();
+  private Path copyWhilePaused(StorageTestCluster fixture, int node) throws Exception {
+    long group = -fixture.status(node).pid();
     Path copy = dir.resolve("old");
     StorageTestCluster.signal("STOP", group);
-    new ProcessBuilder("cp", "-a", rig.node(node).dir(), copy.toString()).start().waitFor();
+    new ProcessBuilder("cp", "-a", fixture.node(node).dir(), copy.toString()).start().waitFor();
     StorageTestCluster.signal("CONT", group);
     return copy;
   }

@@ -26,7 +26,7 @@ import org.apache.curator.framework.CuratorFramework;
 
 /** A cluster of real processes that only stores: supervisors, voters and bookies. */
 final class StorageTestCluster implements AutoCloseable {
-  static final Duration PATIENCE = Duration.ofMinutes(4);
+  static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final List<String> MAIN = List.of(StorageTestCluster.class.getName());
   private static final String LEADER = "/test/leader";
 
@@ -49,7 +49,7 @@ final class StorageTestCluster implements AutoCloseable {
   void up(int nodes) throws Exception {
     plan(nodes);
     cluster.start(MAIN);
-    cluster.await(node -> true, PATIENCE);
+    cluster.await(node -> true, TIMEOUT);
     awaitBookies(cluster.nodes());
   }
 
@@ -130,12 +130,12 @@ final class StorageTestCluster implements AutoCloseable {
           ZooKeeperClients.ensure(curator, LEADER);
           return storage.pointer().latest();
         });
-    return storage.ledBy(LEADER);
+    return storage.fencedBy(LEADER);
   }
 
   /** Repeats a call that may fail while the cluster mends itself. */
   static <T> T retry(Callable<T> call) throws Exception {
-    long deadline = System.nanoTime() + PATIENCE.toNanos();
+    long deadline = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
       try {
         return call.call();

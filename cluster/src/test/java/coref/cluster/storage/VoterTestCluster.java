@@ -114,7 +114,7 @@ final class VoterTestCluster implements AutoCloseable {
 
   /** Returns the moment that a voter tells so. */
   int awaitAny(Predicate<VoterStatus> wanted) throws Exception {
-    long deadline = System.nanoTime() + StorageTestCluster.PATIENCE.toNanos();
+    long deadline = System.nanoTime() + StorageTestCluster.TIMEOUT.toNanos();
     for (int id = 1; System.nanoTime() - deadline < 0; id = id % nodes.size() + 1) {
       if (status(id).filter(wanted).isPresent()) {
         return id;

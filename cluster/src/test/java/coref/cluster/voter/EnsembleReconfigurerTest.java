@@ -26,7 +26,7 @@ class EnsembleReconfigurerTest {
             .map(node -> new ClusterMember(node.host(), node, true, draining.contains(node.host())))
             .toList();
     String[] parts = voters.split("\\+", -1);
-    VoterEnsemble now = VoterEnsemble.founders(nodes(parts[0]));
+    VoterEnsemble now = VoterEnsemble.initial(nodes(parts[0]));
     if (parts.length > 1) {
       now = now.joinedBy(nodes(parts[1]).get(0));
     }

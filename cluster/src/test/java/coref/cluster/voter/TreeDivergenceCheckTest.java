@@ -18,7 +18,7 @@ import org.junit.jupiter.api.Test;
 
 class TreeDivergenceCheckTest {
   private static final VoterEnsemble FIVE =
-      VoterEnsemble.founders(
+      VoterEnsemble.initial(
           IntStream.range(0, 5).mapToObj(i -> new NodeAddress("h" + i, 100)).toList());
 
   /** The ids of the voters that end. Each letter is a voter's tree, and voter 1 leads. */
@@ -45,7 +45,10 @@ class TreeDivergenceCheckTest {
               digests));
     }
     return FIVE.byId().keySet().stream()
-        .filter(id -> TreeDivergenceCheck.against(FIVE.byId().get(id), FIVE, heard).isPresent())
+        .filter(
+            id ->
+                TreeDivergenceCheck.contradictingDigests(FIVE.byId().get(id), FIVE, heard)
+                    .isPresent())
         .toList();
   }
 

@@ -29,13 +29,13 @@ public final class DiskBudget {
   private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
 
   /** From a publication until the disks are rid of what it replaced. */
-  public static final Duration COLLECTION = GarbageCollector.WHOLE_FOR.plusSeconds(20);
+  public static final Duration GC_DELAY = GarbageCollector.FULL_RETENTION.plusSeconds(20);
 
   /** A refit that has had no room for so long is given up, which frees its tables. */
-  public static final Duration PATIENCE = Duration.ofMinutes(3);
+  public static final Duration REFIT_SPACE_TIMEOUT = Duration.ofMinutes(3);
 
   /** So is one whose slice has failed so often, for whatever reason. */
-  private static final int MOST_FAILED_SLICES = 5;
+  private static final int MAX_FAILED_SLICES = 5;
 
   /**
    * A mention's mail, and three copies of what it writes. Gateways allow for more, so that
@@ -50,34 +50,34 @@ public final class DiskBudget {
   private static final long FEW_MENTIONS = 50_000;
 
   /** For each byte of the generation in use, before a refit may begin. */
-  private static final double REFIT_ROOM = 1.5;
+  private static final double REFIT_SPACE_FACTOR = 1.5;
 
   /**
    * What an epoch may do besides taking its mentions in.
    *
    * @param mergedBytes how much compaction may write for each shard, in one copy
-   * @param slack the room on the disks, as a share of what the snapshot takes; 0 while a refit
+   * @param freeRatio the room on the disks, as a share of what the snapshot takes; 0 while a refit
    *     waits for more
    */
-  public record Allowance(RefitDiskSpace refit, long mergedBytes, double slack) {}
+  public record Allowance(RefitDiskSpace refit, long mergedBytes, double freeRatio) {}
 
-  private final int copies;
+  private final int replicationFactor;
   private final LongSupplier clock;
-  private Long noRoomSince;
+  private Long noSpaceSince;
   private long builtAt;
   private int failures;
   private int failedSlices;
   private boolean refitFits = true;
-  private boolean untidy;
+  private boolean needsCompaction;
 
   /**
    * @param ownRoom that of this node. A cluster that is full sends its new distributor no mentions
    * @param clock monotonic, in nanoseconds
    */
-  public DiskBudget(int copies, long ownRoom, LongSupplier clock) {
-    this.copies = copies;
+  public DiskBudget(int replicationFactor, long ownRoom, LongSupplier clock) {
+    this.replicationFactor = replicationFactor;
     this.clock = clock;
-    untidy = DiskReserve.mentionsThatFit(ownRoom) < FEW_MENTIONS;
+    needsCompaction = DiskReserve.mentionsThatFit(ownRoom) < FEW_MENTIONS;
     builtAt = clock.getAsLong();
   }
 
@@ -86,7 +86,7 @@ public final class DiskBudget {
    *
    * @param room for each shard, as the pass began
    */
-  public Allowance draw(long room, Manifest base, long mentions) {
+  public Allowance allocate(long room, Manifest base, long mentions) {
     int shards = base.sharding().shards();
     long spare = Math.max(0, room - mentions * BYTES_PER_MENTION / shards);
     RefitProgress refit = base.resolution().refit();
@@ -95,28 +95,30 @@ public final class DiskBudget {
             ? base.resolution().mentions() / shards / refit.slice().of() * SLICE_BYTES_PER_MENTION
             : 0;
     double wanted =
-        isUnderWay(refit) ? 2.0 * slice : REFIT_ROOM * onDisk(base, TableFamily::isGeneration);
+        isUnderWay(refit)
+            ? 2.0 * slice
+            : REFIT_SPACE_FACTOR * onDisk(base, TableFamily::isGeneration);
     refitFits = wanted <= spare;
-    RefitDiskSpace verdict = judge(refit, wanted <= room);
+    RefitDiskSpace verdict = decideRefit(refit, wanted <= room);
     long left = spare - (verdict == RefitDiskSpace.ENOUGH ? slice : 0);
     // Garbage that was borne while the disks had room must not cost a refit its own.
-    boolean refitWaits = verdict == RefitDiskSpace.NOT_YET && noRoomSince != null;
+    boolean refitWaits = verdict == RefitDiskSpace.NOT_YET && noSpaceSince != null;
     return new Allowance(
         verdict,
-        (left >> Math.min(failures, Long.SIZE - 1)) / copies,
+        (left >> Math.min(failures, Long.SIZE - 1)) / replicationFactor,
         refitWaits ? 0 : room / (onDisk(base, family -> true) + 1));
   }
 
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */
-  private RefitDiskSpace judge(RefitProgress refit, boolean fitsAlone) {
+  private RefitDiskSpace decideRefit(RefitProgress refit, boolean fitsAlone) {
     long now = clock.getAsLong();
-    boolean waits = !fitsAlone && refit != null && refit.needsRoom();
-    noRoomSince = waits ? Objects.requireNonNullElse(noRoomSince, now) : null;
-    boolean hopeless = noRoomSince != null && hasPassed(PATIENCE, noRoomSince);
-    if (!hopeless && failedSlices < MOST_FAILED_SLICES) {
+    boolean waits = !fitsAlone && refit != null && refit.needsDiskSpace();
+    noSpaceSince = waits ? Objects.requireNonNullElse(noSpaceSince, now) : null;
+    boolean hopeless = noSpaceSince != null && hasPassed(REFIT_SPACE_TIMEOUT, noSpaceSince);
+    if (!hopeless && failedSlices < MAX_FAILED_SLICES) {
       return refitFits && failures == 0 ? RefitDiskSpace.ENOUGH : RefitDiskSpace.NOT_YET;
     }
-    if (refit != null && refit.needsRoom()) {
+    if (refit != null && refit.needsDiskSpace()) {
       LOG.warn(
           "The refit is given up: {}",
           hopeless
@@ -134,7 +136,7 @@ public final class DiskBudget {
   /** Of all copies of the first shard, which is like any other. */
   private double onDisk(Manifest snapshot, Predicate<TableFamily> families) {
     List<Segment> stack = snapshot.segments().get(0);
-    return (double) copies
+    return (double) replicationFactor
         * Segment.bytesOf(stack.stream().filter(one -> families.test(one.family())).toList());
   }
 
@@ -150,10 +152,10 @@ public final class DiskBudget {
    *
    * @param wrote whether it wrote any segment
    */
-  public void built(Allowance ration, boolean wrote) {
+  public void built(Allowance allowance, boolean wrote) {
     failures = 0;
-    failedSlices = ration.refit == RefitDiskSpace.NOT_YET ? failedSlices : 0;
-    untidy = ration.slack < Compactor.CRAMPED && wrote;
+    failedSlices = allowance.refit == RefitDiskSpace.NOT_YET ? failedSlices : 0;
+    needsCompaction = allowance.freeRatio < Compactor.LOW_SPACE_RATIO && wrote;
     builtAt = clock.getAsLong();
   }
 
@@ -162,13 +164,13 @@ public final class DiskBudget {
    * the collector. Such epochs then compact until no garbage is left, since a cluster that refuses
    * mentions would have no others.
    */
-  public boolean isWorthAnEpoch(Manifest base) {
-    boolean collected = hasPassed(COLLECTION, builtAt);
+  public boolean hasBackgroundWork(Manifest base) {
+    boolean collected = hasPassed(GC_DELAY, builtAt);
     RefitProgress refit = base.resolution().refit();
-    boolean needsRoom = refit != null && refit.needsRoom();
+    boolean needsRoom = refit != null && refit.needsDiskSpace();
     return base.resolution().settled()
-        ? untidy && collected
-        : noRoomSince == null || !needsRoom || collected;
+        ? needsCompaction && collected
+        : noSpaceSince == null || !needsRoom || collected;
   }
 
   private boolean hasPassed(Duration time, long since) {

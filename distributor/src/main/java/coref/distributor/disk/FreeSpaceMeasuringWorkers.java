@@ -18,7 +18,7 @@ import java.util.UUID;
  */
 public final class FreeSpaceMeasuringWorkers implements Workers {
   private static final String THIS_PROCESS = UUID.randomUUID().toString();
-  private static final String ROOM = "room at ";
+  private static final String FREE_BYTES = "room at ";
   private static final String SHARDS = "shards at ";
 
   private final Workers workers;
@@ -38,20 +38,20 @@ public final class FreeSpaceMeasuringWorkers implements Workers {
     if (forEachShard != null) {
       return workers.run(stage);
     }
-    Counters tally = workers.run(new MeasuringStage(stage));
+    Counters counters = workers.run(new MeasuringStage(stage));
     Counters own = new Counters();
     List<Long> rooms = new ArrayList<>();
-    tally
+    counters
         .sums()
         .forEach(
             (name, sum) -> {
-              if (name.startsWith(ROOM)) {
-                rooms.add(sum / tally.get(SHARDS + name.substring(ROOM.length())));
+              if (name.startsWith(FREE_BYTES)) {
+                rooms.add(sum / counters.get(SHARDS + name.substring(FREE_BYTES.length())));
               } else if (!name.startsWith(SHARDS)) {
                 own.add(name, sum);
               }
             });
-    tally.notes().forEach(own::note);
+    counters.payloads().forEach(own::addPayload);
     Collections.sort(rooms);
     forEachShard = rooms.get(rooms.size() / 4) * rooms.size() / sharding().shards();
     return own;
@@ -72,10 +72,10 @@ public final class FreeSpaceMeasuringWorkers implements Workers {
 
   private record MeasuringStage(Stage stage) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      tally.add(ROOM + THIS_PROCESS, TaskEnvironment.current().segments().room());
-      tally.add(SHARDS + THIS_PROCESS, 1);
-      stage.run(shard, mail, tally);
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      counters.add(FREE_BYTES + THIS_PROCESS, TaskEnvironment.current().segments().freeBytes());
+      counters.add(SHARDS + THIS_PROCESS, 1);
+      stage.run(shard, exchange, counters);
     }
 
     @Override
@@ -86,7 +86,7 @@ public final class FreeSpaceMeasuringWorkers implements Workers {
 
   private record MeasureFreeSpaceStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {}
+    public void run(Shard shard, Exchange exchange, Counters counters) {}
 
     @Override
     public String name() {

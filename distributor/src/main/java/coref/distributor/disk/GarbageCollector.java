@@ -34,12 +34,12 @@ public final class GarbageCollector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
 
   /** Listing the blobs of a cluster is not cheap. */
-  private static final Duration LONGEST_INTERVAL = Duration.ofSeconds(5);
+  private static final Duration MAX_INTERVAL = Duration.ofSeconds(5);
 
-  private static final Duration SHORTEST_INTERVAL = Duration.ofMillis(100);
+  private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
 
   /** How long a snapshot stays whole after the next, whatever room it takes. */
-  public static final Duration WHOLE_FOR = Duration.ofSeconds(30);
+  public static final Duration FULL_RETENTION = Duration.ofSeconds(30);
 
   /** Beyond that, old snapshots may keep this much besides their record. */
   public static final long SPARE_BYTES_PER_SHARD = 4 << 20;
@@ -59,7 +59,7 @@ public final class GarbageCollector implements AutoCloseable {
   private volatile boolean closed;
 
   /** Those of the epochs up to {@link #indexed}. */
-  private final ReferencedBlobs named = new ReferencedBlobs();
+  private final ReferencedBlobs referenced = new ReferencedBlobs();
 
   private long indexed = -1;
   private long trimmed = -1;
@@ -79,7 +79,7 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   /** Takes note of a snapshot that is known to be published. */
-  public synchronized void saw(Manifest published) {
+  public synchronized void onPublished(Manifest published) {
     if (newest == null || published.epoch() > newest.epoch()) {
       seenAt.put(published.epoch(), clock.getAsLong());
       newest = published;
@@ -88,8 +88,7 @@ public final class GarbageCollector implements AutoCloseable {
 
   private void repeat() {
     long interval =
-        Math.max(
-            SHORTEST_INTERVAL.toNanos(), Math.min(LONGEST_INTERVAL.toNanos(), retentionNanos / 4));
+        Math.max(MIN_INTERVAL.toNanos(), Math.min(MAX_INTERVAL.toNanos(), retentionNanos / 4));
     try {
       while (!closed) {
         NANOSECONDS.sleep(interval);
@@ -108,7 +107,7 @@ public final class GarbageCollector implements AutoCloseable {
 
   public void collect() throws IOException, DeposedException {
     long expired = publishedFor(retentionNanos);
-    long dated = publishedFor(WHOLE_FOR.toNanos());
+    long dated = publishedFor(FULL_RETENTION.toNanos());
     Manifest latest = newest;
     if (latest == null) {
       return;
@@ -118,7 +117,7 @@ public final class GarbageCollector implements AutoCloseable {
         storage.pointer().retireBefore(expired);
       }
       index(latest);
-      named.stripBefore(dated, SPARE_BYTES_PER_SHARD * latest.sharding().shards());
+      referenced.stripBefore(dated, SPARE_BYTES_PER_SHARD * latest.sharding().shards());
       deleteBlobs(latest);
       retired = expired;
       stripped = dated;
@@ -172,10 +171,10 @@ public final class GarbageCollector implements AutoCloseable {
       if (manifest == null) {
         throw new IOException("epoch " + epoch + " was retained a moment ago, and is gone");
       }
-      named.add(manifest);
+      referenced.add(manifest);
       indexed = epoch;
     }
-    named.retireBefore(oldest);
+    referenced.retireBefore(oldest);
   }
 
   private void deleteBlobs(Manifest latest) throws IOException {
@@ -184,7 +183,7 @@ public final class GarbageCollector implements AutoCloseable {
         blob ->
             blob.isStaged()
                 ? !latest.isEmpty()
-                : blob.epoch() <= latest.epoch() && !named.contains(blob.id()));
+                : blob.epoch() <= latest.epoch() && !referenced.contains(blob.id()));
   }
 
   @Override

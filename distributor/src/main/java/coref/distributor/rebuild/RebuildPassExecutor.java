@@ -35,7 +35,7 @@ import org.slf4j.LoggerFactory;
 public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecutor {
   private static final Logger LOG = LoggerFactory.getLogger(RebuildPassExecutor.class);
 
-  private final TaskEnvironment site;
+  private final TaskEnvironment environment;
   private final EpochWorkers.Factory factory;
   private final Manifest base;
   private final long passMentions;
@@ -46,18 +46,18 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
 
   /** Blobs are written for the epoch after that of the base. */
   public RebuildPassExecutor(
-      TaskEnvironment site,
+      TaskEnvironment environment,
       EpochWorkers.Factory factory,
       InferenceSettings settings,
       Manifest base) {
     this.passMentions = settings.sliceMentions() * base.sharding().shards();
     this.taskBytes = settings.taskBytes();
-    this.site = site;
+    this.environment = environment;
     this.factory = factory;
     this.base = base;
     this.stacks = base.segments();
     this.published = blobsOf(stacks);
-    models.follow(base, () -> RefitDiskSpace.ENOUGH, true);
+    models.startEpoch(base, () -> RefitDiskSpace.ENOUGH, true);
   }
 
   ModelStore models() {
@@ -66,7 +66,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
 
   /** Later passes see only these segments. */
   void retain(Predicate<Segment> wanted) throws IOException {
-    moveOn(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
+    deleteReplaced(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
   }
 
   @Override
@@ -76,12 +76,13 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
     try (EpochWorkers workers = factory.begin(begun, passMentions)) {
       FusingWorkers pipeline =
           new FusingWorkers(bounded ? new MemoryBoundedWorkers(workers, taskBytes) : workers);
-      T result = site.host(() -> stages.apply(pipeline));
-      moveOn(
+      T result = environment.host(() -> stages.apply(pipeline));
+      deleteReplaced(
           WriteSegmentsStage.stacks(
               pipeline.run(
                   new WriteSegmentsStage(
-                      base.epoch() + 1, Compactor.CompactionLimits.DEFAULT.withRoomUnknown()))));
+                      base.epoch() + 1,
+                      Compactor.CompactionLimits.DEFAULT.withUnknownFreeSpace()))));
       return result;
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -89,7 +90,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
   }
 
   @Override
-  public void built(
+  public void finishPass(
       FusingWorkers workers, ResolutionState resolution, ResolutionState.Slice slice) {
     LOG.info(
         "epoch {}: rebuilding slice {} of {}", base.epoch() + 1, slice.index() + 1, slice.of());
@@ -97,12 +98,12 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
   }
 
   @Override
-  public DerivedTableRebuild.MentionCheck indexer() {
+  public DerivedTableRebuild.MentionCheck mentionCheck() {
     return QueryIndex::read;
   }
 
   @Override
-  public void startOver() {
+  public void reset() {
     try {
       retain(segment -> segment.family() == TableFamily.RECORD);
     } catch (IOException e) {
@@ -114,14 +115,14 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
    * Deletes what earlier passes wrote and compaction has replaced. No snapshot will name it, and
    * the collector would leave it on the disks until the whole rebuild is published.
    */
-  private void moveOn(List<List<Segment>> next) throws IOException {
+  private void deleteReplaced(List<List<Segment>> next) throws IOException {
     Set<Long> kept = blobsOf(next);
     List<Long> replaced =
         blobsOf(stacks).stream()
             .filter(blob -> !kept.contains(blob) && !published.contains(blob))
             .toList();
     stacks = next;
-    site.storage().blobs().deleteAll(replaced);
+    environment.storage().blobs().deleteAll(replaced);
   }
 
   private static Set<Long> blobsOf(List<List<Segment>> stacks) {

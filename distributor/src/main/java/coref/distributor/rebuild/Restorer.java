@@ -44,7 +44,7 @@ final class Restorer {
     }
   }
 
-  private final TaskEnvironment site;
+  private final TaskEnvironment environment;
   private final InferenceSettings settings;
   private final List<RestoreSubmission> slices;
   private final Manifest empty;
@@ -53,12 +53,12 @@ final class Restorer {
   private long lastTicket;
 
   Restorer(
-      TaskEnvironment site,
+      TaskEnvironment environment,
       EpochWorkers.Factory workers,
       InferenceSettings settings,
       Manifest empty,
       List<RestoreSubmission> slices) {
-    this.site = site;
+    this.environment = environment;
     this.settings = settings;
     this.slices = slices;
     this.empty = empty;
@@ -74,7 +74,7 @@ final class Restorer {
             empty.stacks(),
             empty.report(),
             Provenance.NEW);
-    this.passes = new RebuildPassExecutor(site, workers, settings, base);
+    this.passes = new RebuildPassExecutor(environment, workers, settings, base);
   }
 
   private SnapshotClaim claim() {
@@ -114,7 +114,7 @@ final class Restorer {
   /** Null if this build cannot read it, and has to fit one. */
   private Model exportedModel() throws IOException {
     Optional<StagedChunk> chunk = chunks(StagedChunk.MODEL).stream().findFirst();
-    byte[] bytes = chunk.isEmpty() ? new byte[0] : chunk.get().read(site.storage().blobs());
+    byte[] bytes = chunk.isEmpty() ? new byte[0] : chunk.get().read(environment.storage().blobs());
     try {
       return Model.formatOf(bytes) == Model.format() ? Model.fromBytes(bytes) : null;
     } catch (BadInputException e) {
@@ -173,7 +173,7 @@ final class Restorer {
       throw new InconsistentExportException(
           stored.get(RowImporter.BAD_ASSIGNMENTS) + " assignments are repeated, or of no mention");
     }
-    for (byte[] ticket : stored.notes()) {
+    for (byte[] ticket : stored.payloads()) {
       lastTicket = Math.max(lastTicket, new ByteReader(ticket).varint());
     }
   }

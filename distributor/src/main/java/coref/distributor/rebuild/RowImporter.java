@@ -28,7 +28,7 @@ final class RowImporter {
 
   private static final int ASSIGNMENTS = 60;
   private static final int REDIRECTS = 61;
-  private static final int VERDICTS = 62;
+  private static final int DECISION_STATES = 62;
   private static final int QUARANTINE = 63;
 
   private RowImporter() {}
@@ -36,22 +36,22 @@ final class RowImporter {
   /** Sends each line to the shard of its key. */
   record SendRowsStage(ExportFile kind, StagedChunkInput chunks) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      chunks.forEachLine(shard.index(), shard.sharding().shards(), in -> send(in, mail));
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      chunks.forEachLine(shard.index(), shard.sharding().shards(), in -> send(in, exchange));
     }
 
-    private void send(ByteReader in, Exchange mail) {
+    private void send(ByteReader in, Exchange exchange) {
       switch (kind) {
         case ASSIGNMENTS -> {
           String id = in.string();
-          mail.post(ASSIGNMENTS, ShardLookup.keyOf(id)).string(id).fixed64(in.fixed64());
+          exchange.send(ASSIGNMENTS, ShardLookup.keyOf(id)).string(id).fixed64(in.fixed64());
         }
         case QUARANTINE -> {
           String id = in.string();
-          mail.post(QUARANTINE, ShardLookup.keyOf(id)).string(id).string(in.string());
+          exchange.send(QUARANTINE, ShardLookup.keyOf(id)).string(id).string(in.string());
         }
-        case REDIRECTS -> mail.post(REDIRECTS, in.fixed64()).fixed64(in.fixed64());
-        case DECISIONS -> mail.post(VERDICTS, DecisionStore.HOME).bytes(in.bytes());
+        case REDIRECTS -> exchange.send(REDIRECTS, in.fixed64()).fixed64(in.fixed64());
+        case DECISIONS -> exchange.send(DECISION_STATES, DecisionStore.FIRST_KEY).bytes(in.bytes());
         default -> throw new IllegalArgumentException(kind + " are bodies of mentions");
       }
     }
@@ -62,18 +62,21 @@ final class RowImporter {
     private record ImportedAssignment(String mention, long entity) {}
 
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
-      mail.byKey(
+      exchange.forEachKey(
           ASSIGNMENTS,
           in -> new ImportedAssignment(in.string(), in.fixed64()),
-          (key, lines) -> lines.forEach(line -> assign(line, lookup, shard, tally)));
-      mail.each(REDIRECTS, (retired, in) -> ShardLookup.redirect(retired, in.fixed64(), shard));
-      mail.each(
+          (key, lines) -> lines.forEach(line -> assign(line, lookup, shard, counters)));
+      exchange.forEach(
+          REDIRECTS, (retired, in) -> ShardLookup.redirect(retired, in.fixed64(), shard));
+      exchange.forEach(
           QUARANTINE, (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));
       List<DecisionState> verdicts = new ArrayList<>();
-      mail.each(VERDICTS, (docket, in) -> verdicts.add(DecisionState.fromRow(in.bytes())));
-      tally.note(new ByteWriter().varint(DecisionStages.restore(verdicts, shard)).toBytes());
+      exchange.forEach(
+          DECISION_STATES, (docket, in) -> verdicts.add(DecisionState.fromRow(in.bytes())));
+      counters.addPayload(
+          new ByteWriter().varint(DecisionStages.restore(verdicts, shard)).toBytes());
     }
 
     /** It is tried again at the next request for a retry, like any other. */
@@ -84,11 +87,11 @@ final class RowImporter {
     }
 
     private static void assign(
-        ImportedAssignment line, ShardLookup lookup, Shard shard, Counters tally) {
+        ImportedAssignment line, ShardLookup lookup, Shard shard, Counters counters) {
       long handle = lookup.handleOf(line.mention);
       if (shard.get(InferenceTables.MENTIONS, handle) == null
           || lookup.assignment(handle) != null) {
-        tally.add(BAD_ASSIGNMENTS, 1);
+        counters.add(BAD_ASSIGNMENTS, 1);
       } else {
         byte[] row = new Assignment(line.entity, EntityIds.NONE).toRow();
         shard.put(lookup.tables().assignments(), handle, row);

@@ -48,43 +48,43 @@ import org.slf4j.LoggerFactory;
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
 
-  private final TaskEnvironment site;
+  private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
   private final InferenceSettings settings;
   private final SnapshotRebuilder rebuilder;
 
   public Salvager(
-      TaskEnvironment site,
+      TaskEnvironment environment,
       EpochWorkers.Factory workers,
       InferenceSettings settings,
       SnapshotRebuilder rebuilder) {
-    this.site = site;
+    this.environment = environment;
     this.workers = workers;
     this.settings = settings;
     this.rebuilder = rebuilder;
   }
 
   /** The log has to be cut again afterwards, since what survives of it has been appended anew. */
-  public Manifest salvage(Manifest published, DataLoss damage) throws IOException {
+  public Manifest salvage(Manifest published, DataLoss dataLoss) throws IOException {
     // An upload that waits would be dropped once the log's survivors are published.
     Optional<SnapshotRebuilder.RebuildJob> restore =
         published.isEmpty() ? rebuilder.jobFor(published, true) : Optional.empty();
-    return withoutLosses(restore.isEmpty() ? published : restore.get().run(), damage);
+    return withoutLosses(restore.isEmpty() ? published : restore.get().run(), dataLoss);
   }
 
-  private Manifest withoutLosses(Manifest published, DataLoss damage) throws IOException {
-    LOG.warn("epoch {}: going on without {}", published.epoch() + 1, damage.ledgers());
+  private Manifest withoutLosses(Manifest published, DataLoss dataLoss) throws IOException {
+    LOG.warn("epoch {}: going on without {}", published.epoch() + 1, dataLoss.ledgers());
     Set<Long> lostBlobs =
-        damage.ledgers().stream()
+        dataLoss.ledgers().stream()
             .filter(ledger -> ledger.kind() != Kind.LOG)
             .map(DataLoss.LostLedger::id)
             .collect(toSet());
-    if (damage.irreplaceable().isEmpty()) {
+    if (dataLoss.irreplaceable().isEmpty()) {
       return rebuilder.rebuild(published, lostBlobs::contains);
     }
     Counters parts = new Counters();
     Manifest base = published;
-    if (damage.count(Kind.RECORD) > 0) {
+    if (dataLoss.count(Kind.RECORD) > 0) {
       base = repairRecord(base, lostBlobs, parts);
     }
     if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
@@ -93,10 +93,10 @@ public final class Salvager {
     ResolutionState resolution = base.resolution();
 
     LossList ledgers = new LossList();
-    Cut cut = site.storage().log().cut(published.cut());
+    Cut cut = environment.storage().log().cut(published.cut());
     SortedMap<Long, Cut.StreamPosition> taken = new TreeMap<>(published.cut().streams());
     long unpublished = 0;
-    for (DataLoss.LostLedger ledger : damage.irreplaceable()) {
+    for (DataLoss.LostLedger ledger : dataLoss.irreplaceable()) {
       if (ledger.kind() == Kind.LOG) {
         long gone = appendSurvivors(ledger, published.cut(), cut);
         taken.put(ledger.id(), cut.of(ledger.id()));
@@ -114,7 +114,7 @@ public final class Salvager {
     Provenance.SalvageInfo salvage =
         new Provenance.SalvageInfo(
             published.epoch() + 1,
-            store(list.notes(), published.epoch() + 1),
+            store(list.payloads(), published.epoch() + 1),
             unpublished,
             before.mentions() - resolution.mentions(),
             Math.max(0, before.decisions() - resolution.decisions()));
@@ -136,8 +136,9 @@ public final class Salvager {
     Cut.StreamPosition from = published.of(stream);
     Cut.StreamPosition to = cut.of(stream);
     long[] gone = {to.mentions() - from.mentions()};
-    try (IngestLog.Appender appender = site.storage().log().appender()) {
-      site.storage()
+    try (IngestLog.Appender appender = environment.storage().log().appender()) {
+      environment
+          .storage()
           .log()
           .readSurvivors(
               stream,
@@ -172,7 +173,8 @@ public final class Salvager {
     Manifest readable = withStacks(published, stacks);
     List<byte[]> rewritten;
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
-      rewritten = running.run(new RewriteRecordStage(published.epoch() + 1, damaged, lost)).notes();
+      rewritten =
+          running.run(new RewriteRecordStage(published.epoch() + 1, damaged, lost)).payloads();
     }
     List<List<Segment>> whole =
         IntStream.range(0, stacks.size())
@@ -186,7 +188,7 @@ public final class Salvager {
             .toList();
 
     RebuildPassExecutor passes =
-        new RebuildPassExecutor(site, workers, settings, withStacks(published, whole));
+        new RebuildPassExecutor(environment, workers, settings, withStacks(published, whole));
     listParts.add(
         passes.run(new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()))::run));
     return passes.result(published.resolution(), published.provenance());
@@ -205,14 +207,14 @@ public final class Salvager {
   }
 
   private long store(List<byte[]> parts, long epoch) throws IOException {
-    Path file = site.segments().temporary();
+    Path file = environment.segments().temporary();
     try {
       try (OutputStream out = Files.newOutputStream(file)) {
         for (byte[] part : parts) {
           out.write(part);
         }
       }
-      return site.storage().blobs().put(file, epoch);
+      return environment.storage().blobs().put(file, epoch);
     } finally {
       Files.deleteIfExists(file);
     }
@@ -222,7 +224,7 @@ public final class Salvager {
   private record RewriteRecordStage(long epoch, Map<Integer, List<Segment>> damaged, Set<Long> lost)
       implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       List<Segment> record = damaged.getOrDefault(shard.index(), List.of());
       ByteWriter note = new ByteWriter();
       try {
@@ -238,7 +240,7 @@ public final class Salvager {
       } catch (IOException e) {
         throw new UncheckedIOException(e);
       }
-      tally.note(note.toBytes());
+      counters.addPayload(note.toBytes());
     }
   }
 }

@@ -30,20 +30,20 @@ public final class SnapshotRebuilder {
   private static final Logger LOG = LoggerFactory.getLogger(SnapshotRebuilder.class);
 
   /** Listing the blobs of a cluster is not cheap. */
-  private static final Duration STAGING_POLL = Duration.ofSeconds(2);
+  private static final Duration STAGING_POLL_INTERVAL = Duration.ofSeconds(2);
 
-  private final TaskEnvironment site;
+  private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
   private final InferenceSettings settings;
   private final RestoreStaging staging;
-  private long nextLook = System.nanoTime();
+  private long nextPollAt = System.nanoTime();
 
   public SnapshotRebuilder(
-      TaskEnvironment site, EpochWorkers.Factory workers, InferenceSettings settings) {
-    this.site = site;
+      TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings) {
+    this.environment = environment;
     this.workers = workers;
     this.settings = settings;
-    this.staging = new RestoreStaging(site.storage().blobs());
+    this.staging = new RestoreStaging(environment.storage().blobs());
   }
 
   /** Work that yields the snapshot on which the next epoch is built. */
@@ -60,12 +60,12 @@ public final class SnapshotRebuilder {
     if (published.needsUpgrade()) {
       return Optional.of(() -> upgrade(published));
     }
-    if (published.isEmpty() && (mentionsWait || System.nanoTime() - nextLook >= 0)) {
+    if (published.isEmpty() && (mentionsWait || System.nanoTime() - nextPollAt >= 0)) {
       RestoreStaging.StagingState staged = staging.state();
       if (staged.isComplete()) {
         return Optional.of(() -> restore(published, staged.slices()));
       }
-      nextLook = System.nanoTime() + STAGING_POLL.toNanos();
+      nextPollAt = System.nanoTime() + STAGING_POLL_INTERVAL.toNanos();
     }
     return Optional.empty();
   }
@@ -82,7 +82,7 @@ public final class SnapshotRebuilder {
 
   private Manifest restore(Manifest empty, List<RestoreSubmission> slices) throws IOException {
     try {
-      return new Restorer(site, workers, settings, empty, slices).run();
+      return new Restorer(environment, workers, settings, empty, slices).run();
     } catch (Restorer.InconsistentExportException e) {
       staging.refuse(e.getMessage());
       throw e;
@@ -95,7 +95,7 @@ public final class SnapshotRebuilder {
    * @param lost the blobs that cannot be read. None may be a segment of the record
    */
   public Manifest rebuild(Manifest base, LongPredicate lost) throws IOException {
-    RebuildPassExecutor passes = new RebuildPassExecutor(site, workers, settings, base);
+    RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, base);
     if (base.provenance().format().equals(FormatVersions.FIRST)) {
       passes.retain(segment -> !lost.test(segment.blob()));
       passes.run(pipeline -> pipeline.run(QueryIndex.moveHistoryToRecord()));
@@ -105,8 +105,9 @@ public final class SnapshotRebuilder {
         fitted != null
             && base.provenance().format().model() == Model.format()
             && !lost.test(Manifest.blobOfModel(fitted.address()));
-    Model model = keepsModel ? BlobModelStore.load(site.storage().blobs(), fitted.address()) : null;
-    passes.startOver();
+    Model model =
+        keepsModel ? BlobModelStore.load(environment.storage().blobs(), fitted.address()) : null;
+    passes.reset();
     ResolutionState rebuilt =
         new DerivedTableRebuild(passes.models(), settings, passes).run(base.resolution(), model);
     return passes.result(rebuilt, base.provenance().upgraded());

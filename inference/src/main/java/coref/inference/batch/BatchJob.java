@@ -36,7 +36,7 @@ public class BatchJob {
   private final Model model;
   private final Counters totals = new Counters();
   private final List<Counters> rounds = new ArrayList<>();
-  private EpochResolver distributor;
+  private EpochResolver resolver;
   private UnaryOperator<Stage> interceptor = stage -> stage;
   private ResolutionState resolution = ResolutionState.EMPTY;
 
@@ -48,12 +48,12 @@ public class BatchJob {
     this.settings = settings;
     this.model = model;
     // The whole corpus is one epoch, so memory is bounded by the number of shards alone.
-    distributor = new EpochResolver(models, settings.withTaskBytes(Long.MAX_VALUE / 4), model);
+    resolver = new EpochResolver(models, settings.withTaskBytes(Long.MAX_VALUE / 4), model);
   }
 
   /** Applies the limits on entities that a service with this budget for a task would have. */
   public void limitTaskBytes(long taskBytes) {
-    distributor = new EpochResolver(models, settings.withTaskBytes(taskBytes), model);
+    resolver = new EpochResolver(models, settings.withTaskBytes(taskBytes), model);
   }
 
   /** Tells the observer of each stage as it begins. */
@@ -71,8 +71,8 @@ public class BatchJob {
   }
 
   /** Takes up the mentions, and goes on until the search has settled. */
-  public ResolutionState resolve(MentionInput source) {
-    advance(source, false);
+  public ResolutionState resolve(MentionInput input) {
+    advance(input, false);
     while (!resolution.settled()) {
       advance();
     }
@@ -85,12 +85,12 @@ public class BatchJob {
   }
 
   /** One epoch. */
-  public ResolutionState advance(MentionInput source, boolean refit) {
-    return epoch(pipeline -> distributor.advance(pipeline, resolution, source, refit));
+  public ResolutionState advance(MentionInput input, boolean refit) {
+    return epoch(pipeline -> resolver.runEpoch(pipeline, resolution, input, refit));
   }
 
   /** One pass of the {@link IdleSearch}, in so many epochs. */
-  public ResolutionState searchAgain(long pass, int slices) {
+  public ResolutionState runIdleSearchPass(long pass, int slices) {
     for (int index = 0; index < slices; index++) {
       Slice slice = new Slice(index, slices);
       epoch(pipeline -> IdleSearch.run(pipeline, models, settings, resolution, pass, slice));
@@ -139,7 +139,7 @@ public class BatchJob {
   }
 
   /** The entities likeliest to have swallowed others, the worst first. */
-  public List<SuspectedFalseMerge> suspects(int limit) {
+  public List<SuspectedFalseMerge> suspectedFalseMerges(int limit) {
     return FalseMergeDetector.run(workers, models, resolution, limit);
   }
 

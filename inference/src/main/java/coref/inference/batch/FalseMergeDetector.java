@@ -28,14 +28,14 @@ import java.util.SplittableRandom;
  */
 final class FalseMergeDetector {
   /** How many of the largest entities are examined, over all shards. */
-  private static final int EXAMINED = 8192;
+  private static final int MAX_EXAMINED = 8192;
 
-  private static final int SAMPLE = 12;
+  private static final int SAMPLE_SIZE = 12;
   private static final int MIN_SIZE = 4;
   private static final int NAMES_SHOWN = 5;
 
   /** Two mentions contradict each other if, alone, they would lose this much by being together. */
-  private static final long CONTRADICTION = 5L * FixedPoint.NAT;
+  private static final long CONTRADICTION_LOSS = 5L * FixedPoint.NAT;
 
   // No other stage runs between these, so they have the channels to themselves.
   private static final int ON_PAGE = 0;
@@ -54,7 +54,7 @@ final class FalseMergeDetector {
     Counters found =
         workers.run(
             new CompareMentionsStage(generation, models, resolution.model().address(), limit));
-    return worst(found.notes().stream().map(SuspectedFalseMerge::fromBytes).toList(), limit);
+    return worst(found.payloads().stream().map(SuspectedFalseMerge::fromBytes).toList(), limit);
   }
 
   private static List<SuspectedFalseMerge> worst(List<SuspectedFalseMerge> suspects, int limit) {
@@ -66,8 +66,8 @@ final class FalseMergeDetector {
     private record LargeEntity(long id, EntityMembers members) {}
 
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      int wanted = Math.max(SAMPLE, EXAMINED / shard.sharding().shards());
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      int wanted = Math.max(SAMPLE_SIZE, MAX_EXAMINED / shard.sharding().shards());
       PriorityQueue<LargeEntity> largest =
           new PriorityQueue<>(Comparator.comparingLong(entity -> entity.members.size()));
       shard.scan(
@@ -87,21 +87,21 @@ final class FalseMergeDetector {
         new SplittableRandom(entity.id)
             .longs(0, size)
             .distinct()
-            .limit(Math.min(SAMPLE, size))
-            .forEach(place -> request(entity, place, mail));
+            .limit(Math.min(SAMPLE_SIZE, size))
+            .forEach(place -> request(entity, place, exchange));
       }
     }
 
-    private static void request(LargeEntity entity, long place, Exchange mail) {
+    private static void request(LargeEntity entity, long place, Exchange exchange) {
       long[] handles = entity.members.handles();
       if (place < handles.length) {
-        mail.post(HANDLES, handles[(int) place]).fixed64(entity.id);
+        exchange.send(HANDLES, handles[(int) place]).fixed64(entity.id);
         return;
       }
       place -= handles.length;
       for (EntityMembers.MemberPage page : entity.members.pages()) {
         if (place < page.size()) {
-          mail.post(ON_PAGE, page.id()).fixed64(entity.id).varint(place);
+          exchange.send(ON_PAGE, page.id()).fixed64(entity.id).varint(place);
           return;
         }
         place -= page.size();
@@ -112,14 +112,15 @@ final class FalseMergeDetector {
   /** At a page's shard: turns places on the page into handles. */
   private record ReadPagesStage(int generation) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
-      mail.each(HANDLES, (handle, in) -> mail.post(HANDLES, handle).fixed64(in.fixed64()));
-      mail.each(
+      exchange.forEach(
+          HANDLES, (handle, in) -> exchange.send(HANDLES, handle).fixed64(in.fixed64()));
+      exchange.forEach(
           ON_PAGE,
           (page, in) -> {
             long entity = in.fixed64();
-            mail.post(HANDLES, lookup.page(page)[(int) in.varint()]).fixed64(entity);
+            exchange.send(HANDLES, lookup.page(page)[(int) in.varint()]).fixed64(entity);
           });
     }
   }
@@ -127,11 +128,13 @@ final class FalseMergeDetector {
   /** At a mention's shard: sends its body to its entity's home. */
   private record FetchMentionsStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      mail.each(
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEach(
           HANDLES,
           (handle, in) ->
-              mail.post(BODIES, in.fixed64()).bytes(shard.get(InferenceTables.MENTIONS, handle)));
+              exchange
+                  .send(BODIES, in.fixed64())
+                  .bytes(shard.get(InferenceTables.MENTIONS, handle)));
     }
   }
 
@@ -139,15 +142,15 @@ final class FalseMergeDetector {
   private record CompareMentionsStage(
       int generation, ModelStore models, String modelAddress, int limit) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       Model model = models.load(modelAddress);
       List<SuspectedFalseMerge> suspects = new ArrayList<>();
-      mail.byKey(
+      exchange.forEachKey(
           BODIES,
           in -> ShardLookup.mentionOf(in.bytes()),
           (entity, mentions) -> {
-            double discord = discord(mentions.stream().map(model::summarize).toList());
+            double discord = contradictionRate(mentions.stream().map(model::summarize).toList());
             if (discord > 0) {
               List<String> names =
                   mentions.stream()
@@ -160,16 +163,16 @@ final class FalseMergeDetector {
                   new SuspectedFalseMerge(entity, lookup.members(entity).size(), discord, names));
             }
           });
-      worst(suspects, limit).forEach(suspect -> tally.note(suspect.toBytes()));
+      worst(suspects, limit).forEach(suspect -> counters.addPayload(suspect.toBytes()));
     }
 
-    private static double discord(List<Summary> mentions) {
+    private static double contradictionRate(List<Summary> mentions) {
       int pairs = 0;
       int contradictions = 0;
       for (int i = 0; i < mentions.size(); i++) {
         for (int j = 0; j < i; j++) {
           pairs++;
-          contradictions += mentions.get(i).gain(mentions.get(j)) < -CONTRADICTION ? 1 : 0;
+          contradictions += mentions.get(i).gain(mentions.get(j)) < -CONTRADICTION_LOSS ? 1 : 0;
         }
       }
       return (double) contradictions / pairs;

@@ -46,7 +46,7 @@ public final class InMemoryResolver extends BatchJob implements AutoCloseable {
                 EntityMembers members = EntityMembers.readFrom(new ByteReader(row));
                 LongArrayList handles = new LongArrayList(members.handles());
                 for (EntityMembers.MemberPage page : members.pages()) {
-                  handles.addElements(handles.size(), at(page.id()).page(page.id()));
+                  handles.addElements(handles.size(), shardFor(page.id()).page(page.id()));
                 }
                 consumer.accept(handles.toLongArray(), entity);
                 return true;
@@ -66,7 +66,7 @@ public final class InMemoryResolver extends BatchJob implements AutoCloseable {
   }
 
   /** The shard that holds the key. */
-  public ShardLookup at(long key) {
+  public ShardLookup shardFor(long key) {
     return new ShardLookup(workers.rows(workers.sharding().shardOf(key)), resolution());
   }
 

@@ -12,18 +12,20 @@ import java.util.List;
  * <p>A runaway is held together by a chain of weak links, so two of its mentions taken at random
  * contradict each other, which those of a true entity rarely do, however large it is.
  *
- * @param discord the share of its sampled pairs of mentions that contradict each other
+ * @param contradictionRate the share of its sampled pairs of mentions that contradict each other
  * @param names a few of the names in it
  */
-public record SuspectedFalseMerge(long entity, long size, double discord, List<String> names) {
+public record SuspectedFalseMerge(
+    long entity, long size, double contradictionRate, List<String> names) {
   /** By about how many of its mentions are someone else's. */
   static final Comparator<SuspectedFalseMerge> WORST_FIRST =
-      Comparator.comparingDouble((SuspectedFalseMerge suspect) -> -suspect.size * suspect.discord)
+      Comparator.comparingDouble(
+              (SuspectedFalseMerge suspect) -> -suspect.size * suspect.contradictionRate)
           .thenComparingLong(SuspectedFalseMerge::entity);
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().fixed64(entity).varint(size);
-    out.fixed64(Double.doubleToLongBits(discord));
+    out.fixed64(Double.doubleToLongBits(contradictionRate));
     names.forEach(out::string);
     return out.toBytes();
   }

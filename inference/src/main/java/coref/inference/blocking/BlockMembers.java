@@ -10,7 +10,7 @@ public record BlockMembers(long count, long[] listed) {
     BlockingIndexRow block =
         BlockingIndexRow.of(shard.rows().get(shard.tables().keys(), key), List.of());
     return new BlockMembers(
-        block.holders(),
+        block.size(),
         block.listed().stream().mapToLong(BlockingKeyUpdates.KeyUpdate::entity).toArray());
   }
 }

@@ -15,15 +15,15 @@ import java.util.List;
  * the largest are listed, since they are the likeliest to be meant.
  *
  * <p>Most rows are one small entity, in eight bytes. A row is a list of varints: an even one is a
- * {@linkplain EntityIds#flip flipped} id of rank 0, and an odd one is that plus one, followed by a
- * rank. If that rank is 0, the number is no id, but counts the holders that are not listed. Each id
- * ends with the entity's {@link EntitySignature}.
+ * {@linkplain EntityIds#reverseBits flipped} id of rank 0, and an odd one is that plus one,
+ * followed by a rank. If that rank is 0, the number is no id, but counts the holders that are not
+ * listed. Each id ends with the entity's {@link EntitySignature}.
  *
- * @param holders exact until the block has been over its cap, and a little low after that
+ * @param size exact until the block has been over its cap, and a little low after that
  * @param listed the largest first. Until it is stored it may exceed the cap
  */
-public record BlockingIndexRow(long holders, List<KeyUpdate> listed) {
-  public static final int CAP = 24;
+public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
+  public static final int MAX_LISTED = 24;
   private static final int POSTING_BYTES = 5 + EntitySignature.BYTES;
   private static final byte[] NO_ROW = new byte[0];
 
@@ -44,24 +44,24 @@ public record BlockingIndexRow(long holders, List<KeyUpdate> listed) {
       if ((number & 1) == 1 && rank == 0) {
         holders += number >> 1;
       } else {
-        listed.add(KeyUpdate.stored(EntityIds.flip(number & ~1L), rank, in.fixed24()));
+        listed.add(KeyUpdate.stored(EntityIds.reverseBits(number & ~1L), rank, in.fixed24()));
         holders++;
       }
     }
     int stored = listed.size();
-    for (KeyUpdate posting : news) {
-      Operation kind = posting.news();
-      holders += kind == Operation.REMOVES ? -1 : kind == Operation.HOLDS ? 0 : 1;
+    for (KeyUpdate update : news) {
+      Operation kind = update.operation();
+      holders += kind == Operation.REMOVE ? -1 : kind == Operation.UPSERT ? 0 : 1;
       int place = 0;
-      while (place < stored && listed.get(place).entity() != posting.entity()) {
+      while (place < stored && listed.get(place).entity() != update.entity()) {
         place++;
       }
       if (place < stored) {
         listed.remove(place);
         stored--;
       }
-      if (kind != Operation.REMOVES) {
-        listed.add(posting);
+      if (kind != Operation.REMOVE) {
+        listed.add(update);
       }
     }
     if (!news.isEmpty() && listed.size() > 1) {
@@ -72,19 +72,19 @@ public record BlockingIndexRow(long holders, List<KeyUpdate> listed) {
 
   /** No bytes if nobody holds the key. */
   public byte[] toRow() {
-    ByteWriter out = new ByteWriter(POSTING_BYTES * Math.min(CAP, listed.size()) + 12);
-    long unlisted = holders;
-    int room = CAP;
-    for (KeyUpdate posting : listed) {
+    ByteWriter out = new ByteWriter(POSTING_BYTES * Math.min(MAX_LISTED, listed.size()) + 12);
+    long unlisted = size;
+    int room = MAX_LISTED;
+    for (KeyUpdate update : listed) {
       if (room-- > 0) {
         unlisted--;
-        long number = EntityIds.flip(posting.entity());
-        if (posting.rank() == 0) {
+        long number = EntityIds.reverseBits(update.entity());
+        if (update.rank() == 0) {
           out.varint(number);
         } else {
-          out.varint(number | 1).varint(posting.rank());
+          out.varint(number | 1).varint(update.rank());
         }
-        out.fixed(posting.signature(), EntitySignature.BYTES);
+        out.fixed(update.signature(), EntitySignature.BYTES);
       }
     }
     if (unlisted > 0) {

@@ -15,27 +15,27 @@ import java.util.function.LongPredicate;
 /**
  * Tells the key index how an entity's keys have changed, and by which it looks for candidates.
  *
- * @param host of the super-entity that it was just sampled in, whose members have met already
+ * @param center of the super-entity that it was just sampled in, whose members have met already
  * @param signature the entity's {@link EntitySignature}. The index keeps the last that was posted
  *     under each key, so it may be that of an earlier state, in which the entity held the key too
  */
 public record BlockingKeyUpdates(
-    RoundContext context, Exchange mail, long entity, long host, int signature) {
+    RoundContext context, Exchange exchange, long entity, long center, int signature) {
   /** A key is rare if no more entities than this hold it. */
-  private static final int RARE = 8;
+  private static final int MAX_RARE_BLOCK_SIZE = 8;
 
-  private static final int PROBES = 4;
-  private static final int INSISTS = 8;
+  private static final int PROBE_IF_RARE = 4;
+  private static final int PROBE_ALWAYS = 8;
   private static final int FLAGS = 4;
 
   /** What an entity says of a key. */
   public enum Operation {
-    ADDS,
-    REMOVES,
+    ADD,
+    REMOVE,
     /** It holds the key, and may or may not have said so before. */
-    HOLDS,
+    UPSERT,
     /** A new mention holds the key, and asks who else does. */
-    LOOKS;
+    LOOKUP;
 
     private static final Operation[] ALL = values();
   }
@@ -48,25 +48,26 @@ public record BlockingKeyUpdates(
   }
 
   /** One entity's news about one key. {@code company} is a hash of the host. */
-  public record KeyUpdate(long entity, int flags, int signature, int company) {
+  public record KeyUpdate(long entity, int flags, int signature, int centerHash) {
     /** An entity that the index lists, and that has no news. */
     static KeyUpdate stored(long entity, int rank, int signature) {
-      return new KeyUpdate(entity, rank << FLAGS | Operation.HOLDS.ordinal(), signature, 0);
+      return new KeyUpdate(entity, rank << FLAGS | Operation.UPSERT.ordinal(), signature, 0);
     }
 
     public static KeyUpdate read(ByteReader in) {
       long entity = in.key();
       int flags = in.count();
-      return new KeyUpdate(entity, flags, in.fixed24(), (flags & PROBES) == 0 ? 0 : in.fixed32());
+      return new KeyUpdate(
+          entity, flags, in.fixed24(), (flags & PROBE_IF_RARE) == 0 ? 0 : in.fixed32());
     }
 
-    public Operation news() {
+    public Operation operation() {
       return Operation.ALL[flags & 3];
     }
 
     /** Whether it looks for candidates in a block of so many. */
     public boolean probes(long holders) {
-      return (flags & (holders <= RARE ? PROBES : INSISTS)) != 0;
+      return (flags & (holders <= MAX_RARE_BLOCK_SIZE ? PROBE_IF_RARE : PROBE_ALWAYS)) != 0;
     }
 
     public int mismatches(KeyUpdate other) {
@@ -80,8 +81,8 @@ public record BlockingKeyUpdates(
 
   static int rank(List<MoveUnit> parts) {
     long size = 0;
-    for (MoveUnit part : parts) {
-      size += part.size();
+    for (MoveUnit unit : parts) {
+      size += unit.size();
     }
     return rank(size);
   }
@@ -98,7 +99,7 @@ public record BlockingKeyUpdates(
    * @param insists keys by which it looks for candidates, however many hold them
    */
   public long[] update(
-      List<MoveUnit> before, List<MoveUnit> after, LongPredicate insists, ProbeScope curiosity) {
+      List<MoveUnit> before, List<MoveUnit> after, LongPredicate insists, ProbeScope probeScope) {
     long[] had = MoveUnit.keysOf(before);
     long[] has = after == before ? had : MoveUnit.keysOf(after);
     int rank = rank(after);
@@ -112,11 +113,11 @@ public record BlockingKeyUpdates(
               ? 0
               : probes(
                   insists.test(key),
-                  curiosity == ProbeScope.ALL || (order > 0 && curiosity == ProbeScope.NEW));
+                  probeScope == ProbeScope.ALL || (order > 0 && probeScope == ProbeScope.NEW));
       if (order != 0 || probes != 0 || reranked) {
-        post(
+        send(
             key,
-            order < 0 ? Operation.REMOVES : order > 0 ? Operation.ADDS : Operation.HOLDS,
+            order < 0 ? Operation.REMOVE : order > 0 ? Operation.ADD : Operation.UPSERT,
             probes,
             rank);
       }
@@ -130,22 +131,25 @@ public record BlockingKeyUpdates(
   }
 
   /** Posts the same news of each key, and looks for candidates only by those that it insists on. */
-  public void tell(Operation news, long[] keys, int rank, LongPredicate insists) {
+  public void sendAll(Operation operation, long[] keys, int rank, LongPredicate insists) {
     for (long key : keys) {
-      post(key, news, probes(insists.test(key), false), rank);
+      send(key, operation, probes(insists.test(key), false), rank);
     }
   }
 
   private int probes(boolean insists, boolean ifRare) {
-    return context.rescoring() ? 0 : insists ? PROBES | INSISTS : ifRare ? PROBES : 0;
+    return context.rescoring()
+        ? 0
+        : insists ? PROBE_IF_RARE | PROBE_ALWAYS : ifRare ? PROBE_IF_RARE : 0;
   }
 
-  private void post(long key, Operation news, int probes, int rank) {
+  private void send(long key, Operation operation, int probes, int rank) {
     if (context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES) {
-      ByteWriter out = mail.post(MessageChannels.POSTINGS, key).key(entity);
-      out.varint(news.ordinal() | probes | rank << FLAGS).fixed(signature, EntitySignature.BYTES);
+      ByteWriter out = exchange.send(MessageChannels.KEY_UPDATES, key).key(entity);
+      out.varint(operation.ordinal() | probes | rank << FLAGS)
+          .fixed(signature, EntitySignature.BYTES);
       if (probes != 0) {
-        out.fixed32(Long.hashCode(host));
+        out.fixed32(Long.hashCode(center));
       }
     }
   }

@@ -11,23 +11,23 @@ import java.util.List;
  * An entity that another shares keys with. Every shared key is a vote, and a rare key a strong one.
  */
 public final class Candidate {
-  private static final int MOST = 5;
+  private static final int MAX_CANDIDATES = 5;
 
   /** Where no candidate has these votes, none stands out, and more have to be tried. */
-  private static final double CLEAR = 1.5;
+  private static final double DECISIVE_WEIGHT = 1.5;
 
-  private static final int MOST_IF_UNCLEAR = 16;
+  private static final int MAX_CANDIDATES_IF_AMBIGUOUS = 16;
 
-  private static final int MOST_KEYS = 9;
+  private static final int MAX_KEYS = 9;
 
   /** A candidate with less than this share of the best one's votes is hardly ever right. */
-  private static final double LEAST_SHARE = 0.25;
+  private static final double MIN_SHARE_OF_BEST = 0.25;
 
   /**
    * The vote of one key that eleven entities hold. It is enough however good the best candidate is,
    * since the two may be pieces of one entity, which only this newcomer connects.
    */
-  private static final double ENOUGH = 0.3;
+  private static final double SUFFICIENT_WEIGHT = 0.3;
 
   /**
    * The votes that a candidate needs for each mismatch of {@link EntitySignature}s: more than that
@@ -40,7 +40,7 @@ public final class Candidate {
 
   private final long entity;
   private final LongArrayList keys = new LongArrayList(2);
-  private double votes;
+  private double weight;
 
   /** The fewest under any key, since some of its postings may be out of date. */
   private int mismatches = Integer.MAX_VALUE;
@@ -53,35 +53,38 @@ public final class Candidate {
   public static List<Candidate> best(List<CandidatePairs> pairs) {
     pairs.sort(
         (one, other) ->
-            one.holders() == other.holders()
+            one.blockSize() == other.blockSize()
                 ? Long.compare(one.key(), other.key())
-                : Long.compare(one.holders(), other.holders()));
+                : Long.compare(one.blockSize(), other.blockSize()));
     Long2ObjectMap<Candidate> all = new Long2ObjectLinkedOpenHashMap<>(32);
     double most = 0;
     for (CandidatePairs pair : pairs) {
-      double vote = 1 / Math.sqrt((double) pair.holders());
+      double vote = 1 / Math.sqrt((double) pair.blockSize());
       for (int i = 0; i < pair.candidates().length; i++) {
         Candidate candidate = all.computeIfAbsent(pair.candidates()[i], Candidate::new);
         candidate.mismatches = Math.min(candidate.mismatches, pair.mismatches()[i]);
         candidate.add(pair.key(), vote);
-        most = Math.max(most, candidate.votes);
+        most = Math.max(most, candidate.weight);
       }
     }
-    double perMismatch = most >= CLEAR ? VOTES_PER_MISMATCH_IF_CLEAR : VOTES_PER_MISMATCH;
+    double perMismatch = most >= DECISIVE_WEIGHT ? VOTES_PER_MISMATCH_IF_CLEAR : VOTES_PER_MISMATCH;
     List<Candidate> best = new ArrayList<>();
     for (Candidate candidate : all.values()) {
-      if (candidate.votes >= Math.min(ENOUGH, LEAST_SHARE * most)
-          && candidate.votes >= perMismatch * candidate.mismatches) {
+      if (candidate.weight >= Math.min(SUFFICIENT_WEIGHT, MIN_SHARE_OF_BEST * most)
+          && candidate.weight >= perMismatch * candidate.mismatches) {
         best.add(candidate);
       }
     }
-    best.sort((one, other) -> Double.compare(other.votes, one.votes));
-    return best.subList(0, Math.min(most >= CLEAR ? MOST : MOST_IF_UNCLEAR, best.size()));
+    best.sort((one, other) -> Double.compare(other.weight, one.weight));
+    return best.subList(
+        0,
+        Math.min(
+            most >= DECISIVE_WEIGHT ? MAX_CANDIDATES : MAX_CANDIDATES_IF_AMBIGUOUS, best.size()));
   }
 
   private void add(long key, double vote) {
-    votes += vote;
-    if (keys.size() < MOST_KEYS && (keys.isEmpty() || keys.topLong() != key)) {
+    weight += vote;
+    if (keys.size() < MAX_KEYS && (keys.isEmpty() || keys.topLong() != key)) {
       keys.add(key);
     }
   }
@@ -95,7 +98,7 @@ public final class Candidate {
     return keys.toLongArray();
   }
 
-  public double votes() {
-    return votes;
+  public double weight() {
+    return weight;
   }
 }

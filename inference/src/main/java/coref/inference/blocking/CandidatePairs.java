@@ -10,16 +10,17 @@ import coref.model.factors.EntitySignature;
  *
  * @param mismatches of its {@link EntitySignature} with each candidate's
  */
-public record CandidatePairs(long key, long holders, long[] candidates, byte[] mismatches) {
+public record CandidatePairs(long key, long blockSize, long[] candidates, byte[] mismatches) {
   /** With no mismatches. */
   public CandidatePairs(long key, long holders, long[] candidates) {
     this(key, holders, candidates, new byte[candidates.length]);
   }
 
-  public void send(long entity, Exchange mail) {
-    mail.post(MessageChannels.PAIRS, entity)
+  public void send(long entity, Exchange exchange) {
+    exchange
+        .send(MessageChannels.CANDIDATE_PAIRS, entity)
         .key(key)
-        .varint(holders)
+        .varint(blockSize)
         .keys(candidates)
         .bytes(mismatches);
   }

@@ -25,7 +25,7 @@ public final class CounterNames {
   public static final String PAIRS = "pairs";
 
   /** Pairs that were scored. */
-  public static final String OFFERS = "offers";
+  public static final String SCORED_PAIRS = "offers";
 
   /** Pairs with something to gain. */
   public static final String EDGES = "edges";
@@ -34,10 +34,10 @@ public final class CounterNames {
   public static final String MOVED_MENTIONS = "moved_mentions";
 
   /** Sealed mentions that were marked to be sampled again, one by one. */
-  public static final String UNSEALED = "unsealed";
+  public static final String EXPANDED = "unsealed";
 
   /** Offers that were not scored, since the two entities together would be too large to hold. */
-  public static final String OVERSIZED_OFFERS = "oversized_offers";
+  public static final String OVERSIZED_PAIRS = "oversized_offers";
 
   /** The change in the number of mentions of companies. */
   public static final String COMPANIES = "companies";
@@ -45,14 +45,14 @@ public final class CounterNames {
   /** The mentions of large entities with an edge that the round did not follow. */
   public static final String LARGE_WAITING = "large_waiting";
 
-  public static final String RESTLESS = "restless";
+  public static final String UNSETTLED = "restless";
   public static final String PAGES_MOVED = "pages_moved";
 
   private CounterNames() {}
 
-  public static void add(WorkCounter effort, Counters tally) {
-    tally.add(PROPOSALS, effort.proposals());
-    tally.add(ACCEPTED, effort.accepted());
-    tally.add(WORK, effort.work());
+  public static void add(WorkCounter work, Counters counters) {
+    counters.add(PROPOSALS, work.proposals());
+    counters.add(ACCEPTED, work.accepted());
+    counters.add(WORK, work.work());
   }
 }

@@ -13,7 +13,7 @@ import java.io.Serializable;
  */
 public record InferenceSettings(
     long seed,
-    SamplerSettings tactics,
+    SamplerSettings samplerSettings,
     PlacementStrategy placement,
     int rounds,
     long sliceMentions,
@@ -37,12 +37,12 @@ public record InferenceSettings(
   /** With epochs of any size. */
   public InferenceSettings(
       long seed,
-      SamplerSettings tactics,
+      SamplerSettings samplerSettings,
       PlacementStrategy placement,
       int rounds,
       long sliceMentions,
       long taskBytes) {
-    this(seed, tactics, placement, rounds, sliceMentions, Integer.MAX_VALUE, taskBytes);
+    this(seed, samplerSettings, placement, rounds, sliceMentions, Integer.MAX_VALUE, taskBytes);
   }
 
   /** Who owns what. Anything but {@link #EDGES} is a baseline, and keeps no key index. */
@@ -85,26 +85,26 @@ public record InferenceSettings(
 
   public InferenceSettings withFullMentions(long fullMentions) {
     return new InferenceSettings(
-        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 
   public InferenceSettings withSliceMentions(long sliceMentions) {
     return new InferenceSettings(
-        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 
   public InferenceSettings withTaskBytes(long taskBytes) {
     return new InferenceSettings(
-        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 
-  public InferenceSettings withTactics(SamplerSettings tactics) {
+  public InferenceSettings withSamplerSettings(SamplerSettings samplerSettings) {
     return new InferenceSettings(
-        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 
   public InferenceSettings withSeed(long seed) {
     return new InferenceSettings(
-        seed, tactics, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
   }
 }

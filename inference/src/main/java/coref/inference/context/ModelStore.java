@@ -12,7 +12,7 @@ public interface ModelStore extends Serializable {
   Model load(String address);
 
   /** Whether this epoch has room for the tables of a second model, beside those in use. */
-  default RefitDiskSpace roomForRefit() {
+  default RefitDiskSpace diskSpaceForRefit() {
     return RefitDiskSpace.ENOUGH;
   }
 
@@ -20,7 +20,7 @@ public interface ModelStore extends Serializable {
    * Whether the tables may be switched before this search. Not after an earlier pass of the epoch:
    * new tables would forget which entities its mentions had in the last snapshot.
    */
-  default boolean mayRefitAtOnce() {
+  default boolean mayRefitImmediately() {
     return true;
   }
 }

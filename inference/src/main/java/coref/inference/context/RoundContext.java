@@ -21,7 +21,7 @@ public record RoundContext(
   /** How entities use the key index. */
   public enum BlockingMode {
     /** It lists every entity, and those that change look for candidates. */
-    LISTING,
+    INDEXING,
     /** It is only read, by new mentions that look for old entities to join. */
     ATTACHING,
     /** It lists every entity, and none looks: a refit is filling tables that nobody reads yet. */

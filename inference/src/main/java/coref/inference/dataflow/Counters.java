@@ -12,7 +12,7 @@ public final class Counters implements Serializable {
   private static final long serialVersionUID = 1L;
 
   private final TreeMap<String, Long> sums = new TreeMap<>();
-  private final ArrayList<byte[]> notes = new ArrayList<>();
+  private final ArrayList<byte[]> payloads = new ArrayList<>();
 
   public void add(String name, long amount) {
     sums.merge(name, amount, Long::sum);
@@ -21,12 +21,12 @@ public final class Counters implements Serializable {
   /** Adds another shard's tally. Shards are added in their order, and each exactly once. */
   public void add(Counters other) {
     other.sums.forEach(this::add);
-    notes.addAll(other.notes);
+    payloads.addAll(other.payloads);
   }
 
   /** Leaves a note, whose size may not grow with the corpus or the day. */
-  public void note(byte[] note) {
-    notes.add(note);
+  public void addPayload(byte[] note) {
+    payloads.add(note);
   }
 
   public long get(String name) {
@@ -37,7 +37,7 @@ public final class Counters implements Serializable {
     return Collections.unmodifiableMap(sums);
   }
 
-  public List<byte[]> notes() {
-    return Collections.unmodifiableList(notes);
+  public List<byte[]> payloads() {
+    return Collections.unmodifiableList(payloads);
   }
 }

@@ -66,7 +66,7 @@ public final class Exchange {
   /**
    * Begins a message about a key, to the shard that holds it. Finish it before beginning another.
    */
-  public ByteWriter post(int channel, long key) {
+  public ByteWriter send(int channel, long key) {
     flush();
     draftChannel = channel;
     draftKey = key;
@@ -74,7 +74,7 @@ public final class Exchange {
   }
 
   /** Reads the messages on the channel one by one, in the order of their senders. */
-  public void each(int channel, MessageReader reader) {
+  public void forEach(int channel, MessageReader reader) {
     for (Packet packet : received) {
       if (packet.channel() == channel) {
         for (ByteReader in = new ByteReader(packet.bytes()); in.hasMore(); ) {
@@ -96,10 +96,10 @@ public final class Exchange {
    * Visits the messages on the channel by ascending key, which is the order in which rows are
    * cheapest to read. A message is decoded only when its turn comes.
    */
-  public <T> void byKey(int channel, Function<ByteReader, T> decoder, Visitor<T> visitor) {
+  public <T> void forEachKey(int channel, Function<ByteReader, T> decoder, Visitor<T> visitor) {
     List<ByteReader> readers = new ArrayList<>();
     MessageSorter places = new MessageSorter();
-    each(
+    forEach(
         channel,
         (key, in) -> {
           if (readers.isEmpty() || readers.get(readers.size() - 1) != in) {
@@ -117,7 +117,7 @@ public final class Exchange {
       List<T> group = new ArrayList<>(2);
       long decoded = 0;
       for (; next < places.size() && places.key(next) == key; next++) {
-        long place = places.place(next);
+        long place = places.offset(next);
         ByteReader in = readers.get((int) (place >>> Integer.SIZE)).seek((int) place);
         group.add(decoder.apply(in));
         long bytes = (long) EXPANSION * (in.position() - (int) place);
@@ -137,7 +137,7 @@ public final class Exchange {
   private int prefetch(List<ByteReader> readers, MessageSorter places, int from) {
     int to = Math.min(places.size(), from + PREFETCHED);
     for (int i = from; i < to; i++) {
-      long place = places.place(i);
+      long place = places.offset(i);
       // The byte before a message is its length, so there is one even if the message is empty.
       touched += readers.get((int) (place >>> Integer.SIZE)).byteAt((int) place - 1);
     }

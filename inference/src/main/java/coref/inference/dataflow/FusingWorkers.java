@@ -36,10 +36,10 @@ public final class FusingWorkers implements Workers {
 
   /** The same, for a round: the stage's tally is also added to the round's. */
   public Counters run(Stage stage, Counters round) {
-    Counters tally = run(stage);
-    round.add(tally);
+    Counters counters = run(stage);
+    round.add(counters);
     accounts.set(accounts.size() - 1, round);
-    return tally;
+    return counters;
   }
 
   /** The stages that ran for a round, by their places among all that the workers ran. */

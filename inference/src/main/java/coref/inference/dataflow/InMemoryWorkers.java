@@ -85,12 +85,12 @@ public final class InMemoryWorkers implements BatchWorkers, AutoCloseable {
     }
 
     Counters run(Stage stage) {
-      Exchange mail = new Exchange(index, sharding, received);
+      Exchange exchange = new Exchange(index, sharding, received);
       received.clear();
-      Counters tally = new Counters();
-      stage.run(this, mail, tally);
-      sent = mail.close();
-      return tally;
+      Counters counters = new Counters();
+      stage.run(this, exchange, counters);
+      sent = exchange.close();
+      return counters;
     }
 
     @Override

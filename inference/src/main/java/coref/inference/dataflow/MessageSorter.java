@@ -7,20 +7,20 @@ final class MessageSorter {
   /** Few enough buckets that their ends stay in the processor's cache. */
   private static final int BUCKET_BITS = 11;
 
-  private static final int FEW = 24;
+  private static final int INSERTION_SORT_THRESHOLD = 24;
 
   private long[] keys = new long[16];
-  private long[] places = new long[16];
+  private long[] offsets = new long[16];
   private int size;
 
   /** Places have to be added in ascending order. */
   void add(long key, long place) {
     if (size == keys.length) {
       keys = LongArrays.grow(keys, size + 1);
-      places = LongArrays.grow(places, size + 1);
+      offsets = LongArrays.grow(offsets, size + 1);
     }
     keys[size] = key;
-    places[size++] = place;
+    offsets[size++] = place;
   }
 
   int size() {
@@ -31,8 +31,8 @@ final class MessageSorter {
     return keys[index];
   }
 
-  long place(int index) {
-    return places[index];
+  long offset(int index) {
+    return offsets[index];
   }
 
   void sort() {
@@ -41,7 +41,7 @@ final class MessageSorter {
 
   /** Keys are hashes, so dealing them by their first bits that differ sorts them in two passes. */
   private void sort(int from, int to, long[] spareKeys, long[] sparePlaces) {
-    if (to - from <= FEW) {
+    if (to - from <= INSERTION_SORT_THRESHOLD) {
       insertionSort(from, to);
       return;
     }
@@ -66,10 +66,10 @@ final class MessageSorter {
     for (int i = from; i < to; i++) {
       int at = next[(int) ((keys[i] - least) >>> shift)]++;
       spareKeys[at] = keys[i];
-      sparePlaces[at] = places[i];
+      sparePlaces[at] = offsets[i];
     }
     System.arraycopy(spareKeys, from, keys, from, to - from);
-    System.arraycopy(sparePlaces, from, places, from, to - from);
+    System.arraycopy(sparePlaces, from, offsets, from, to - from);
     for (int bucket = 0, start = from; bucket < next.length - 1; start = next[bucket++]) {
       sort(start, next[bucket], spareKeys, sparePlaces);
     }
@@ -78,14 +78,14 @@ final class MessageSorter {
   private void insertionSort(int from, int to) {
     for (int i = from + 1; i < to; i++) {
       long key = keys[i];
-      long place = places[i];
+      long place = offsets[i];
       int at = i;
       for (; at > from && keys[at - 1] > key; at--) {
         keys[at] = keys[at - 1];
-        places[at] = places[at - 1];
+        offsets[at] = offsets[at - 1];
       }
       keys[at] = key;
-      places[at] = place;
+      offsets[at] = place;
     }
   }
 

@@ -10,10 +10,10 @@ import java.util.List;
  */
 final class PackedRows {
   private static final int OFFSET_BITS = 18;
-  private static final int LARGEST_CHUNK = 1 << OFFSET_BITS;
+  private static final int MAX_CHUNK_BYTES = 1 << OFFSET_BITS;
 
   /** A place is a chunk, an offset, and the length plus one, or 0 if the row is the whole chunk. */
-  private final SortedRowIndex places = new SortedRowIndex();
+  private final SortedRowIndex locations = new SortedRowIndex();
 
   private List<byte[]> chunks = new ArrayList<>();
   private int open = -1;
@@ -22,30 +22,30 @@ final class PackedRows {
   private long dead;
 
   byte[] get(long key) {
-    long place = places.get(key);
+    long place = locations.get(key);
     return place < 0 ? null : read(chunks, place);
   }
 
   void put(long key, byte[] row) {
-    release(places.put(key, append(row)));
+    release(locations.put(key, append(row)));
   }
 
   void delete(long key) {
-    release(places.put(key, SortedRowIndex.NONE));
+    release(locations.put(key, SortedRowIndex.NONE));
   }
 
   void scan(long first, long last, RowReader.Visitor visitor) {
-    places.scan(first, last, (key, place) -> visitor.visit(key, read(chunks, place)));
+    locations.scan(first, last, (key, place) -> visitor.visit(key, read(chunks, place)));
   }
 
   private long append(byte[] row) {
     written += row.length;
-    if (row.length >= LARGEST_CHUNK / 8) {
+    if (row.length >= MAX_CHUNK_BYTES / 8) {
       chunks.add(row);
       return (long) (chunks.size() - 1) << (2 * OFFSET_BITS);
     }
     if (open < 0 || used + row.length >= chunks.get(open).length) {
-      chunks.add(new byte[(int) Math.min(LARGEST_CHUNK, row.length + 256 + written / 8)]);
+      chunks.add(new byte[(int) Math.min(MAX_CHUNK_BYTES, row.length + 256 + written / 8)]);
       open = chunks.size() - 1;
       used = 0;
     }
@@ -56,8 +56,8 @@ final class PackedRows {
 
   private static byte[] read(List<byte[]> chunks, long place) {
     byte[] chunk = chunks.get((int) (place >> (2 * OFFSET_BITS)));
-    int offset = (int) (place >> OFFSET_BITS) & (LARGEST_CHUNK - 1);
-    int length = ((int) place & (LARGEST_CHUNK - 1)) - 1;
+    int offset = (int) (place >> OFFSET_BITS) & (MAX_CHUNK_BYTES - 1);
+    int length = ((int) place & (MAX_CHUNK_BYTES - 1)) - 1;
     return length < 0 ? chunk : Arrays.copyOfRange(chunk, offset, offset + length);
   }
 
@@ -66,15 +66,15 @@ final class PackedRows {
     if (place < 0) {
       return;
     }
-    int length = ((int) place & (LARGEST_CHUNK - 1)) - 1;
+    int length = ((int) place & (MAX_CHUNK_BYTES - 1)) - 1;
     dead += length < 0 ? read(chunks, place).length : length;
-    if (2 * dead > written + places.size()) {
+    if (2 * dead > written + locations.size()) {
       List<byte[]> old = chunks;
       chunks = new ArrayList<>();
       open = -1;
       written = 0;
       dead = 0;
-      places.replaceAll(kept -> append(read(old, kept)));
+      locations.replaceAll(kept -> append(read(old, kept)));
     }
   }
 }

@@ -32,7 +32,7 @@ public record Sharding(int shards) implements Serializable {
   }
 
   /** The key for a hash, in the bucket of {@code neighbour} and so always on its shard. */
-  public static long beside(long neighbour, long hash) {
+  public static long colocatedKey(long neighbour, long hash) {
     return (neighbour & ~LOW) | (hash & LOW);
   }
 

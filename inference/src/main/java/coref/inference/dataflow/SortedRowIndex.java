@@ -14,9 +14,9 @@ final class SortedRowIndex {
   static final long NONE = -1;
 
   private long[] keys = new long[8];
-  private long[] places = new long[8];
+  private long[] locations = new long[8];
   private int size;
-  private final Long2LongOpenHashMap strays = new Long2LongOpenHashMap(0);
+  private final Long2LongOpenHashMap unsorted = new Long2LongOpenHashMap(0);
 
   /** Where the last search ended. Only a hint. */
   private int cursor;
@@ -27,17 +27,19 @@ final class SortedRowIndex {
   }
 
   SortedRowIndex() {
-    strays.defaultReturnValue(NONE);
+    unsorted.defaultReturnValue(NONE);
   }
 
   /** How many keys, with some that have no place any more. */
   int size() {
-    return size + strays.size();
+    return size + unsorted.size();
   }
 
   long get(long key) {
     int at = ceiling(key);
-    return at < size && keys[at] == key ? places[at] : strays.isEmpty() ? NONE : strays.get(key);
+    return at < size && keys[at] == key
+        ? locations[at]
+        : unsorted.isEmpty() ? NONE : unsorted.get(key);
   }
 
   /** Returns the former place. Either may be {@link #NONE}. */
@@ -46,32 +48,32 @@ final class SortedRowIndex {
     if (at == size) {
       reserve(1);
       keys[size] = key;
-      places[size++] = NONE;
+      locations[size++] = NONE;
     } else if (keys[at] != key) {
-      long former = strays.put(key, place);
-      if (strays.size() > 256 + size / 2) {
-        takeInStrays();
+      long former = unsorted.put(key, place);
+      if (unsorted.size() > 256 + size / 2) {
+        mergeUnsorted();
       }
       return former;
     }
-    long former = places[at];
-    places[at] = place;
+    long former = locations[at];
+    locations[at] = place;
     return former;
   }
 
   void scan(long first, long last, Visitor visitor) {
-    takeInStrays();
+    mergeUnsorted();
     for (int at = ceiling(first); at < size && keys[at] <= last; at++) {
-      if (places[at] != NONE && !visitor.visit(keys[at], places[at])) {
+      if (locations[at] != NONE && !visitor.visit(keys[at], locations[at])) {
         return;
       }
     }
   }
 
   void replaceAll(LongUnaryOperator newPlace) {
-    takeInStrays();
+    mergeUnsorted();
     for (int at = 0; at < size; at++) {
-      places[at] = places[at] == NONE ? NONE : newPlace.applyAsLong(places[at]);
+      locations[at] = locations[at] == NONE ? NONE : newPlace.applyAsLong(locations[at]);
     }
   }
 
@@ -103,30 +105,30 @@ final class SortedRowIndex {
   }
 
   /** Merges from the highest down. Every stray is below the last of the sorted keys. */
-  private void takeInStrays() {
-    if (strays.isEmpty()) {
+  private void mergeUnsorted() {
+    if (unsorted.isEmpty()) {
       return;
     }
-    long[] more = strays.keySet().toLongArray();
+    long[] more = unsorted.keySet().toLongArray();
     LongArrays.radixSort(more);
     reserve(more.length);
     for (int next = more.length - 1, from = size - 1; next >= 0; next--) {
       for (; from >= 0 && keys[from] > more[next]; from--) {
         keys[from + next + 1] = keys[from];
-        places[from + next + 1] = places[from];
+        locations[from + next + 1] = locations[from];
       }
       keys[from + next + 1] = more[next];
-      places[from + next + 1] = strays.get(more[next]);
+      locations[from + next + 1] = unsorted.get(more[next]);
     }
     size += more.length;
-    strays.clear();
-    strays.trim();
+    unsorted.clear();
+    unsorted.trim();
   }
 
   private void reserve(int more) {
     if (size + more > keys.length) {
       keys = Arrays.copyOf(keys, size + Math.max(more, size / 2));
-      places = Arrays.copyOf(places, keys.length);
+      locations = Arrays.copyOf(locations, keys.length);
     }
   }
 }

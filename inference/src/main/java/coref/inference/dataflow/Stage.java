@@ -7,7 +7,7 @@ import java.io.Serializable;
  * own fields, the shard's rows and the incoming messages, so it may be run again or twice at once.
  */
 public interface Stage extends Serializable {
-  void run(Shard shard, Exchange mail, Counters tally);
+  void run(Shard shard, Exchange exchange, Counters counters);
 
   /** What reports call it. */
   default String name() {
@@ -22,9 +22,9 @@ public interface Stage extends Serializable {
   /** Two stages in one task. Both read the same messages, and add to the same. */
   record FusedStage(Stage first, Stage second) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      first.run(shard, mail, tally);
-      second.run(shard, mail, tally);
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      first.run(shard, exchange, counters);
+      second.run(shard, exchange, counters);
     }
 
     @Override

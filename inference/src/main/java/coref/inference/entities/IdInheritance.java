@@ -49,7 +49,7 @@ public final class IdInheritance {
     /** Null if an earlier round has retired the id. */
     final StoredEntity entity;
 
-    int heir = -1;
+    int successor = -1;
     long published;
     long size;
 
@@ -71,16 +71,16 @@ public final class IdInheritance {
     List<MovedMentions> earlier = new ArrayList<>(0);
     for (StoredEntity entity : before) {
       largest.put(entity.id(), new IdClaim(entity.id(), entity));
-      earlier.addAll(entity.transfers());
+      earlier.addAll(entity.movedMentions());
     }
-    for (MovedMentions transfer : earlier) {
-      if (transfer.holdsId()) {
-        largest.put(transfer.from(), new IdClaim(transfer.from(), null));
+    for (MovedMentions moved : earlier) {
+      if (moved.holdsId()) {
+        largest.put(moved.from(), new IdClaim(moved.from(), null));
       }
     }
     Long2ObjectMap<List<MovedMentions>> byPlace = byHandleOrPage(earlier, after);
     for (int heir = 0; heir < after.size(); heir++) {
-      List<MoveUnit> parts = after.get(heir).parts();
+      List<MoveUnit> parts = after.get(heir).units();
       origins.add(originsOf(parts, byPlace));
       for (IdClaim claim : claimsOn(heir, parts)) {
         if (STRONGEST_FIRST.compare(claim, largest.get(claim.id)) < 0) {
@@ -91,11 +91,12 @@ public final class IdInheritance {
     List<IdClaim> claims = new ArrayList<>(largest.values());
     claims.sort(STRONGEST_FIRST);
     for (IdClaim claim : claims) {
-      if (claim.heir >= 0 && winners[claim.heir] == null) {
-        winners[claim.heir] = claim;
+      if (claim.successor >= 0 && winners[claim.successor] == null) {
+        winners[claim.successor] = claim;
       } else if (claim.entity != null) {
         retired.add(
-            new RetiredId(claim.entity, claim.heir < 0 ? EntityIds.NONE : winners[claim.heir].id));
+            new RetiredId(
+                claim.entity, claim.successor < 0 ? EntityIds.NONE : winners[claim.successor].id));
       }
     }
   }
@@ -108,11 +109,11 @@ public final class IdInheritance {
       return byPlace;
     }
     LongSet single = new LongOpenHashSet();
-    after.forEach(heir -> heir.parts().forEach(part -> single.add(part.handle())));
+    after.forEach(heir -> heir.units().forEach(unit -> single.add(unit.handle())));
     single.remove(EntityIds.NONE);
-    for (MovedMentions transfer : transfers) {
-      long place = single.contains(transfer.handle()) ? transfer.handle() : transfer.page();
-      byPlace.computeIfAbsent(place, (long absent) -> new ArrayList<>(1)).add(transfer);
+    for (MovedMentions moved : transfers) {
+      long place = single.contains(moved.handle()) ? moved.handle() : moved.page();
+      byPlace.computeIfAbsent(place, (long absent) -> new ArrayList<>(1)).add(moved);
     }
     return byPlace;
   }
@@ -120,26 +121,26 @@ public final class IdInheritance {
   private List<MovedMentions> originsOf(
       List<MoveUnit> parts, Long2ObjectMap<List<MovedMentions>> byPlace) {
     List<MovedMentions> found = new ArrayList<>(parts.size());
-    for (MoveUnit part : parts) {
+    for (MoveUnit unit : parts) {
       int first = found.size();
-      if (!part.isSealed()) {
-        for (MovedMentions moved : byPlace.getOrDefault(part.handle(), List.of())) {
-          found.add(new MovedMentions(moved.from(), part.handle(), EntityIds.NONE, 1, false));
+      if (!unit.isCollapsed()) {
+        for (MovedMentions moved : byPlace.getOrDefault(unit.handle(), List.of())) {
+          found.add(new MovedMentions(moved.from(), unit.handle(), EntityIds.NONE, 1, false));
         }
       }
-      for (MemberPage page : part.pages()) {
+      for (MemberPage page : unit.pages()) {
         for (MovedMentions moved : byPlace.getOrDefault(page.id(), List.of())) {
           found.add(
               new MovedMentions(moved.from(), moved.handle(), page.id(), moved.mentions(), false));
         }
       }
-      long unmoved = part.size() - part.fresh();
+      long unmoved = unit.size() - unit.unpublished();
       for (int i = first; i < found.size(); i++) {
         unmoved -= found.get(i).mentions();
       }
-      if (unmoved > 0 && part.entity() != EntityIds.NONE) {
-        long page = part.isSealed() ? part.pages().get(0).id() : EntityIds.NONE;
-        found.add(new MovedMentions(part.entity(), part.handle(), page, unmoved, false));
+      if (unmoved > 0 && unit.entity() != EntityIds.NONE) {
+        long page = unit.isCollapsed() ? unit.pages().get(0).id() : EntityIds.NONE;
+        found.add(new MovedMentions(unit.entity(), unit.handle(), page, unmoved, false));
       }
     }
     return found;
@@ -147,10 +148,10 @@ public final class IdInheritance {
 
   private Iterable<IdClaim> claimsOn(int heir, List<MoveUnit> parts) {
     Long2ObjectMap<IdClaim> claims = new Long2ObjectOpenHashMap<>(2);
-    for (MoveUnit part : parts) {
+    for (MoveUnit unit : parts) {
       // A new mention has no id to claim, nor has one whose entity is recorded separately.
-      if (largest.containsKey(part.entity())) {
-        claimOf(part.entity(), heir, claims).size += part.size();
+      if (largest.containsKey(unit.entity())) {
+        claimOf(unit.entity(), heir, claims).size += unit.size();
       }
     }
     for (MovedMentions origin : origins.get(heir)) {
@@ -164,12 +165,12 @@ public final class IdInheritance {
   private IdClaim claimOf(long id, int heir, Long2ObjectMap<IdClaim> claims) {
     IdClaim claim =
         claims.computeIfAbsent(id, (long absent) -> new IdClaim(id, largest.get(id).entity));
-    claim.heir = heir;
+    claim.successor = heir;
     return claim;
   }
 
   /** The entity whose id this one inherits, or null if it needs a {@link #revived} or new id. */
-  public StoredEntity forebear(int heir) {
+  public StoredEntity predecessor(int heir) {
     return winners[heir] == null ? null : winners[heir].entity;
   }
 
@@ -181,7 +182,7 @@ public final class IdInheritance {
   }
 
   /** What the entity's row has to list. The caller may change the list. */
-  public List<MovedMentions> transfers(int heir) {
+  public List<MovedMentions> movedMentions(int heir) {
     List<MovedMentions> transfers = new ArrayList<>(0);
     if (origins.isEmpty()) {
       return transfers;
@@ -192,7 +193,7 @@ public final class IdInheritance {
       if (winners[heir] == null || from != winners[heir].id) {
         IdClaim claim = largest.get(from);
         boolean holdsId =
-            claim != null && claim.heir == heir && claim.isPublished() && held.add(from);
+            claim != null && claim.successor == heir && claim.isPublished() && held.add(from);
         transfers.add(
             new MovedMentions(from, origin.handle(), origin.page(), origin.mentions(), holdsId));
       }
@@ -202,14 +203,14 @@ public final class IdInheritance {
 
   /** Whether the entity's row names other retired ids than its forebear's does. */
   public boolean holdsOtherIds(int heir) {
-    return !heldIn(transfers(heir)).equals(heldIn(forebear(heir).transfers()));
+    return !heldIn(movedMentions(heir)).equals(heldIn(predecessor(heir).movedMentions()));
   }
 
   private static LongSet heldIn(List<MovedMentions> transfers) {
     LongSet ids = new LongOpenHashSet(0);
-    for (MovedMentions transfer : transfers) {
-      if (transfer.holdsId()) {
-        ids.add(transfer.from());
+    for (MovedMentions moved : transfers) {
+      if (moved.holdsId()) {
+        ids.add(moved.from());
       }
     }
     return ids;

@@ -19,7 +19,7 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  */
 public record MovedMentions(long from, long handle, long page, long mentions, boolean holdsId) {
   /** The same once these handles are sealed, and listed on that page. */
-  public MovedMentions afterSealing(LongSet handles, long onPage) {
+  public MovedMentions afterCollapsing(LongSet handles, long onPage) {
     return page == EntityIds.NONE && handles.contains(handle)
         ? new MovedMentions(from, handle, onPage, mentions, holdsId)
         : this;

@@ -38,7 +38,7 @@ public final class StoredEntity {
   private static final int SUMMED_FROM = 3;
 
   private static final int PUBLISHED = 1;
-  private static final int HAS_TRANSFERS = 2;
+  private static final int HAS_MOVED_MENTIONS = 2;
   private static final int FLAGS = 2;
 
   private static final byte[] LEFT_OUT = new byte[0];
@@ -49,11 +49,11 @@ public final class StoredEntity {
   private final long stamp;
   private final boolean current;
   private final boolean published;
-  private final List<MovedMentions> transfers = new ArrayList<>(0);
+  private final List<MovedMentions> movedMentions = new ArrayList<>(0);
   private final byte[] sum;
   private final ByteReader rest;
   private Summary summary;
-  private List<MoveUnit> parts;
+  private List<MoveUnit> units;
 
   /** The packed summaries of all the parts but the one that was left out. */
   private final List<byte[]> others = new ArrayList<>(0);
@@ -66,8 +66,8 @@ public final class StoredEntity {
     stamp = rest.varint();
     current = stamp >> FLAGS == epoch;
     published = !current || (stamp & PUBLISHED) != 0;
-    for (int left = (stamp & HAS_TRANSFERS) == 0 ? 0 : rest.count(); left > 0; left--) {
-      transfers.add(MovedMentions.readFrom(rest));
+    for (int left = (stamp & HAS_MOVED_MENTIONS) == 0 ? 0 : rest.count(); left > 0; left--) {
+      movedMentions.add(MovedMentions.readFrom(rest));
     }
     sum = rest.bytes();
   }
@@ -90,16 +90,18 @@ public final class StoredEntity {
     List<MoveUnit> mentions = new ArrayList<>(parts.size());
     List<MoveUnit> sealed = new ArrayList<>(0);
     List<MemberPage> pages = new ArrayList<>(0);
-    for (MoveUnit part : parts) {
-      (part.isSealed() ? sealed : mentions).add(part);
-      pages.addAll(part.pages());
+    for (MoveUnit unit : parts) {
+      (unit.isCollapsed() ? sealed : mentions).add(unit);
+      pages.addAll(unit.pages());
     }
     long[] handles = new long[mentions.size()];
     Arrays.setAll(handles, i -> mentions.get(i).handle());
     ByteWriter out = new ByteWriter();
     new EntityMembers(handles, pages).writeTo(out);
     out.varint(
-        epoch << FLAGS | (published ? PUBLISHED : 0) | (transfers.isEmpty() ? 0 : HAS_TRANSFERS));
+        epoch << FLAGS
+            | (published ? PUBLISHED : 0)
+            | (transfers.isEmpty() ? 0 : HAS_MOVED_MENTIONS));
     if (!transfers.isEmpty()) {
       out.varint(transfers.size());
       transfers.forEach(one -> one.writeTo(out));
@@ -107,21 +109,21 @@ public final class StoredEntity {
     boolean summed = !sealed.isEmpty() || parts.size() >= SUMMED_FROM;
     out.bytes(summed ? MoveUnit.pack(sum) : LEFT_OUT);
     ByteWriter packed = new ByteWriter();
-    for (MoveUnit part : mentions) {
-      out.varint(part.fresh());
+    for (MoveUnit unit : mentions) {
+      out.varint(unit.unpublished());
       if (summed) {
-        sum.writePart(part.summary(), packed.clear());
+        sum.writeSubset(unit.summary(), packed.clear());
         out.bytes(packed);
       } else {
-        out.bytes(part.packed());
+        out.bytes(unit.packed());
       }
     }
     MoveUnit largest = sealed.stream().max(Comparator.comparingLong(MoveUnit::size)).orElse(null);
-    for (MoveUnit part : sealed) {
-      out.varint(part.pages().size()).varint(part.fresh()).keys(part.keys());
+    for (MoveUnit unit : sealed) {
+      out.varint(unit.pages().size()).varint(unit.unpublished()).keys(unit.keys());
       packed.clear();
-      if (part != largest) {
-        sum.writePart(part.summary(), packed);
+      if (unit != largest) {
+        sum.writeSubset(unit.summary(), packed);
       }
       out.bytes(packed);
     }
@@ -138,7 +140,7 @@ public final class StoredEntity {
     long[] handles = EntityMembers.readHandles(row);
     EntityMembers.forEachPage(row, page -> {});
     long stamp = row.varint();
-    for (long left = (stamp & HAS_TRANSFERS) == 0 ? 0 : row.varint(); left > 0; left--) {
+    for (long left = (stamp & HAS_MOVED_MENTIONS) == 0 ? 0 : row.varint(); left > 0; left--) {
       var unused = MovedMentions.readFrom(row);
     }
     long sumBytes = row.varint();
@@ -147,7 +149,7 @@ public final class StoredEntity {
     }
     ByteWriter out = new ByteWriter();
     new EntityMembers(sumBytes == 0 ? handles : new long[0], List.of()).writeTo(out);
-    row.copy((int) sumBytes, out.varint(stamp & ~HAS_TRANSFERS).varint(sumBytes));
+    row.copy((int) sumBytes, out.varint(stamp & ~HAS_MOVED_MENTIONS).varint(sumBytes));
     if (sumBytes == 0) {
       row.copyRest(out); // Fewer than SUMMED_FROM mentions.
     }
@@ -164,8 +166,8 @@ public final class StoredEntity {
   }
 
   /** Its mentions that the last snapshot had in other entities. */
-  public List<MovedMentions> transfers() {
-    return current ? transfers : List.of();
+  public List<MovedMentions> movedMentions() {
+    return current ? movedMentions : List.of();
   }
 
   public long size() {
@@ -175,41 +177,41 @@ public final class StoredEntity {
   /** The summary of all its mentions, for reading only. */
   public Summary summary() {
     if (summary == null) {
-      summary = sum.length == 0 ? whole().summary() : unpack(sum);
+      summary = sum.length == 0 ? unpacked().summary() : unpack(sum);
     }
     return summary;
   }
 
   /** The summary of all its mentions, which the caller may change. */
-  public Summary ownSum() {
+  public Summary mutableSummary() {
     Summary own = model.empty();
     own.add(summary());
     return own;
   }
 
   /** Its parts, with a sum of the caller's own. */
-  public UnpackedEntity whole() {
+  public UnpackedEntity unpacked() {
     return sum.length == 0
-        ? UnpackedEntity.of(parts(), model)
-        : new UnpackedEntity(parts(), ownSum(), false);
+        ? UnpackedEntity.of(units(), model)
+        : new UnpackedEntity(units(), mutableSummary(), false);
   }
 
-  public List<MoveUnit> parts() {
-    if (parts == null) {
-      parts = new ArrayList<>(members.handles().length);
+  public List<MoveUnit> units() {
+    if (units == null) {
+      units = new ArrayList<>(members.handles().length);
       for (long handle : members.handles()) {
-        parts.add(readPart(handle, List.of()));
+        units.add(readUnit(handle, List.of()));
       }
       for (int page = 0; rest.hasMore(); ) {
         List<MemberPage> pages = members.pages().subList(page, page + rest.count());
         page += pages.size();
-        parts.add(readPart(EntityIds.NONE, pages));
+        units.add(readUnit(EntityIds.NONE, pages));
       }
     }
-    return parts;
+    return units;
   }
 
-  private MoveUnit readPart(long handle, List<MemberPage> pages) {
+  private MoveUnit readUnit(long handle, List<MemberPage> pages) {
     long fresh = rest.varint() * (current ? 1 : 0);
     long[] keys = handle == EntityIds.NONE ? rest.keys() : null;
     byte[] packed = rest.bytes();
@@ -220,17 +222,17 @@ public final class StoredEntity {
       return new MoveUnit(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
     }
     others.add(packed);
-    return new MoveUnit(id, handle, pages, fresh, keys, null, () -> unpackPart(packed));
+    return new MoveUnit(id, handle, pages, fresh, keys, null, () -> unpackUnit(packed));
   }
 
   private Summary sumLessTheOthers() {
-    Summary largest = ownSum();
-    others.forEach(packed -> largest.remove(unpackPart(packed)));
+    Summary largest = mutableSummary();
+    others.forEach(packed -> largest.remove(unpackUnit(packed)));
     return largest;
   }
 
-  private Summary unpackPart(byte[] packed) {
-    return summary().readPart(new ByteReader(packed));
+  private Summary unpackUnit(byte[] packed) {
+    return summary().readSubset(new ByteReader(packed));
   }
 
   private Summary unpack(byte[] packed) {

@@ -15,10 +15,10 @@ import java.util.SplittableRandom;
  * move and its reverse see the same candidates. A block of any size costs the same.
  */
 public final class CandidateSampler {
-  private static final int WHOLE_BLOCK = 6;
+  private static final int MAX_EXHAUSTIVE_BLOCK = 6;
   private static final int DRAWS = 3;
-  private static final int KEPT = 6;
-  private static final int MOST_BLOCKS = 32;
+  private static final int MAX_CANDIDATES = 6;
+  private static final int MAX_BLOCKS = 32;
 
   private final OwnedEntities entities;
   private final LocalBlockingIndex index;
@@ -27,7 +27,7 @@ public final class CandidateSampler {
   private final List<OwnedEntity> found = new ArrayList<>();
   private final int[] excluded;
   private int draw;
-  private int ballot;
+  private int voteRound;
 
   public CandidateSampler(
       OwnedEntities entities, LocalBlockingIndex index, SplittableRandom random, boolean informed) {
@@ -35,27 +35,27 @@ public final class CandidateSampler {
     this.index = index;
     this.random = random;
     this.informed = informed;
-    this.excluded = new int[entities.parts()];
+    this.excluded = new int[entities.units()];
   }
 
   /** Where the moving parts could go, by the blocks of {@code part}. Valid until the next call. */
-  List<OwnedEntity> of(int part, IntList moving) {
+  List<OwnedEntity> candidatesFor(int part, IntList moving) {
     begin();
     for (int i = 0; i < moving.size(); i++) {
       excluded[moving.getInt(i)] = draw;
     }
-    poll(part);
+    sampleBlocks(part);
     return best();
   }
 
   /** The entities of the parts that come just before this one in its blocks. */
-  public List<OwnedEntity> before(int part) {
+  public List<OwnedEntity> precedingCandidates(int part) {
     begin();
     int[] blocks = index.blocksOf(part);
-    for (int i = 0; i < Math.min(blocks.length, MOST_BLOCKS); i++) {
+    for (int i = 0; i < Math.min(blocks.length, MAX_BLOCKS); i++) {
       int[] members = index.members(blocks[i]);
       int place = Arrays.binarySearch(members, part);
-      ballot++;
+      voteRound++;
       for (int j = 1; j <= Math.min(place, DRAWS); j++) {
         vote(members[place - j], weight(members));
       }
@@ -64,19 +64,19 @@ public final class CandidateSampler {
   }
 
   /** The other entities that this one could merge with, by the blocks of a few of its parts. */
-  List<OwnedEntity> of(OwnedEntity entity) {
+  List<OwnedEntity> candidatesFor(OwnedEntity entity) {
     begin();
-    int size = entity.parts.size();
-    int polled = Math.min(size, KEPT + size / 16);
+    int size = entity.units.size();
+    int polled = Math.min(size, MAX_CANDIDATES + size / 16);
     for (int i = 0; i < polled; i++) {
-      poll(entity.parts.getInt(polled == size ? i : random.nextInt(size)));
+      sampleBlocks(entity.units.getInt(polled == size ? i : random.nextInt(size)));
     }
     found.remove(entity);
     return best();
   }
 
   /** A part that shares a key with this one, or the part itself. */
-  int neighbour(int part) {
+  int randomBlockNeighbour(int part) {
     int[] blocks = index.blocksOf(part);
     if (blocks.length == 0) {
       return part;
@@ -90,19 +90,19 @@ public final class CandidateSampler {
     draw++;
   }
 
-  private void poll(int part) {
+  private void sampleBlocks(int part) {
     if (!informed) {
-      ballot++;
-      vote(random.nextInt(entities.parts()), 1);
+      voteRound++;
+      vote(random.nextInt(entities.units()), 1);
       return;
     }
     int[] blocks = index.blocksOf(part);
-    for (int i = 0; i < Math.min(blocks.length, MOST_BLOCKS); i++) {
-      int block = blocks[blocks.length <= MOST_BLOCKS ? i : random.nextInt(blocks.length)];
+    for (int i = 0; i < Math.min(blocks.length, MAX_BLOCKS); i++) {
+      int block = blocks[blocks.length <= MAX_BLOCKS ? i : random.nextInt(blocks.length)];
       int[] members = index.members(block);
       float weight = weight(members);
-      ballot++;
-      boolean all = members.length <= WHOLE_BLOCK;
+      voteRound++;
+      boolean all = members.length <= MAX_EXHAUSTIVE_BLOCK;
       for (int j = 0; j < (all ? members.length : DRAWS); j++) {
         vote(members[all ? j : random.nextInt(members.length)], weight);
       }
@@ -115,7 +115,7 @@ public final class CandidateSampler {
 
   private void vote(int part, float weight) {
     OwnedEntity entity = entities.entityOf(part);
-    if (excluded[part] == draw || entity.votedIn == ballot) {
+    if (excluded[part] == draw || entity.votedIn == voteRound) {
       return;
     }
     if (entity.drawn != draw) {
@@ -123,14 +123,14 @@ public final class CandidateSampler {
       entity.votes = 0;
       found.add(entity);
     }
-    entity.votedIn = ballot;
+    entity.votedIn = voteRound;
     entity.votes += weight;
   }
 
   private List<OwnedEntity> best() {
-    if (found.size() > KEPT) {
+    if (found.size() > MAX_CANDIDATES) {
       found.sort((a, b) -> Float.compare(b.votes, a.votes));
-      found.subList(KEPT, found.size()).clear();
+      found.subList(MAX_CANDIDATES, found.size()).clear();
     }
     return found;
   }

@@ -14,15 +14,15 @@ public final class LocalBlockingIndex {
 
   public LocalBlockingIndex(OwnedEntities entities) {
     int postings = 0;
-    for (int part = 0; part < entities.parts(); part++) {
-      postings += entities.part(part).keys().length;
+    for (int part = 0; part < entities.units(); part++) {
+      postings += entities.unit(part).keys().length;
     }
     blockOfKey = new Long2IntOpenHashMap(postings);
     blockOfKey.defaultReturnValue(-1);
-    blocksOf = new int[entities.parts()][];
+    blocksOf = new int[entities.units()][];
     int[] sizes = new int[postings];
     for (int part = 0; part < blocksOf.length; part++) {
-      long[] keys = entities.part(part).keys();
+      long[] keys = entities.unit(part).keys();
       blocksOf[part] = new int[keys.length];
       for (int i = 0; i < keys.length; i++) {
         int known = blockOfKey.putIfAbsent(keys[i], blockOfKey.size());

@@ -15,30 +15,30 @@ import java.util.SplittableRandom;
  */
 public record MentionMoves(
     OwnedEntities entities,
-    CandidateSampler destinations,
+    CandidateSampler candidates,
     SplittableRandom random,
-    WorkCounter effort) {
+    WorkCounter work) {
 
   /** At a temperature of 1, a place that loses this much is never proposed. */
-  private static final long HOPELESS = 7L * FixedPoint.NAT;
+  private static final long PRUNING_LOSS = 7L * FixedPoint.NAT;
 
   public boolean propose(int part, double temperature, Move move) {
     IntList moving = IntList.of(part);
     OwnedEntity home = entities.entityOf(part);
-    List<OwnedEntity> places = destinations.of(part, moving);
+    List<OwnedEntity> places = candidates.candidatesFor(part, moving);
     int alone = places.size();
-    int present = home.parts.size() == 1 ? alone : places.indexOf(home);
+    int present = home.units.size() == 1 ? alone : places.indexOf(home);
     if ((present == alone && places.isEmpty()) || (present < 0 && temperature > 0)) {
       return false; // Nowhere to go, or no way back.
     }
     Summary summary = present == alone ? home.summary : entities.summaryOf(part);
     long held = 0;
     if (present != alone) {
-      held = home.summary.hold(summary);
-      effort.score(summary.size());
+      held = home.summary.gainOfSubset(summary);
+      work.countProposal(summary.size());
     }
     long[] gains = new long[alone + 1];
-    long floor = temperature == 0 ? Math.max(0, held) : (long) (-HOPELESS * temperature);
+    long floor = temperature == 0 ? Math.max(0, held) : (long) (-PRUNING_LOSS * temperature);
     for (int place = 0; place < alone; place++) {
       gains[place] = place == present ? held : gainAbove(floor, places.get(place), summary);
       floor = temperature == 0 ? Math.max(floor, gains[place]) : floor;
@@ -50,15 +50,15 @@ public record MentionMoves(
     double ratio =
         temperature == 0
             ? 0
-            : logChance(gains, chosen, present, temperature)
-                - logChance(gains, present, chosen, temperature);
+            : logProposalProbability(gains, chosen, present, temperature)
+                - logProposalProbability(gains, present, chosen, temperature);
     OwnedEntity target = chosen == alone ? null : places.get(chosen);
     move.set(Move.Kind.MENTION, moving, target, gains[chosen] - held, ratio);
     return true;
   }
 
   private long gainAbove(long floor, OwnedEntity place, Summary summary) {
-    effort.score(Math.min(summary.size(), place.summary.size()));
+    work.countProposal(Math.min(summary.size(), place.summary.size()));
     return place.summary.gainAbove(summary, floor);
   }
 
@@ -85,7 +85,7 @@ public record MentionMoves(
   }
 
   /** The log of the chance that {@link #draw} goes from one place to the other. */
-  private static double logChance(long[] gains, int from, int to, double temperature) {
+  private static double logProposalProbability(long[] gains, int from, int to, double temperature) {
     long top = gains[best(gains, from)];
     return MetropolisHastings.logOdds(gains[to] - top, temperature)
         - StrictMath.log(weightOfOthers(gains, from, top, temperature));

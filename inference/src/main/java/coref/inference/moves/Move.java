@@ -17,7 +17,7 @@ public final class Move {
     SPLIT
   }
 
-  public final IntArrayList parts = new IntArrayList();
+  public final IntArrayList units = new IntArrayList();
   public Kind kind;
 
   /** Null for a new entity. */
@@ -32,8 +32,8 @@ public final class Move {
   public void set(
       Kind kind, IntList parts, OwnedEntity target, long delta, double logProposalRatio) {
     this.kind = kind;
-    this.parts.clear();
-    this.parts.addAll(parts);
+    this.units.clear();
+    this.units.addAll(parts);
     this.target = target;
     this.delta = delta;
     this.logProposalRatio = logProposalRatio;

@@ -16,19 +16,19 @@ import java.util.List;
  */
 public final class OwnedEntities {
   private final Model model;
-  private final List<MoveUnit> parts = new ArrayList<>();
+  private final List<MoveUnit> units = new ArrayList<>();
   private final OwnedEntity[] entityOf;
   private final int[] position;
   private int count;
 
   /** An entity while it is sampled. */
   public static final class OwnedEntity {
-    public final IntArrayList parts = new IntArrayList(4);
+    public final IntArrayList units = new IntArrayList(4);
 
     /** While the entity has one part it borrows that part's summary, which is never changed. */
     public Summary summary;
 
-    boolean borrowed;
+    boolean sharesSummary;
 
     // The notes of CandidateSampler and of WorkQueue.
     int drawn;
@@ -37,31 +37,31 @@ public final class OwnedEntities {
     public boolean awaitsMerges;
     public boolean awaitsSplits;
     public long sizeWhenVisited;
-    public long dissentWhenVisited;
+    public long conflictsWhenVisited;
   }
 
   /** Takes over the sums. */
   public OwnedEntities(Model model, List<UnpackedEntity> entities) {
     this.model = model;
-    entities.forEach(entity -> parts.addAll(entity.parts()));
-    entityOf = new OwnedEntity[parts.size()];
-    position = new int[parts.size()];
+    entities.forEach(entity -> units.addAll(entity.units()));
+    entityOf = new OwnedEntity[units.size()];
+    position = new int[units.size()];
     int next = 0;
-    for (UnpackedEntity whole : entities) {
+    for (UnpackedEntity unpacked : entities) {
       OwnedEntity entity = new OwnedEntity();
-      for (int i = 0; i < whole.parts().size(); i++) {
-        enlist(next++, entity);
+      for (int i = 0; i < unpacked.units().size(); i++) {
+        addToEntity(next++, entity);
       }
-      entity.borrowed = whole.borrowed();
-      entity.summary = whole.summary();
-      entity.dissentWhenVisited = entity.summary.dissent();
+      entity.sharesSummary = unpacked.shared();
+      entity.summary = unpacked.summary();
+      entity.conflictsWhenVisited = entity.summary.conflictingMentions();
       entity.sizeWhenVisited = entity.summary.size();
     }
     count = entities.size();
   }
 
-  public int parts() {
-    return parts.size();
+  public int units() {
+    return units.size();
   }
 
   /** How many entities. */
@@ -69,14 +69,14 @@ public final class OwnedEntities {
     return count;
   }
 
-  public MoveUnit part(int part) {
-    return parts.get(part);
+  public MoveUnit unit(int part) {
+    return units.get(part);
   }
 
   /** The sum of the entities' scores. */
   public long score() {
     long score = 0;
-    for (int part = 0; part < parts(); part++) {
+    for (int part = 0; part < units(); part++) {
       score += position[part] == 0 ? entityOf[part].summary.score() : 0;
     }
     return score;
@@ -85,10 +85,10 @@ public final class OwnedEntities {
   /** Each entity's parts, ascending, in the order of their first parts. */
   public List<int[]> partition() {
     List<int[]> entities = new ArrayList<>(count);
-    boolean[] listed = new boolean[parts()];
+    boolean[] listed = new boolean[units()];
     for (int part = 0; part < listed.length; part++) {
       if (!listed[part]) {
-        int[] members = entityOf[part].parts.toIntArray();
+        int[] members = entityOf[part].units.toIntArray();
         Arrays.sort(members);
         for (int member : members) {
           listed[member] = true;
@@ -105,10 +105,10 @@ public final class OwnedEntities {
     for (int[] members : partition()) {
       List<MoveUnit> entity = new ArrayList<>(members.length);
       for (int member : members) {
-        entity.add(parts.get(member));
+        entity.add(units.get(member));
       }
       OwnedEntity sampled = entityOf[members[0]];
-      entities.add(new UnpackedEntity(entity, sampled.summary, sampled.borrowed));
+      entities.add(new UnpackedEntity(entity, sampled.summary, sampled.sharesSummary));
     }
     return entities;
   }
@@ -118,7 +118,7 @@ public final class OwnedEntities {
   }
 
   Summary summaryOf(int part) {
-    return parts.get(part).summary();
+    return units.get(part).summary();
   }
 
   /** The summary of some parts, for reading only: that of a single part is not copied. */
@@ -143,7 +143,7 @@ public final class OwnedEntities {
   /** Moves parts of one entity into another, or into a new one if that is null. Returns it. */
   public OwnedEntity move(IntList moved, OwnedEntity target) {
     OwnedEntity source = entityOf[moved.getInt(0)];
-    boolean whole = moved.size() == source.parts.size();
+    boolean whole = moved.size() == source.units.size();
     Summary summary = whole ? source.summary : sum(moved);
     if (whole) {
       count--;
@@ -154,29 +154,29 @@ public final class OwnedEntities {
       count++;
       target = new OwnedEntity();
       target.summary = summary;
-      target.borrowed = whole ? source.borrowed : moved.size() == 1;
+      target.sharesSummary = whole ? source.sharesSummary : moved.size() == 1;
     } else {
-      if (target.borrowed) {
-        target.summary = copyOf(target.parts.getInt(0));
-        target.borrowed = false;
+      if (target.sharesSummary) {
+        target.summary = copyOf(target.units.getInt(0));
+        target.sharesSummary = false;
       }
       target.summary.add(summary);
     }
     for (int i = 0; i < moved.size(); i++) {
       int part = moved.getInt(i);
-      int last = source.parts.popInt();
+      int last = source.units.popInt();
       if (last != part) {
-        source.parts.set(position[part], last);
+        source.units.set(position[part], last);
         position[last] = position[part];
       }
-      enlist(part, target);
+      addToEntity(part, target);
     }
     return target;
   }
 
-  private void enlist(int part, OwnedEntity entity) {
+  private void addToEntity(int part, OwnedEntity entity) {
     entityOf[part] = entity;
-    position[part] = entity.parts.size();
-    entity.parts.add(part);
+    position[part] = entity.units.size();
+    entity.units.add(part);
   }
 }

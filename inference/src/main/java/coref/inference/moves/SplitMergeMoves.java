@@ -17,37 +17,38 @@ import java.util.SplittableRandom;
  */
 public record SplitMergeMoves(
     OwnedEntities entities,
-    CandidateSampler destinations,
+    CandidateSampler candidates,
     SplittableRandom random,
-    WorkCounter effort) {
+    WorkCounter work) {
 
   /** A dealing costs the entity's size, and while annealing any of its parts may ask for one. */
-  private static final int LARGEST_RANDOM = 12;
+  private static final int MAX_RANDOM_SPLIT_SIZE = 12;
 
   /** Larger entities come apart by their sub-entities only. */
-  private static final int LARGEST_SPLIT = 4096;
+  private static final int MAX_SPLIT_SIZE = 4096;
 
-  private static final int RIVALS_DRAWN = 8;
+  private static final int ANCHOR_CANDIDATES = 8;
 
   /** Two parts that lose less than this by being together are no reason to try a split. */
-  private static final long RIVALRY = 2L * FixedPoint.NAT;
+  private static final long MIN_SPLIT_CONFLICT = 2L * FixedPoint.NAT;
 
   /** Takes the part and a neighbour: merges their entities, or splits the one that they share. */
   public boolean proposeAtRandom(int part, double temperature, Move move) {
-    int other = destinations.neighbour(part);
+    int other = candidates.randomBlockNeighbour(part);
     OwnedEntity ours = entities.entityOf(part);
     OwnedEntity theirs = entities.entityOf(other);
     if (other == part
-        || ours.summary.size() + (ours == theirs ? 0 : theirs.summary.size()) > LARGEST_RANDOM) {
+        || ours.summary.size() + (ours == theirs ? 0 : theirs.summary.size())
+            > MAX_RANDOM_SPLIT_SIZE) {
       return false;
     }
     if (ours == theirs) {
       split(part, other, temperature, move);
     } else {
       merge(ours, theirs, move);
-      IntList union = new IntArrayList(ours.parts);
-      union.addAll(theirs.parts);
-      move.logProposalRatio = deal(union, part, other, temperature, theirs).logChance;
+      IntList union = new IntArrayList(ours.units);
+      union.addAll(theirs.units);
+      move.logProposalRatio = allocate(union, part, other, temperature, theirs).logProbability;
     }
     return true;
   }
@@ -59,8 +60,8 @@ public record SplitMergeMoves(
     }
     OwnedEntity best = null;
     long most = 0;
-    for (OwnedEntity other : destinations.of(entity)) {
-      effort.score(Math.min(entity.summary.size(), other.summary.size()));
+    for (OwnedEntity other : candidates.candidatesFor(entity)) {
+      work.countProposal(Math.min(entity.summary.size(), other.summary.size()));
       long gain = entity.summary.gainAbove(other.summary, most);
       if (gain > most) {
         most = gain;
@@ -79,27 +80,27 @@ public record SplitMergeMoves(
 
   private static void merge(OwnedEntity one, OwnedEntity other, long gain, Move move) {
     boolean smaller = one.summary.size() <= other.summary.size();
-    move.set(Move.Kind.MERGE, (smaller ? one : other).parts, smaller ? other : one, gain, 0);
+    move.set(Move.Kind.MERGE, (smaller ? one : other).units, smaller ? other : one, gain, 0);
   }
 
   private long gain(OwnedEntity one, OwnedEntity other) {
-    effort.score(Math.min(one.summary.size(), other.summary.size()));
+    work.countProposal(Math.min(one.summary.size(), other.summary.size()));
     return one.summary.gain(other.summary);
   }
 
   /** Proposes to split the part's entity between the part and the member least like it. */
   public boolean proposeSplit(int part, Move move) {
     OwnedEntity entity = entities.entityOf(part);
-    int size = entity.parts.size();
-    if (size < 3 || entity.summary.size() > LARGEST_SPLIT) {
+    int size = entity.units.size();
+    if (size < 3 || entity.summary.size() > MAX_SPLIT_SIZE) {
       return false;
     }
     int rival = -1;
-    long worst = -RIVALRY;
-    for (int i = 0; i < Math.min(size, RIVALS_DRAWN); i++) {
-      int other = entity.parts.getInt(size <= RIVALS_DRAWN ? i : random.nextInt(size));
+    long worst = -MIN_SPLIT_CONFLICT;
+    for (int i = 0; i < Math.min(size, ANCHOR_CANDIDATES); i++) {
+      int other = entity.units.getInt(size <= ANCHOR_CANDIDATES ? i : random.nextInt(size));
       long gain = other == part ? 0 : entities.summaryOf(part).gain(entities.summaryOf(other));
-      effort.spend(1);
+      work.addWork(1);
       if (gain < worst) {
         worst = gain;
         rival = other;
@@ -113,17 +114,18 @@ public record SplitMergeMoves(
 
   private void split(int part, int other, double temperature, Move move) {
     OwnedEntity entity = entities.entityOf(part);
-    Allocation dealing = deal(new IntArrayList(entity.parts), part, other, temperature, null);
-    effort.score(0);
-    long delta = dealing.score - entity.summary.score();
-    move.set(Move.Kind.SPLIT, dealing.second, null, delta, -dealing.logChance);
+    Allocation allocation =
+        allocate(new IntArrayList(entity.units), part, other, temperature, null);
+    work.countProposal(0);
+    long delta = allocation.score - entity.summary.score();
+    move.set(Move.Kind.SPLIT, allocation.second, null, delta, -allocation.logProbability);
   }
 
   /** The parts that went with the second anchor, both sides' scores, and the chance of all that. */
-  private record Allocation(IntList second, long score, double logChance) {}
+  private record Allocation(IntList second, long score, double logProbability) {}
 
   /** Deals freely, or if {@code forced} is an entity, so that its parts make the second side. */
-  private Allocation deal(
+  private Allocation allocate(
       IntList parts, int first, int second, double temperature, OwnedEntity forced) {
     parts.sort(null);
     List<Summary> sides = List.of(entities.copyOf(first), entities.copyOf(second));
@@ -135,7 +137,7 @@ public record SplitMergeMoves(
         continue;
       }
       Summary summary = entities.summaryOf(part);
-      effort.spend(2 * summary.size());
+      work.addWork(2 * summary.size());
       long pull = sides.get(1).gain(summary) - sides.get(0).gain(summary);
       boolean goes = pull > 0;
       if (temperature > 0) {

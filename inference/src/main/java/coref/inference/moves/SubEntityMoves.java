@@ -14,28 +14,28 @@ import java.util.SplittableRandom;
 public record SubEntityMoves(
     OwnedEntities entities,
     LocalBlockingIndex index,
-    CandidateSampler destinations,
+    CandidateSampler candidates,
     SplittableRandom random,
-    WorkCounter effort) {
+    WorkCounter work) {
 
   /** While annealing, a holder of the key stays behind this often, so that there is a way back. */
-  private static final double STAYS = 0.2;
+  private static final double STAY_PROBABILITY = 0.2;
 
-  private static final int LARGEST_RANDOM_BLOCK = 32;
+  private static final int MAX_RANDOM_BLOCK_SIZE = 32;
 
   /** Proposes one of the part's sub-entities, to one of its candidates, both at random. */
   public boolean proposeAtRandom(int part, Move move) {
     int[] blocks = index.blocksOf(part);
     int block = blocks.length == 0 ? -1 : blocks[random.nextInt(blocks.length)];
-    if (block < 0 || index.members(block).length > LARGEST_RANDOM_BLOCK) {
+    if (block < 0 || index.members(block).length > MAX_RANDOM_BLOCK_SIZE) {
       return false;
     }
     OwnedEntity home = entities.entityOf(part);
-    IntList moving = holders(home, block);
+    IntList moving = unitsInBlock(home, block);
     int held = moving.size();
-    moving.removeIf(holder -> holder != part && random.nextDouble() < STAYS);
-    List<OwnedEntity> places = destinations.of(part, moving);
-    boolean whole = moving.size() == home.parts.size();
+    moving.removeIf(holder -> holder != part && random.nextDouble() < STAY_PROBABILITY);
+    List<OwnedEntity> places = candidates.candidatesFor(part, moving);
+    boolean whole = moving.size() == home.units.size();
     if (whole ? places.isEmpty() : !places.contains(home)) {
       return false;
     }
@@ -43,13 +43,13 @@ public record SubEntityMoves(
     OwnedEntity chosen = places.get(random.nextInt(places.size()));
     OwnedEntity target = chosen == home ? null : chosen;
     int stayed = held - moving.size();
-    int wouldStay = target == null ? 0 : holders(target, block).size();
+    int wouldStay = target == null ? 0 : unitsInBlock(target, block).size();
     Summary summary = entities.sum(moving);
-    effort.score(summary.size());
+    work.countProposal(summary.size());
     long delta =
         (target == null ? 0 : target.summary.gain(summary))
-            - (whole ? 0 : home.summary.hold(summary));
-    double ratio = (wouldStay - stayed) * StrictMath.log(STAYS);
+            - (whole ? 0 : home.summary.gainOfSubset(summary));
+    double ratio = (wouldStay - stayed) * StrictMath.log(STAY_PROBABILITY);
     move.set(Move.Kind.SUB_ENTITY, moving, target, delta, ratio);
     return true;
   }
@@ -59,11 +59,11 @@ public record SubEntityMoves(
     OwnedEntity home = entities.entityOf(part);
     IntList tried = new IntArrayList();
     for (int block : index.blocksOf(part)) {
-      IntList moving = holders(home, block);
-      boolean useful = moving.size() > 1 && moving.size() < home.parts.size();
+      IntList moving = unitsInBlock(home, block);
+      boolean useful = moving.size() > 1 && moving.size() < home.units.size();
       if (useful && !tried.contains(moving.hashCode())) {
         tried.add(moving.hashCode());
-        if (proposeBest(moving, destinations.of(part, moving), move) && move.delta > 0) {
+        if (proposeBest(moving, candidates.candidatesFor(part, moving), move) && move.delta > 0) {
           return true;
         }
       }
@@ -77,16 +77,16 @@ public record SubEntityMoves(
       return false;
     }
     OwnedEntity home = entities.entityOf(moving.getInt(0));
-    if (moving.size() == home.parts.size()) {
+    if (moving.size() == home.units.size()) {
       return false;
     }
     Summary summary = entities.sum(moving);
-    effort.score(summary.size());
+    work.countProposal(summary.size());
     OwnedEntity target = null;
     long best = 0;
     for (OwnedEntity place : places) {
       if (place != home) {
-        effort.score(Math.min(summary.size(), place.summary.size()));
+        work.countProposal(Math.min(summary.size(), place.summary.size()));
         long gain = place.summary.gainAbove(summary, best);
         if (gain > best) {
           best = gain;
@@ -94,29 +94,29 @@ public record SubEntityMoves(
         }
       }
     }
-    move.set(Move.Kind.SUB_ENTITY, moving, target, best - home.summary.hold(summary), 0);
+    move.set(Move.Kind.SUB_ENTITY, moving, target, best - home.summary.gainOfSubset(summary), 0);
     return true;
   }
 
   /** The entity's parts that are in the block. */
-  public IntList holders(OwnedEntity entity, int block) {
+  public IntList unitsInBlock(OwnedEntity entity, int block) {
     IntList holders = new IntArrayList();
     int[] members = index.members(block);
-    if (members.length <= 4 * entity.parts.size()) {
+    if (members.length <= 4 * entity.units.size()) {
       for (int member : members) {
         if (entities.entityOf(member) == entity) {
           holders.add(member);
         }
       }
     } else {
-      for (int i = 0; i < entity.parts.size(); i++) {
-        if (index.holds(entity.parts.getInt(i), block)) {
-          holders.add(entity.parts.getInt(i));
+      for (int i = 0; i < entity.units.size(); i++) {
+        if (index.holds(entity.units.getInt(i), block)) {
+          holders.add(entity.units.getInt(i));
         }
       }
       holders.sort(null);
     }
-    effort.spend(holders.size() / 16);
+    work.addWork(holders.size() / 16);
     return holders;
   }
 }

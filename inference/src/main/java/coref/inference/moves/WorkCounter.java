@@ -7,22 +7,22 @@ public final class WorkCounter {
   private long work;
 
   /** Counts one proposal whose delta was computed, from this many parts or mentions. */
-  public void score(long cost) {
+  public void countProposal(long cost) {
     proposals++;
     work += cost;
   }
 
   /** Counts a merge that was scored and made without a sampler. */
-  public void merge(long cost) {
-    score(cost);
-    accept();
+  public void countMerge(long cost) {
+    countProposal(cost);
+    countAccepted();
   }
 
-  public void spend(long cost) {
+  public void addWork(long cost) {
     work += cost;
   }
 
-  public void accept() {
+  public void countAccepted() {
     accepted++;
   }
 

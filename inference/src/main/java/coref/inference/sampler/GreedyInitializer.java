@@ -13,16 +13,15 @@ import it.unimi.dsi.fastutil.ints.IntList;
  * Finds new mentions their obvious places, one after another, among the entities that those before
  * them have formed. Most have one good place and no other, and so are never sampled.
  */
-record GreedyInitializer(
-    OwnedEntities entities, CandidateSampler destinations, WorkCounter effort) {
+record GreedyInitializer(OwnedEntities entities, CandidateSampler candidates, WorkCounter work) {
   /** A place that wins by less than this may lose once more mentions have come. */
   private static final long MARGIN = 4L * FixedPoint.NAT;
 
   /** How clear a part's place is. */
   enum Confidence {
     /** The move to it has been set. */
-    OBVIOUS,
-    DOUBTFUL,
+    CLEAR,
+    AMBIGUOUS,
     /** No entity so far suits it. */
     NONE
   }
@@ -33,8 +32,8 @@ record GreedyInitializer(
     OwnedEntity best = null;
     long most = 0;
     long second = 0;
-    for (OwnedEntity place : destinations.before(part)) {
-      effort.score(Math.min(summary.size(), place.summary.size()));
+    for (OwnedEntity place : candidates.precedingCandidates(part)) {
+      work.countProposal(Math.min(summary.size(), place.summary.size()));
       long gain = place.summary.gainAbove(summary, Math.max(0, most - MARGIN));
       second = Math.max(second, Math.min(most, gain));
       if (gain > most) {
@@ -43,9 +42,9 @@ record GreedyInitializer(
       }
     }
     if (most - second < MARGIN) {
-      return best == null ? Confidence.NONE : Confidence.DOUBTFUL;
+      return best == null ? Confidence.NONE : Confidence.AMBIGUOUS;
     }
     move.set(Move.Kind.MENTION, IntList.of(part), best, most, 0);
-    return Confidence.OBVIOUS;
+    return Confidence.CLEAR;
   }
 }

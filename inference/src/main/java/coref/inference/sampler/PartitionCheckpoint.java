@@ -25,11 +25,11 @@ final class PartitionCheckpoint {
     this.entities = entities;
     partition = entities.partition();
     scores = partition.stream().mapToLong(this::scoreOf).toArray();
-    parent = new int[entities.parts()];
+    parent = new int[entities.units()];
   }
 
   /** Restores each component that has not gained, and returns by how much that raised the score. */
-  long undoLosses() {
+  long revertLosses() {
     List<int[]> now = entities.partition();
     Arrays.setAll(parent, part -> part);
     partition.forEach(this::connect);
@@ -56,7 +56,7 @@ final class PartitionCheckpoint {
 
   private boolean isEntity(int[] members) {
     OwnedEntity entity = entities.entityOf(members[0]);
-    return entity.parts.size() == members.length
+    return entity.units.size() == members.length
         && Arrays.stream(members).allMatch(part -> entities.entityOf(part) == entity);
   }
 

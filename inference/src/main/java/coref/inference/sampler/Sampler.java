@@ -20,9 +20,9 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Searches for the best partition of the entities that one worker owns: {@link #place} or {@link
- * #anneal} samples at falling temperatures, and {@link #settle} finishes greedily. The result
- * depends only on the entities, the tactics and the seed.
+ * Searches for the best partition of the entities that one worker owns: {@link #initialize} or
+ * {@link #anneal} samples at falling temperatures, and {@link #finishGreedily} finishes greedily.
+ * The result depends only on the entities, the tactics and the seed.
  */
 public final class Sampler {
   /** While annealing, the share of proposals that are of sub-entities, and of merges or splits. */
@@ -34,19 +34,19 @@ public final class Sampler {
   private static final int WORK_PER_MENTION = 400;
 
   /** In mentions. Sweeps over large sealed parts are dear, and hardly ever move them. */
-  private static final int MAX_REHEATED_PART = 4096;
+  private static final int MAX_REHEATED_UNIT = 4096;
 
   private final OwnedEntities entities;
-  private final SamplerSettings tactics;
-  private final WorkCounter effort;
+  private final SamplerSettings samplerSettings;
+  private final WorkCounter work;
   private final SplittableRandom random;
   private final MetropolisHastings acceptance;
   private final LocalBlockingIndex index;
-  private final WorkQueue agenda;
-  private final GreedyInitializer placing;
+  private final WorkQueue queue;
+  private final GreedyInitializer initializer;
   private final MentionMoves mentions;
   private final SubEntityMoves subEntities;
-  private final SplitMergeMoves mergesAndSplits;
+  private final SplitMergeMoves splitMerge;
   private final Move move = new Move();
   private Observer observer = (made, gained) -> {};
   private long gained;
@@ -56,26 +56,28 @@ public final class Sampler {
     void moved(Move move, long gained);
   }
 
-  public Sampler(OwnedEntities entities, SamplerSettings tactics, long seed, WorkCounter effort) {
+  public Sampler(
+      OwnedEntities entities, SamplerSettings samplerSettings, long seed, WorkCounter work) {
     this.entities = entities;
-    this.tactics = tactics;
-    this.effort = effort;
+    this.samplerSettings = samplerSettings;
+    this.work = work;
     random = new SplittableRandom(seed);
     acceptance = new MetropolisHastings(random);
     index = new LocalBlockingIndex(entities);
-    agenda = new WorkQueue(entities, index);
-    CandidateSampler destinations =
-        new CandidateSampler(entities, index, random, tactics.informed());
-    placing = new GreedyInitializer(entities, destinations, effort);
-    mentions = new MentionMoves(entities, destinations, random, effort);
-    subEntities = new SubEntityMoves(entities, index, destinations, random, effort);
-    mergesAndSplits = new SplitMergeMoves(entities, destinations, random, effort);
+    queue = new WorkQueue(entities, index);
+    CandidateSampler candidates =
+        new CandidateSampler(entities, index, random, samplerSettings.informed());
+    initializer = new GreedyInitializer(entities, candidates, work);
+    mentions = new MentionMoves(entities, candidates, random, work);
+    subEntities = new SubEntityMoves(entities, index, candidates, random, work);
+    splitMerge = new SplitMergeMoves(entities, candidates, random, work);
   }
 
-  /** New mentions, each alone, in the order for {@link #place}: the most telling first. */
-  public static List<UnpackedEntity> lineUp(List<MoveUnit> mentions) {
+  /** New mentions, each alone, in the order for {@link #initialize}: the most telling first. */
+  public static List<UnpackedEntity> initializationOrder(List<MoveUnit> mentions) {
     long[] order = new long[mentions.size()];
-    Arrays.setAll(order, i -> (long) -mentions.get(i).summary().telling() << Integer.SIZE | i);
+    Arrays.setAll(
+        order, i -> (long) -mentions.get(i).summary().distinctiveness() << Integer.SIZE | i);
     Arrays.sort(order);
     List<UnpackedEntity> alone = new ArrayList<>(order.length);
     for (long entry : order) {
@@ -84,41 +86,44 @@ public final class Sampler {
     return alone;
   }
 
-  /** Places the mentions that were {@linkplain #lineUp lined up}, and anneals those in doubt. */
-  public void place() {
-    if (!tactics.informed()) {
+  /**
+   * Places the mentions that were {@linkplain #initializationOrder lined up}, and anneals those in
+   * doubt.
+   */
+  public void initialize() {
+    if (!samplerSettings.informed()) {
       anneal();
       return;
     }
     IntList founders = IntArrayList.of(0);
     IntList doubtful = new IntArrayList();
-    for (int part = 1; part < entities.parts(); part++) {
-      switch (placing.propose(part, move)) {
-        case OBVIOUS -> make();
-        case DOUBTFUL -> doubtful.add(part);
+    for (int part = 1; part < entities.units(); part++) {
+      switch (initializer.propose(part, move)) {
+        case CLEAR -> apply();
+        case AMBIGUOUS -> doubtful.add(part);
         case NONE -> founders.add(part);
       }
     }
-    founders.forEach(part -> agenda.formed(entities.entityOf(part)));
-    doubtful.forEach(part -> agenda.formed(entities.entityOf(part)));
-    for (int left = tactics.sweeps(); left > 0; left--) {
+    founders.forEach(part -> queue.onFormed(entities.entityOf(part)));
+    doubtful.forEach(part -> queue.onFormed(entities.entityOf(part)));
+    for (int left = samplerSettings.sweeps(); left > 0; left--) {
       double temperature = temperature(left);
       doubtful.forEach(part -> visit(part, temperature));
     }
-    doubtful.forEach(agenda::arrived);
+    doubtful.forEach(queue::onAdded);
   }
 
   /** Visits every part at each of the falling temperatures, and leaves all of them to settle. */
   public void anneal() {
-    for (int left = tactics.sweeps(); left > 0; left--) {
+    for (int left = samplerSettings.sweeps(); left > 0; left--) {
       sweep(temperature(left));
     }
-    reconsiderAll();
+    enqueueAll();
   }
 
   /** One proposal for each part. Repeated, it visits partitions at exp(score / temperature). */
   public void sweep(double temperature) {
-    for (int part = 0; part < entities.parts(); part++) {
+    for (int part = 0; part < entities.units(); part++) {
       visit(part, temperature);
     }
   }
@@ -128,54 +133,55 @@ public final class Sampler {
    * the tactics say so it then anneals, to get past moves that lose on the way to one that gains,
    * and undoes whatever does not end with a higher score.
    */
-  public void settle() {
+  public void finishGreedily() {
     long size = 0;
     long largest = 0;
-    for (int part = 0; part < entities.parts(); part++) {
-      size += entities.part(part).size();
-      largest = Math.max(largest, entities.part(part).size());
+    for (int part = 0; part < entities.units(); part++) {
+      size += entities.unit(part).size();
+      largest = Math.max(largest, entities.unit(part).size());
     }
-    climb(size);
-    if (tactics.reheats() && entities.parts() > 2 && largest <= MAX_REHEATED_PART) {
+    hillClimb(size);
+    if (samplerSettings.reheats() && entities.units() > 2 && largest <= MAX_REHEATED_UNIT) {
       PartitionCheckpoint checkpoint = new PartitionCheckpoint(entities);
-      for (int left = tactics.sweeps(); left > 0; left--) {
+      for (int left = samplerSettings.sweeps(); left > 0; left--) {
         sweep(temperature(left));
       }
-      climb(size);
-      gained += checkpoint.undoLosses();
+      hillClimb(size);
+      gained += checkpoint.revertLosses();
     }
   }
 
-  private void climb(long size) {
-    long budget = effort.work() + WORK_PER_MENTION * size;
-    while (effort.work() < budget && proposeFromAgenda()) {
-      decide(0);
+  private void hillClimb(long size) {
+    long budget = work.work() + WORK_PER_MENTION * size;
+    while (work.work() < budget && proposeFromQueue()) {
+      acceptOrReject(0);
     }
   }
 
   /** Puts a part on the agenda. */
-  public void reconsider(int part) {
-    agenda.arrived(part);
+  public void enqueue(int part) {
+    queue.onAdded(part);
   }
 
-  public void reconsiderAll() {
-    agenda.doubtEverything();
+  public void enqueueAll() {
+    queue.enqueueAll();
   }
 
   /**
    * Tries the moves that an edge between two parts' entities was scored by: their merge, or else
    * the holders of the key going from either to the other. Returns whether one was made.
    */
-  public boolean follow(int part, int other, long key) {
+  public boolean tryEdgeMoves(int part, int other, long key) {
     OwnedEntity ours = entities.entityOf(part);
     OwnedEntity theirs = entities.entityOf(other);
-    if (ours == theirs || !tactics.subEntities()) {
+    if (ours == theirs || !samplerSettings.subEntities()) {
       return false;
     }
-    mergesAndSplits.merge(ours, theirs, move);
+    splitMerge.merge(ours, theirs, move);
     int block = index.blockOf(key);
-    return decide(0)
-        || (block >= 0 && (sendHolders(block, ours, theirs) || sendHolders(block, theirs, ours)));
+    return acceptOrReject(0)
+        || (block >= 0
+            && (moveUnitsWithKey(block, ours, theirs) || moveUnitsWithKey(block, theirs, ours)));
   }
 
   void observe(Observer observer) {
@@ -183,59 +189,59 @@ public final class Sampler {
   }
 
   private double temperature(int sweepsLeft) {
-    return tactics.temperature() * sweepsLeft / tactics.sweeps();
+    return samplerSettings.temperature() * sweepsLeft / samplerSettings.sweeps();
   }
 
   private void visit(int part, double temperature) {
     if (proposeAtRandom(part, temperature)) {
-      decide(temperature);
+      acceptOrReject(temperature);
     }
   }
 
-  private boolean decide(double temperature) {
+  private boolean acceptOrReject(double temperature) {
     if (!acceptance.accepts(move.delta, move.logProposalRatio, temperature)) {
       return false;
     }
-    OwnedEntity source = entities.entityOf(move.parts.getInt(0));
-    agenda.moved(move, source, make());
+    OwnedEntity source = entities.entityOf(move.units.getInt(0));
+    queue.onMoved(move, source, apply());
     return true;
   }
 
   /** Makes the move that was proposed, and returns the entity that it led to. */
-  private OwnedEntity make() {
-    OwnedEntity target = entities.move(move.parts, move.target);
-    effort.accept();
+  private OwnedEntity apply() {
+    OwnedEntity target = entities.move(move.units, move.target);
+    work.countAccepted();
     gained += move.delta;
     observer.moved(move, gained);
     return target;
   }
 
   private boolean proposeAtRandom(int part, double temperature) {
-    double kind = temperature > 0 && tactics.subEntities() ? random.nextDouble() : 1;
+    double kind = temperature > 0 && samplerSettings.subEntities() ? random.nextDouble() : 1;
     if (kind < GROUP_MOVES) {
       return subEntities.proposeAtRandom(part, move);
     }
     if (kind < 2 * GROUP_MOVES) {
-      return mergesAndSplits.proposeAtRandom(part, temperature, move);
+      return splitMerge.proposeAtRandom(part, temperature, move);
     }
     return mentions.propose(part, temperature, move);
   }
 
   /** The cheapest kind of move first, so that the dearer ones meet entities that are tidy. */
-  private boolean proposeFromAgenda() {
+  private boolean proposeFromQueue() {
     while (true) {
-      int part = agenda.nextPart();
+      int part = queue.nextUnit();
       OwnedEntity entity;
       if (part >= 0) {
         if (mentions.propose(part, 0, move)) {
           return true;
         }
-      } else if ((entity = agenda.nextToMerge()) != null) {
-        if (tactics.subEntities() && mergesAndSplits.proposeBestMerge(entity, move)) {
+      } else if ((entity = queue.nextToMerge()) != null) {
+        if (samplerSettings.subEntities() && splitMerge.proposeBestMerge(entity, move)) {
           return true;
         }
-      } else if ((entity = agenda.nextToSplit()) != null) {
-        if (tactics.subEntities() && proposeParting(entity)) {
+      } else if ((entity = queue.nextToSplit()) != null) {
+        if (samplerSettings.subEntities() && proposeSplit(entity)) {
           return true;
         }
       } else {
@@ -245,19 +251,19 @@ public final class Sampler {
   }
 
   /** Looks for a fault line from one part, which has just come if any has. */
-  private boolean proposeParting(OwnedEntity entity) {
-    IntList anchors = new IntArrayList(entity.parts);
-    anchors.removeIf(part -> !agenda.isUnsure(part));
+  private boolean proposeSplit(OwnedEntity entity) {
+    IntList anchors = new IntArrayList(entity.units);
+    anchors.removeIf(part -> !queue.isNewlyPlaced(part));
     if (anchors.isEmpty()) {
-      anchors.addAll(entity.parts);
+      anchors.addAll(entity.units);
     }
-    effort.spend(entity.parts.size() / 16);
+    work.addWork(entity.units.size() / 16);
     int anchor = anchors.getInt(random.nextInt(anchors.size()));
-    return subEntities.proposeBetter(anchor, move) || mergesAndSplits.proposeSplit(anchor, move);
+    return subEntities.proposeBetter(anchor, move) || splitMerge.proposeSplit(anchor, move);
   }
 
-  private boolean sendHolders(int block, OwnedEntity from, OwnedEntity to) {
-    return subEntities.proposeBest(subEntities.holders(from, block), List.of(to), move)
-        && decide(0);
+  private boolean moveUnitsWithKey(int block, OwnedEntity from, OwnedEntity to) {
+    return subEntities.proposeBest(subEntities.unitsInBlock(from, block), List.of(to), move)
+        && acceptOrReject(0);
   }
 }

@@ -27,7 +27,7 @@ public record SamplerSettings(
   }
 
   /** The same for the idle search. Greedy tactics stay greedy. */
-  public SamplerSettings whenIdle() {
+  public SamplerSettings forIdleSearch() {
     return new SamplerSettings(
         informed,
         subEntities,

@@ -18,9 +18,9 @@ final class WorkQueue {
 
   private final OwnedEntities entities;
   private final LocalBlockingIndex index;
-  private final IntArrayFIFOQueue parts = new IntArrayFIFOQueue();
+  private final IntArrayFIFOQueue units = new IntArrayFIFOQueue();
   private final boolean[] queued;
-  private final boolean[] unsure;
+  private final boolean[] newlyPlaced;
   private final Queue<OwnedEntity> merges = new ArrayDeque<>();
   private final Queue<OwnedEntity> splits = new ArrayDeque<>();
   private boolean thorough;
@@ -28,24 +28,24 @@ final class WorkQueue {
   WorkQueue(OwnedEntities entities, LocalBlockingIndex index) {
     this.entities = entities;
     this.index = index;
-    this.queued = new boolean[entities.parts()];
-    this.unsure = new boolean[entities.parts()];
+    this.queued = new boolean[entities.units()];
+    this.newlyPlaced = new boolean[entities.units()];
   }
 
   /** Notes a part that is new where it is, and so its entity. */
-  void arrived(int part) {
-    unsure[part] = true;
+  void onAdded(int part) {
+    newlyPlaced[part] = true;
     add(part);
     add(entities.entityOf(part));
   }
 
   /** Notes what a move that was made may have unsettled. */
-  void moved(Move move, OwnedEntity source, OwnedEntity target) {
+  void onMoved(Move move, OwnedEntity source, OwnedEntity target) {
     add(source);
     add(target);
-    for (int i = 0; i < Math.min(move.parts.size(), SMALL_BLOCK); i++) {
-      int part = move.parts.getInt(i);
-      unsure[part] = true;
+    for (int i = 0; i < Math.min(move.units.size(), SMALL_BLOCK); i++) {
+      int part = move.units.getInt(i);
+      newlyPlaced[part] = true;
       for (int block : index.blocksOf(part)) {
         int[] members = index.members(block);
         for (int j = 0; members.length <= SMALL_BLOCK && j < members.length; j++) {
@@ -58,11 +58,11 @@ final class WorkQueue {
   }
 
   /** The next part to visit, or -1. */
-  int nextPart() {
-    if (parts.isEmpty()) {
+  int nextUnit() {
+    if (units.isEmpty()) {
       return -1;
     }
-    int part = parts.dequeueInt();
+    int part = units.dequeueInt();
     queued[part] = false;
     return part;
   }
@@ -71,7 +71,7 @@ final class WorkQueue {
   OwnedEntity nextToMerge() {
     for (OwnedEntity entity; (entity = merges.poll()) != null; ) {
       entity.awaitsMerges = false;
-      if (entity.parts.size() > 1) {
+      if (entity.units.size() > 1) {
         return entity;
       }
     }
@@ -86,17 +86,17 @@ final class WorkQueue {
   OwnedEntity nextToSplit() {
     for (OwnedEntity entity; (entity = splits.poll()) != null; ) {
       entity.awaitsSplits = false;
-      if (entity.parts.size() < 2) {
+      if (entity.units.size() < 2) {
         continue;
       }
       long size = entity.summary.size();
-      long dissent = entity.summary.dissent();
+      long dissent = entity.summary.conflictingMentions();
       boolean resized = Long.highestOneBit(size) != Long.highestOneBit(entity.sizeWhenVisited);
-      boolean troubled = size < entity.sizeWhenVisited || dissent > entity.dissentWhenVisited;
+      boolean troubled = size < entity.sizeWhenVisited || dissent > entity.conflictsWhenVisited;
       entity.sizeWhenVisited = size;
-      entity.dissentWhenVisited = dissent;
-      if (resized && entity.parts.size() > 2) {
-        entity.parts.forEach(this::add);
+      entity.conflictsWhenVisited = dissent;
+      if (resized && entity.units.size() > 2) {
+        entity.units.forEach(this::add);
       }
       if (thorough || resized || troubled) {
         return entity;
@@ -106,37 +106,37 @@ final class WorkQueue {
   }
 
   /** Notes that nothing has settled yet. */
-  void doubtEverything() {
+  void enqueueAll() {
     thorough = true;
     for (int part = 0; part < queued.length; part++) {
-      arrived(part);
+      onAdded(part);
     }
   }
 
   /**
    * Takes an entity that was just formed for settled, but for its contradictions and its merges.
    */
-  void formed(OwnedEntity entity) {
+  void onFormed(OwnedEntity entity) {
     entity.sizeWhenVisited = entity.summary.size();
-    entity.dissentWhenVisited = 0;
+    entity.conflictsWhenVisited = 0;
     add(entity);
   }
 
   /** Whether the part came to its entity during this search. */
-  boolean isUnsure(int part) {
-    return unsure[part];
+  boolean isNewlyPlaced(int part) {
+    return newlyPlaced[part];
   }
 
   private void add(int part) {
     if (!queued[part]) {
       queued[part] = true;
-      parts.enqueue(part);
+      units.enqueue(part);
     }
   }
 
   private void add(OwnedEntity entity) {
-    if (entity.parts.size() == 1) {
-      add(entity.parts.getInt(0));
+    if (entity.units.size() == 1) {
+      add(entity.units.getInt(0));
     }
     if (!entity.awaitsMerges) {
       entity.awaitsMerges = true;

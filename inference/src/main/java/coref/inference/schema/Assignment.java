@@ -9,7 +9,7 @@ import coref.model.codec.ByteWriter;
  */
 public record Assignment(long entity, long page) {
   public byte[] toRow() {
-    ByteWriter out = new ByteWriter(24).varint(EntityIds.flip(entity));
+    ByteWriter out = new ByteWriter(24).varint(EntityIds.reverseBits(entity));
     return (page == EntityIds.NONE ? out : out.fixed64(page)).toBytes();
   }
 
@@ -20,6 +20,6 @@ public record Assignment(long entity, long page) {
     }
     ByteReader in = new ByteReader(row);
     return new Assignment(
-        EntityIds.flip(in.varint()), in.hasMore() ? in.fixed64() : EntityIds.NONE);
+        EntityIds.reverseBits(in.varint()), in.hasMore() ? in.fixed64() : EntityIds.NONE);
   }
 }

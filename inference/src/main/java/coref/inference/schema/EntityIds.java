@@ -25,10 +25,10 @@ public final class EntityIds {
   private EntityIds() {}
 
   /** The first of a random sequence of ids in the neighbour's bucket that can be claimed. */
-  public static long mint(long neighbour, long seed, LongPredicate claim) {
+  public static long allocate(long neighbour, long seed, LongPredicate claim) {
     for (int attempt = 0; ; attempt++) {
       long hash = Hashes.of(seed, attempt);
-      long id = Sharding.beside(neighbour, attempt < SHORT_ATTEMPTS ? hash << ZEROS : hash);
+      long id = Sharding.colocatedKey(neighbour, attempt < SHORT_ATTEMPTS ? hash << ZEROS : hash);
       if (claim.test(id)) {
         return id;
       }
@@ -36,7 +36,7 @@ public final class EntityIds {
   }
 
   /** The id as an even number that is small if the id ends in zeros, and the other way round. */
-  public static long flip(long id) {
+  public static long reverseBits(long id) {
     return Long.reverse(id);
   }
 

@@ -34,10 +34,10 @@ public record InferenceTables(Table assignments, Table entities, Table pages, Ta
    * Entity id to the keys by which it has candidates that no round has scored yet. An empty row has
    * it sampled again, and stands for all of its keys.
    */
-  public static final Table RESTLESS = new Table(5, "restless", Kind.PACKED);
+  public static final Table UNSETTLED = new Table(5, "restless", Kind.PACKED);
 
   /** Handle to the summary of each new mention, while its candidates are being scored. */
-  public static final Table ARRIVALS = new Table(6, "arrivals", Kind.SCRATCH);
+  public static final Table PENDING_MENTIONS = new Table(6, "arrivals", Kind.SCRATCH);
 
   /** Handle to {@link QuarantineEntry}, for each mention that is resolved as a placeholder. */
   public static final Table QUARANTINE = new Table(7, "quarantine", Kind.PACKED);

@@ -33,11 +33,11 @@ public final class LossList {
   }
 
   /** Ends the part, and leaves it as a note. That grows with what was lost, not with the corpus. */
-  public void addTo(Counters tally) {
+  public void addTo(Counters counters) {
     try {
       if (gzip != null) {
         gzip.close();
-        tally.note(bytes.toByteArray());
+        counters.addPayload(bytes.toByteArray());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -77,7 +77,7 @@ public record ResolutionState(
    * This result of one pass, as the start of the next pass of the same epoch. That then knows what
    * no snapshot has shown yet, and which entity each mention had in the last.
    */
-  public ResolutionState stillAt(ResolutionState base) {
+  public ResolutionState atSameEpoch(ResolutionState base) {
     return with(base.epoch, entities, score, quarantine);
   }
 
@@ -139,7 +139,7 @@ public record ResolutionState(
   public record RefitProgress(RefitPhase phase, ModelRef model, Slice slice, long score)
       implements Serializable {
     /** A trial writes nothing. */
-    public boolean needsRoom() {
+    public boolean needsDiskSpace() {
       return phase != RefitPhase.DUE && phase != RefitPhase.TRYING;
     }
   }

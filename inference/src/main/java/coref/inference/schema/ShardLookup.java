@@ -27,7 +27,7 @@ public record ShardLookup(RowReader rows, InferenceTables tables) {
 
   /** The handle that the id has, or would get. */
   public long handleOf(String mentionId) {
-    for (long key = keyOf(mentionId); ; key = Sharding.beside(key, key + 1)) {
+    for (long key = keyOf(mentionId); ; key = Sharding.colocatedKey(key, key + 1)) {
       byte[] row = rows.get(InferenceTables.MENTIONS, key);
       if (row == null || idOf(row).equals(mentionId)) {
         return key;
@@ -54,7 +54,7 @@ public record ShardLookup(RowReader rows, InferenceTables tables) {
   }
 
   /** What stages may read of a stored mention: itself, or a placeholder if it is quarantined. */
-  public Mention evidence(long handle) {
+  public Mention effectiveMention(long handle) {
     return isQuarantined(handle) ? placeholder(handle) : mention(handle);
   }
 

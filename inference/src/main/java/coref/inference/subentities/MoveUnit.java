@@ -19,7 +19,7 @@ public final class MoveUnit {
   private final long entity;
   private final long handle;
   private final List<MemberPage> pages;
-  private final long fresh;
+  private final long unpublished;
 
   // A stored part is unpacked on first use, and written again as it was read.
   private final byte[] packed;
@@ -31,26 +31,26 @@ public final class MoveUnit {
       long entity,
       long handle,
       List<MemberPage> pages,
-      long fresh,
+      long unpublished,
       long[] keys,
       byte[] packed,
       Supplier<Summary> unpacker) {
     this.entity = entity;
     this.handle = handle;
     this.pages = pages;
-    this.fresh = fresh;
+    this.unpublished = unpublished;
     this.keys = keys;
     this.packed = packed;
     this.unpacker = unpacker;
   }
 
   /** A mention that has just come. */
-  public static MoveUnit arrival(long handle, Summary summary) {
+  public static MoveUnit newMention(long handle, Summary summary) {
     return mention(EntityIds.NONE, handle, summary, 1);
   }
 
   /** A mention that has just come, with its summary as {@link #pack} left it. */
-  public static MoveUnit arrival(long handle, byte[] packed, Model model) {
+  public static MoveUnit newMention(long handle, byte[] packed, Model model) {
     return new MoveUnit(
         EntityIds.NONE,
         handle,
@@ -65,7 +65,7 @@ public final class MoveUnit {
     return new MoveUnit(entity, handle, List.of(), fresh, null, null, () -> summary);
   }
 
-  public static MoveUnit sealed(
+  public static MoveUnit collapsed(
       long entity, List<MemberPage> pages, Summary summary, long[] keys, long fresh) {
     return new MoveUnit(entity, EntityIds.NONE, pages, fresh, keys, null, () -> summary);
   }
@@ -79,13 +79,13 @@ public final class MoveUnit {
   /** The keys of all the parts, distinct and ascending. */
   public static long[] keysOf(List<MoveUnit> parts) {
     int count = 0;
-    for (MoveUnit part : parts) {
-      count += part.keys().length;
+    for (MoveUnit unit : parts) {
+      count += unit.keys().length;
     }
     long[] keys = new long[count];
-    for (MoveUnit part : parts) {
-      count -= part.keys().length;
-      System.arraycopy(part.keys(), 0, keys, count, part.keys().length);
+    for (MoveUnit unit : parts) {
+      count -= unit.keys().length;
+      System.arraycopy(unit.keys(), 0, keys, count, unit.keys().length);
     }
     Arrays.sort(keys);
     for (int i = 0; i < keys.length; i++) {
@@ -123,8 +123,8 @@ public final class MoveUnit {
   }
 
   /** How many of its mentions no snapshot has shown yet. */
-  public long fresh() {
-    return fresh;
+  public long unpublished() {
+    return unpublished;
   }
 
   /** Where the key index lists it. Strangers who come to share a short key are merely compared. */
@@ -137,13 +137,13 @@ public final class MoveUnit {
     return keys;
   }
 
-  public boolean isSealed() {
+  public boolean isCollapsed() {
     return handle == EntityIds.NONE;
   }
 
   /** How many mentions. Counted from the pages, since a sealed summary may be taken over. */
   public long size() {
-    long size = isSealed() ? 0 : 1;
+    long size = isCollapsed() ? 0 : 1;
     for (int i = 0; i < pages.size(); i++) {
       size += pages.get(i).size();
     }

@@ -21,27 +21,27 @@ import java.util.function.ToLongFunction;
  */
 public final class SubEntityCollapser {
   /** An entity of up to this many parts is left as it is. */
-  public static final int MOST_PARTS = 20;
+  public static final int MAX_UNITS = 20;
 
-  private static final int MOST_SUB_ENTITIES = 8;
-  private static final int MOST_KEYS = 512;
+  private static final int MAX_SUB_ENTITIES = 8;
+  private static final int MAX_KEYS = 512;
   private static final int PAGE_HANDLES = 4096;
   private static final long MARGIN = 3L * FixedPoint.NAT;
 
   private SubEntityCollapser() {}
 
   /** Whether an entity of these parts is stored as it is. */
-  public static boolean areFew(List<MoveUnit> parts) {
+  public static boolean areBelowLimit(List<MoveUnit> parts) {
     int sealed = 0;
-    for (MoveUnit part : parts) {
-      sealed += part.isSealed() ? 1 : 0;
+    for (MoveUnit unit : parts) {
+      sealed += unit.isCollapsed() ? 1 : 0;
     }
-    return parts.size() <= MOST_PARTS && sealed <= MOST_SUB_ENTITIES;
+    return parts.size() <= MAX_UNITS && sealed <= MAX_SUB_ENTITIES;
   }
 
   /** Whether there was no room for another sub-entity, so that one may hold unrelated mentions. */
   public static boolean isFull(List<MoveUnit> parts) {
-    return parts.stream().filter(MoveUnit::isSealed).count() >= MOST_SUB_ENTITIES;
+    return parts.stream().filter(MoveUnit::isCollapsed).count() >= MAX_SUB_ENTITIES;
   }
 
   /**
@@ -49,35 +49,35 @@ public final class SubEntityCollapser {
    *
    * @param pageWriter stores a page of handles, and returns its id
    */
-  public static List<MoveUnit> seal(
+  public static List<MoveUnit> collapse(
       long entity, List<MoveUnit> parts, Model model, ToLongFunction<long[]> pageWriter) {
-    if (areFew(parts)) {
+    if (areBelowLimit(parts)) {
       return parts;
     }
     // The large and the well-described go first, so that they are what the sparse ones join.
     List<MoveUnit> ordered = new ArrayList<>(parts);
     ordered.sort(
         Comparator.comparingLong(MoveUnit::size)
-            .thenComparingInt(part -> part.keys().length)
+            .thenComparingInt(unit -> unit.keys().length)
             .reversed());
     List<SubEntity> subEntities = new ArrayList<>();
-    for (MoveUnit part : ordered) {
+    for (MoveUnit unit : ordered) {
       SubEntity best = null;
-      long most = subEntities.size() < MOST_SUB_ENTITIES ? MARGIN : Long.MIN_VALUE;
+      long most = subEntities.size() < MAX_SUB_ENTITIES ? MARGIN : Long.MIN_VALUE;
       for (SubEntity subEntity : subEntities) {
-        long gain = subEntity.summary.gain(part.summary());
+        long gain = subEntity.summary.gain(unit.summary());
         if (gain > most) {
           most = gain;
           best = subEntity;
         }
       }
       if (best == null) {
-        best = new SubEntity(part.isSealed() ? part.summary() : model.empty());
+        best = new SubEntity(unit.isCollapsed() ? unit.summary() : model.empty());
         subEntities.add(best);
       }
-      best.add(part);
+      best.add(unit);
     }
-    return subEntities.stream().map(subEntity -> subEntity.toPart(entity, pageWriter)).toList();
+    return subEntities.stream().map(subEntity -> subEntity.toUnit(entity, pageWriter)).toList();
   }
 
   private static final class SubEntity {
@@ -86,35 +86,35 @@ public final class SubEntityCollapser {
     private final LongArrayList handles = new LongArrayList();
     private final LongLinkedOpenHashSet keys = new LongLinkedOpenHashSet();
     private final Long2IntLinkedOpenHashMap mentionKeys = new Long2IntLinkedOpenHashMap();
-    private long fresh;
+    private long unpublished;
 
     SubEntity(Summary summary) {
       this.summary = summary;
     }
 
-    void add(MoveUnit part) {
-      if (part.summary() != summary) {
-        summary.add(part.summary());
+    void add(MoveUnit unit) {
+      if (unit.summary() != summary) {
+        summary.add(unit.summary());
       }
-      fresh += part.fresh();
-      pages.addAll(part.pages());
-      if (!part.isSealed()) {
-        handles.add(part.handle());
+      unpublished += unit.unpublished();
+      pages.addAll(unit.pages());
+      if (!unit.isCollapsed()) {
+        handles.add(unit.handle());
       }
-      for (long key : part.keys()) {
-        if (!part.isSealed()) {
+      for (long key : unit.keys()) {
+        if (!unit.isCollapsed()) {
           mentionKeys.addTo(key, 1);
-        } else if (keys.size() < MOST_KEYS) {
+        } else if (keys.size() < MAX_KEYS) {
           keys.add(key);
         }
       }
     }
 
     /** Keys that were sealed before are kept, and the commonest new ones fill what room is left. */
-    MoveUnit toPart(long entity, ToLongFunction<long[]> pageWriter) {
+    MoveUnit toUnit(long entity, ToLongFunction<long[]> pageWriter) {
       LongArrayList offered = new LongArrayList(mentionKeys.keySet());
       offered.sort((long a, long b) -> mentionKeys.get(b) - mentionKeys.get(a));
-      for (int i = 0; i < offered.size() && keys.size() < MOST_KEYS; i++) {
+      for (int i = 0; i < offered.size() && keys.size() < MAX_KEYS; i++) {
         keys.add(offered.getLong(i));
       }
       for (int from = 0; from < handles.size(); from += PAGE_HANDLES) {
@@ -123,7 +123,7 @@ public final class SubEntityCollapser {
             new MemberPage(
                 pageWriter.applyAsLong(handles.subList(from, to).toLongArray()), to - from));
       }
-      return MoveUnit.sealed(entity, pages, summary, keys.toLongArray(), fresh);
+      return MoveUnit.collapsed(entity, pages, summary, keys.toLongArray(), unpublished);
     }
   }
 }

@@ -7,11 +7,11 @@ import java.util.List;
 /**
  * The parts of one entity, and their sum.
  *
- * @param borrowed whether the sum is the only part's own summary, and so may not be changed
+ * @param shared whether the sum is the only part's own summary, and so may not be changed
  */
-public record UnpackedEntity(List<MoveUnit> parts, Summary summary, boolean borrowed) {
-  public static UnpackedEntity of(MoveUnit part) {
-    return new UnpackedEntity(List.of(part), part.summary(), true);
+public record UnpackedEntity(List<MoveUnit> units, Summary summary, boolean shared) {
+  public static UnpackedEntity of(MoveUnit unit) {
+    return new UnpackedEntity(List.of(unit), unit.summary(), true);
   }
 
   public static UnpackedEntity of(List<MoveUnit> parts, Model model) {
@@ -19,8 +19,8 @@ public record UnpackedEntity(List<MoveUnit> parts, Summary summary, boolean borr
       return of(parts.get(0));
     }
     Summary sum = model.empty();
-    for (MoveUnit part : parts) {
-      sum.add(part.summary());
+    for (MoveUnit unit : parts) {
+      sum.add(unit.summary());
     }
     return new UnpackedEntity(parts, sum, false);
   }

@@ -13,11 +13,11 @@ import java.util.List;
  *
  * @param keys some that they share. The first leads to the gain
  * @param gain positive; or 0 if the host has no room for the visitor in this round; or {@link
- *     #NEAR}
+ *     #NEAR_MISS}
  */
-public record CandidateEdge(long visitor, long host, long[] keys, long gain) {
+public record CandidateEdge(long satellite, long center, long[] keys, long gain) {
   /** They lose only a little, so they are worth another look if either changes. */
-  public static final long NEAR = -2L * FixedPoint.NAT;
+  public static final long NEAR_MISS = -2L * FixedPoint.NAT;
 
   /**
    * A total order that both ends agree on. Among gains of the same whole nats the lowest host wins,
@@ -26,23 +26,23 @@ public record CandidateEdge(long visitor, long host, long[] keys, long gain) {
   public static final Comparator<CandidateEdge> WEAKEST_FIRST =
       Comparator.comparingLong(
               (CandidateEdge edge) -> (edge.gain + FixedPoint.NAT - 1) / FixedPoint.NAT)
-          .thenComparingLong(edge -> -edge.host)
-          .thenComparingLong(CandidateEdge::visitor);
+          .thenComparingLong(edge -> -edge.center)
+          .thenComparingLong(CandidateEdge::satellite);
 
   /** How many keys of each edge that is not followed are looked at again. */
-  private static final int KEYS_AGAIN = 2;
+  private static final int KEYS_TO_REPROBE = 2;
 
   /** The keys by which to find the other ends of these edges again, in the next round. */
-  public static long[] firstKeys(List<CandidateEdge> edges) {
+  public static long[] reprobeKeys(List<CandidateEdge> edges) {
     LongArrayList keys = new LongArrayList();
     edges.forEach(
-        edge -> keys.addElements(0, edge.keys, 0, Math.min(KEYS_AGAIN, edge.keys.length)));
+        edge -> keys.addElements(0, edge.keys, 0, Math.min(KEYS_TO_REPROBE, edge.keys.length)));
     return keys.toLongArray();
   }
 
   /** Tells one of the two ends. */
-  public void send(long end, Exchange mail) {
-    mail.post(MessageChannels.EDGES, end).key(visitor).key(host).keys(keys).signed(gain);
+  public void send(long end, Exchange exchange) {
+    exchange.send(MessageChannels.EDGES, end).key(satellite).key(center).keys(keys).signed(gain);
   }
 
   public static CandidateEdge read(ByteReader in) {

@@ -18,25 +18,25 @@ import java.util.List;
  */
 public record FormSuperEntitiesStage(RoundContext context) implements Stage {
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    mail.byKey(
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    exchange.forEachKey(
         MessageChannels.EDGES,
         CandidateEdge::read,
-        (entity, edges) -> place(entity, edges, shard, mail, tally));
+        (entity, edges) -> place(entity, edges, shard, exchange, counters));
   }
 
   private void place(
-      long entity, List<CandidateEdge> edges, Shard shard, Exchange mail, Counters tally) {
+      long entity, List<CandidateEdge> edges, Shard shard, Exchange exchange, Counters counters) {
     CandidateEdge best = Collections.max(edges, CandidateEdge.WEAKEST_FIRST);
-    boolean leaves = best.host() != entity && best.gain() > 0;
-    edges.removeIf(edge -> edge.host() == entity || (leaves && edge.host() == best.host()));
-    long[] otherKeys = CandidateEdge.firstKeys(edges);
+    boolean leaves = best.center() != entity && best.gain() > 0;
+    edges.removeIf(edge -> edge.center() == entity || (leaves && edge.center() == best.center()));
+    long[] otherKeys = CandidateEdge.reprobeKeys(edges);
     if (leaves) {
       byte[] row = shard.get(context.tables().entities(), entity);
       new SuperEntityMember(entity, row, best.keys(), best.gain(), otherKeys)
-          .travel(best.host(), shard, mail, tally);
+          .sendAndCount(best.center(), shard, exchange, counters);
     } else {
-      new SuperEntityMember(entity, new byte[0], new long[0], 0, otherKeys).send(entity, mail);
+      new SuperEntityMember(entity, new byte[0], new long[0], 0, otherKeys).send(entity, exchange);
     }
   }
 }

@@ -11,14 +11,14 @@ import coref.inference.updates.EntityUpdates;
 /** The paper's placement, as a baseline: every entity goes to a random worker in every round. */
 public record RandomPlacementStage(RoundContext context) implements Stage {
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    EntityUpdates.apply(context, shard, mail);
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    EntityUpdates.apply(context, shard, exchange);
     shard.scan(
         context.tables().entities(),
         (entity, row) -> {
           long owner = randomOwner(entity, context, shard.sharding());
           new SuperEntityMember(entity, row, new long[0], 0, new long[0])
-              .travel(owner, shard, mail, tally);
+              .sendAndCount(owner, shard, exchange, counters);
           return true;
         });
   }

@@ -8,21 +8,21 @@ import java.util.function.LongPredicate;
 /**
  * Entities that are sampled together.
  *
- * @param host a key of this shard; new ids are made beside it
+ * @param center a key of this shard; new ids are made beside it
  * @param before the stored entities that it consists of
  * @param start their parts and any new ones, as the search finds them
  * @param rewrite whether the parts differ from the stored ones even if none moves
- * @param probes keys by which to look for candidates, however many hold them
+ * @param probeKeys keys by which to look for candidates, however many hold them
  */
 public record SuperEntity(
-    long host,
+    long center,
     List<StoredEntity> before,
     List<UnpackedEntity> start,
     boolean rewrite,
-    LongPredicate probes) {
+    LongPredicate probeKeys) {
 
   public static SuperEntity of(long host, List<StoredEntity> entities, LongPredicate probes) {
-    List<UnpackedEntity> start = entities.stream().map(StoredEntity::whole).toList();
+    List<UnpackedEntity> start = entities.stream().map(StoredEntity::unpacked).toList();
     return new SuperEntity(host, entities, start, false, probes);
   }
 }

@@ -18,8 +18,9 @@ import coref.model.codec.ByteReader;
  * @param otherKeys the keys of its other edges, which are looked at again in the next round
  */
 public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain, long[] otherKeys) {
-  public void send(long host, Exchange mail) {
-    mail.post(MessageChannels.VISITS, host)
+  public void send(long host, Exchange exchange) {
+    exchange
+        .send(MessageChannels.SUPER_ENTITY_MEMBERS, host)
         .key(entity)
         .bytes(row)
         .keys(keys)
@@ -28,10 +29,10 @@ public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain,
   }
 
   /** Sends it, and counts its mentions as moved if the host is on another shard. */
-  void travel(long host, Shard home, Exchange mail, Counters tally) {
-    send(host, mail);
+  void sendAndCount(long host, Shard home, Exchange exchange, Counters counters) {
+    send(host, exchange);
     if (home.sharding().shardOf(host) != home.index()) {
-      tally.add(CounterNames.MOVED_MENTIONS, EntityMembers.readFrom(new ByteReader(row)).size());
+      counters.add(CounterNames.MOVED_MENTIONS, EntityMembers.readFrom(new ByteReader(row)).size());
     }
   }
 
@@ -40,7 +41,7 @@ public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain,
   }
 
   /** Of a new mention. */
-  public NewMention toArrival() {
+  public NewMention toNewMention() {
     return new NewMention(entity, row);
   }
 

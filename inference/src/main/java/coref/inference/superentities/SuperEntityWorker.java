@@ -39,20 +39,20 @@ public final class SuperEntityWorker {
   private final Model model;
   private final InferenceTables tables;
   private final Shard shard;
-  private final Exchange mail;
-  private final WorkCounter effort = new WorkCounter();
-  private final LongSet minted = new LongOpenHashSet();
+  private final Exchange exchange;
+  private final WorkCounter work = new WorkCounter();
+  private final LongSet allocatedIds = new LongOpenHashSet();
   private long gain;
   private long entitiesMade;
   private long pagesMoved;
-  private long unsealed;
+  private long expanded;
 
-  public SuperEntityWorker(RoundContext context, Shard shard, Exchange mail) {
+  public SuperEntityWorker(RoundContext context, Shard shard, Exchange exchange) {
     this.context = context;
     this.model = context.model();
     this.tables = context.tables();
     this.shard = shard;
-    this.mail = mail;
+    this.exchange = exchange;
   }
 
   public Model model() {
@@ -68,20 +68,21 @@ public final class SuperEntityWorker {
    * Counts the score of an entity as it is, before {@link coref.inference.updates.SummaryRevision}
    * changes its summaries.
    */
-  public void discount(StoredEntity entity) {
+  public void subtractScore(StoredEntity entity) {
     gain -= entity.summary().score();
   }
 
   /** Lets {@code opening} begin the search, settles it, and records what came out. */
   public void sample(SuperEntity group, Consumer<Sampler> opening) {
     List<UnpackedEntity> after = group.start();
-    if (after.size() > 1 || after.get(0).parts().size() > 1) {
+    if (after.size() > 1 || after.get(0).units().size() > 1) {
       OwnedEntities entities = new OwnedEntities(model, group.start());
       gain -= group.rewrite() ? 0 : entities.score();
       Sampler sampler =
-          new Sampler(entities, context.settings().tactics(), context.seed(group.host()), effort);
+          new Sampler(
+              entities, context.settings().samplerSettings(), context.seed(group.center()), work);
       opening.accept(sampler);
-      sampler.settle();
+      sampler.finishGreedily();
       gain += entities.score();
       after = entities.entities();
     } else if (group.rewrite()) {
@@ -91,99 +92,103 @@ public final class SuperEntityWorker {
   }
 
   /** Records the parts as they are, with no search. */
-  public void keep(SuperEntity group) {
-    group.start().forEach(whole -> gain += whole.summary().score());
+  public void storeUnchanged(SuperEntity group) {
+    group.start().forEach(unpacked -> gain += unpacked.summary().score());
     record(group, group.start());
   }
 
   /** Has the next epoch sample the sealed mentions among these one by one. */
-  public void unseal(List<MoveUnit> parts) {
-    long marked = SubEntityExpander.mark(parts, mail);
-    unsealed += marked;
+  public void markForExpansion(List<MoveUnit> parts) {
+    long marked = SubEntityExpander.mark(parts, exchange);
+    expanded += marked;
     pagesMoved += Long.signum(marked); // Like a move, a mark takes a stage to reach the mentions.
   }
 
-  public void report(Counters tally) {
-    tally.add(CounterNames.GAIN, gain);
-    tally.add(CounterNames.ENTITIES, entitiesMade);
-    tally.add(CounterNames.PAGES_MOVED, pagesMoved);
-    tally.add(CounterNames.UNSEALED, unsealed);
-    CounterNames.add(effort, tally);
+  public void report(Counters counters) {
+    counters.add(CounterNames.GAIN, gain);
+    counters.add(CounterNames.ENTITIES, entitiesMade);
+    counters.add(CounterNames.PAGES_MOVED, pagesMoved);
+    counters.add(CounterNames.EXPANDED, expanded);
+    CounterNames.add(work, counters);
   }
 
   private void record(SuperEntity group, List<UnpackedEntity> after) {
     if (after.size() > 1) {
       group
           .before()
-          .forEach(entity -> unseal(SubEntityExpander.partsIfSplitWhenFull(entity, after)));
+          .forEach(
+              entity -> markForExpansion(SubEntityExpander.unitsIfSplitWhenFull(entity, after)));
     }
-    IdInheritance lineage = new IdInheritance(group.before(), after);
+    IdInheritance inheritance = new IdInheritance(group.before(), after);
     entitiesMade += after.size() - group.before().size();
-    for (IdInheritance.RetiredId retired : lineage.retired()) {
+    for (IdInheritance.RetiredId retired : inheritance.retired()) {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
-      EntityUpdates.retire(entity.id(), redirects ? retired.successor() : EntityIds.NONE, mail);
-      postings(entity.id(), group.host(), EntitySignature.UNKNOWN)
-          .update(entity.parts(), List.of(), NO_KEYS, ProbeScope.NONE);
+      EntityUpdates.retire(entity.id(), redirects ? retired.successor() : EntityIds.NONE, exchange);
+      keyUpdates(entity.id(), group.center(), EntitySignature.UNKNOWN)
+          .update(entity.units(), List.of(), NO_KEYS, ProbeScope.NONE);
     }
     for (int heir = 0; heir < after.size(); heir++) {
-      record(group, lineage, heir, after.get(heir));
+      record(group, inheritance, heir, after.get(heir));
     }
   }
 
-  private void record(SuperEntity group, IdInheritance lineage, int heir, UnpackedEntity whole) {
-    StoredEntity forebear = lineage.forebear(heir);
-    List<MoveUnit> parts = whole.parts();
-    List<MoveUnit> old = forebear == null ? List.of() : forebear.parts();
-    long revived = lineage.revived(heir);
+  private void record(
+      SuperEntity group, IdInheritance inheritance, int heir, UnpackedEntity unpacked) {
+    StoredEntity forebear = inheritance.predecessor(heir);
+    List<MoveUnit> parts = unpacked.units();
+    List<MoveUnit> old = forebear == null ? List.of() : forebear.units();
+    long revived = inheritance.revived(heir);
     if (revived != EntityIds.NONE) {
-      EntityUpdates.revive(revived, mail);
+      EntityUpdates.removeRedirect(revived, exchange);
     }
     long id =
         forebear != null
             ? forebear.id()
-            : revived != EntityIds.NONE ? revived : mint(group.host(), parts.get(0));
+            : revived != EntityIds.NONE ? revived : allocateId(group.center(), parts.get(0));
     int joined = 0;
-    for (MoveUnit part : parts) {
-      if (part.entity() != id) {
+    for (MoveUnit unit : parts) {
+      if (unit.entity() != id) {
         joined++;
-        assign(part, id);
+        assign(unit, id);
       }
     }
     boolean shrank = parts.size() - joined < old.size();
-    if (joined == 0 && !shrank && !group.rewrite() && !lineage.holdsOtherIds(heir)) {
-      probe(forebear, group.host(), group.probes());
+    if (joined == 0 && !shrank && !group.rewrite() && !inheritance.holdsOtherIds(heir)) {
+      probe(forebear, group.center(), group.probeKeys());
       return;
     }
-    List<MovedMentions> transfers = lineage.transfers(heir);
+    List<MovedMentions> transfers = inheritance.movedMentions(heir);
     List<MoveUnit> sealed =
-        SubEntityCollapser.seal(
+        SubEntityCollapser.collapse(
             id, parts, model, handles -> writePage(group, id, handles, transfers));
     boolean published = forebear == null ? revived != EntityIds.NONE : forebear.published();
-    store(id, StoredEntity.row(sealed, whole.summary(), transfers, published, context.epoch()));
-    if (isNewlyDivided(forebear, whole) && SubEntityExpander.hidesContradictions(sealed)) {
-      unseal(sealed);
+    store(id, StoredEntity.row(sealed, unpacked.summary(), transfers, published, context.epoch()));
+    if (hasNewContradictions(forebear, unpacked) && SubEntityExpander.hidesContradictions(sealed)) {
+      markForExpansion(sealed);
     }
-    BlockingKeyUpdates postings = postings(id, group.host(), whole.summary().signature());
+    BlockingKeyUpdates keyUpdates = keyUpdates(id, group.center(), unpacked.summary().signature());
     if (forebear != null) {
-      unsettle(
-          id, postings.update(old, sealed, group.probes(), curiosity(forebear, whole, shrank)));
+      scheduleProbe(
+          id,
+          keyUpdates.update(
+              old, sealed, group.probeKeys(), probeScope(forebear, unpacked, shrank)));
     } else {
-      unsettle(id, postings.update(old, sealed, ALL_KEYS, ProbeScope.ALL));
+      scheduleProbe(id, keyUpdates.update(old, sealed, ALL_KEYS, ProbeScope.ALL));
     }
   }
 
   /** Has an entity that did not change look for candidates, by those of the keys that it holds. */
   public void probe(StoredEntity entity, long host, LongPredicate keys) {
-    List<MoveUnit> parts = entity.parts();
-    BlockingKeyUpdates postings = postings(entity.id(), host, entity.summary().signature());
-    unsettle(entity.id(), postings.update(parts, parts, keys, ProbeScope.NONE));
+    List<MoveUnit> parts = entity.units();
+    BlockingKeyUpdates postings = keyUpdates(entity.id(), host, entity.summary().signature());
+    scheduleProbe(entity.id(), postings.update(parts, parts, keys, ProbeScope.NONE));
   }
 
   /** The first sampling is always followed by a round, but a round may be the epoch's last. */
-  private void unsettle(long entity, long[] probing) {
+  private void scheduleProbe(long entity, long[] probing) {
     if (context.round() > 0 && probing.length > 0) {
-      EntityUpdates.unsettle(entity, probing, mail);
+      EntityUpdates.scheduleProbe(entity, probing, exchange);
     }
   }
 
@@ -191,40 +196,45 @@ public final class SuperEntityWorker {
    * Whether contradictions have passed a power of two in an entity that the sampler did not see
    * mention by mention. So one that is rightly whole is seldom tried again.
    */
-  private boolean isNewlyDivided(StoredEntity before, UnpackedEntity after) {
+  private boolean hasNewContradictions(StoredEntity before, UnpackedEntity after) {
     return !context.rescoring()
         && before != null
-        && after.summary().size() > after.parts().size()
-        && Long.highestOneBit(after.summary().dissent()) > before.summary().dissent();
+        && after.summary().size() > after.units().size()
+        && Long.highestOneBit(after.summary().conflictingMentions())
+            > before.summary().conflictingMentions();
   }
 
-  private ProbeScope curiosity(StoredEntity before, UnpackedEntity after, boolean shrank) {
+  private ProbeScope probeScope(StoredEntity before, UnpackedEntity after, boolean shrank) {
     // An entity that lost parts, or grew by half, may now suit a neighbour that it did not before.
     if (shrank || 2 * after.summary().size() > 3 * before.size()) {
       return ProbeScope.ALL;
     }
     // New mentions have probed by their own keys already, and bring those of their near misses.
     boolean attached =
-        after.parts().stream()
-            .allMatch(part -> part.entity() == before.id() || part.entity() == EntityIds.NONE);
+        after.units().stream()
+            .allMatch(unit -> unit.entity() == before.id() || unit.entity() == EntityIds.NONE);
     return attached && context.round() == 0 ? ProbeScope.NONE : ProbeScope.NEW;
   }
 
-  public BlockingKeyUpdates postings(long entity, long host, int signature) {
-    return new BlockingKeyUpdates(context, mail, entity, host, signature);
+  public BlockingKeyUpdates keyUpdates(long entity, long host, int signature) {
+    return new BlockingKeyUpdates(context, exchange, entity, host, signature);
   }
 
   /** Records that new mentions have joined the host, with no search. */
   public void attach(StoredEntity host, List<MoveUnit> mentions, UnpackedEntity joined) {
     for (MoveUnit mention : mentions) {
       assign(mention, host.id());
-      effort.merge(1);
+      work.countMerge(1);
     }
     gain += joined.summary().score() - host.summary().score();
     store(
         host.id(),
         StoredEntity.row(
-            joined.parts(), joined.summary(), host.transfers(), host.published(), context.epoch()));
+            joined.units(),
+            joined.summary(),
+            host.movedMentions(),
+            host.published(),
+            context.epoch()));
   }
 
   /** Most entities are sampled at home, and nobody else reads them before the next stage. */
@@ -232,41 +242,41 @@ public final class SuperEntityWorker {
     if (shard.sharding().shardOf(id) == shard.index()) {
       shard.put(tables.entities(), id, row);
     } else {
-      EntityUpdates.store(id, row, mail);
+      EntityUpdates.store(id, row, exchange);
     }
   }
 
-  private void assign(MoveUnit part, long entity) {
-    if (part.isSealed()) {
-      part.pages().forEach(page -> EntityUpdates.movePage(page.id(), entity, mail));
-      pagesMoved += part.pages().size();
+  private void assign(MoveUnit unit, long entity) {
+    if (unit.isCollapsed()) {
+      unit.pages().forEach(page -> EntityUpdates.movePage(page.id(), entity, exchange));
+      pagesMoved += unit.pages().size();
     } else {
-      EntityUpdates.assign(part.handle(), new Assignment(entity, EntityIds.NONE), mail);
+      EntityUpdates.assign(unit.handle(), new Assignment(entity, EntityIds.NONE), exchange);
     }
   }
 
   private long writePage(
       SuperEntity group, long entity, long[] handles, List<MovedMentions> transfers) {
-    long page = MemberPageWriter.write(handles, group.host(), context, shard);
+    long page = MemberPageWriter.write(handles, group.center(), context, shard);
     for (long handle : handles) {
-      EntityUpdates.assign(handle, new Assignment(entity, page), mail);
+      EntityUpdates.assign(handle, new Assignment(entity, page), exchange);
     }
     if (!transfers.isEmpty()) {
       LongSet listed = new LongOpenHashSet(handles);
-      transfers.replaceAll(transfer -> transfer.afterSealing(listed, page));
+      transfers.replaceAll(moved -> moved.afterCollapsing(listed, page));
     }
     return page;
   }
 
   /** An id at home here, that is not in use and was never retired. */
-  private long mint(long host, MoveUnit first) {
-    long name = first.isSealed() ? first.pages().get(0).id() : first.handle();
-    return EntityIds.mint(
+  private long allocateId(long host, MoveUnit first) {
+    long name = first.isCollapsed() ? first.pages().get(0).id() : first.handle();
+    return EntityIds.allocate(
         host,
         context.seed(name),
         id ->
             shard.get(tables.entities(), id) == null
                 && shard.get(InferenceTables.REDIRECTS, id) == null
-                && minted.add(id));
+                && allocatedIds.add(id));
   }
 }

@@ -22,52 +22,55 @@ import java.util.Arrays;
 public final class EntityUpdates {
   private EntityUpdates() {}
 
-  public static void store(long entity, byte[] row, Exchange mail) {
-    mail.post(MessageChannels.ENTITIES, entity).bytes(row);
+  public static void store(long entity, byte[] row, Exchange exchange) {
+    exchange.send(MessageChannels.ENTITIES, entity).bytes(row);
   }
 
   /** With {@link EntityIds#NONE} for a successor, no redirect is left. */
-  public static void retire(long entity, long successor, Exchange mail) {
-    mail.post(MessageChannels.ENTITIES, entity).bytes(new byte[0]).signed(successor);
+  public static void retire(long entity, long successor, Exchange exchange) {
+    exchange.send(MessageChannels.ENTITIES, entity).bytes(new byte[0]).signed(successor);
   }
 
   /** Takes back the redirect of an id that was retired in an earlier stage of this epoch. */
-  public static void revive(long entity, Exchange mail) {
-    mail.post(MessageChannels.REVIVALS, entity);
+  public static void removeRedirect(long entity, Exchange exchange) {
+    exchange.send(MessageChannels.REDIRECT_REMOVALS, entity);
   }
 
-  public static void assign(long handle, Assignment assignment, Exchange mail) {
-    mail.post(MessageChannels.ASSIGNMENTS, handle).bytes(assignment.toRow());
+  public static void assign(long handle, Assignment assignment, Exchange exchange) {
+    exchange.send(MessageChannels.ASSIGNMENTS, handle).bytes(assignment.toRow());
   }
 
-  static void removeFromPage(long page, long handle, Exchange mail) {
-    mail.post(MessageChannels.PAGE_REMOVALS, page).fixed64(handle);
+  static void removeFromPage(long page, long handle, Exchange exchange) {
+    exchange.send(MessageChannels.PAGE_REMOVALS, page).fixed64(handle);
   }
 
-  public static void movePage(long page, long entity, Exchange mail) {
-    mail.post(MessageChannels.PAGE_MOVES, page).fixed64(entity);
+  public static void movePage(long page, long entity, Exchange exchange) {
+    exchange.send(MessageChannels.PAGE_MOVES, page).fixed64(entity);
   }
 
   /** Notes the keys by which the entity probes in the next round. */
-  public static void unsettle(long entity, long[] keys, Exchange mail) {
-    mail.post(MessageChannels.UNSETTLED, entity).bytes(new ByteWriter().longs(keys).toBytes());
+  public static void scheduleProbe(long entity, long[] keys, Exchange exchange) {
+    exchange
+        .send(MessageChannels.PENDING_PROBES, entity)
+        .bytes(new ByteWriter().longs(keys).toBytes());
   }
 
   /** If no round follows, keeps those keys for the next epoch. */
-  public static void carryOver(Shard shard, Exchange mail) {
-    mail.each(
-        MessageChannels.UNSETTLED,
-        (entity, in) -> shard.put(InferenceTables.RESTLESS, entity, in.bytes()));
+  public static void carryOver(Shard shard, Exchange exchange) {
+    exchange.forEach(
+        MessageChannels.PENDING_PROBES,
+        (entity, in) -> shard.put(InferenceTables.UNSETTLED, entity, in.bytes()));
   }
 
-  public static void apply(RoundContext context, Shard shard, Exchange mail) {
+  public static void apply(RoundContext context, Shard shard, Exchange exchange) {
     ShardLookup lookup = new ShardLookup(shard, context.tables());
-    applyEntities(lookup.tables(), shard, mail);
-    mail.each(
-        MessageChannels.REVIVALS, (entity, in) -> shard.delete(InferenceTables.REDIRECTS, entity));
-    applyPages(lookup, shard, mail);
-    SubEntityExpander.apply(lookup, shard, mail);
-    mail.byKey(
+    applyEntities(lookup.tables(), shard, exchange);
+    exchange.forEach(
+        MessageChannels.REDIRECT_REMOVALS,
+        (entity, in) -> shard.delete(InferenceTables.REDIRECTS, entity));
+    applyPages(lookup, shard, exchange);
+    SubEntityExpander.apply(lookup, shard, exchange);
+    exchange.forEachKey(
         MessageChannels.ASSIGNMENTS,
         ByteReader::bytes,
         (handle, rows) -> {
@@ -82,8 +85,8 @@ public final class EntityUpdates {
         });
   }
 
-  private static void applyEntities(InferenceTables tables, Shard shard, Exchange mail) {
-    mail.each(
+  private static void applyEntities(InferenceTables tables, Shard shard, Exchange exchange) {
+    exchange.forEach(
         MessageChannels.ENTITIES,
         (entity, in) -> {
           byte[] row = in.bytes();
@@ -99,8 +102,8 @@ public final class EntityUpdates {
         });
   }
 
-  private static void applyPages(ShardLookup lookup, Shard shard, Exchange mail) {
-    mail.byKey(
+  private static void applyPages(ShardLookup lookup, Shard shard, Exchange exchange) {
+    exchange.forEachKey(
         MessageChannels.PAGE_REMOVALS,
         ByteReader::fixed64,
         (page, handles) -> {
@@ -112,12 +115,12 @@ public final class EntityUpdates {
             shard.put(lookup.tables().pages(), page, new ByteWriter().longs(left).toBytes());
           }
         });
-    mail.each(
+    exchange.forEach(
         MessageChannels.PAGE_MOVES,
         (page, in) -> {
           Assignment assignment = new Assignment(in.fixed64(), page);
           for (long handle : lookup.page(page)) {
-            assign(handle, assignment, mail);
+            assign(handle, assignment, exchange);
           }
         });
   }

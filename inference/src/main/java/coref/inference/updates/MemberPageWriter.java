@@ -14,9 +14,9 @@ public final class MemberPageWriter {
   /** Stores the handles under a free id beside a key of this shard, and returns the id. */
   public static long write(long[] handles, long beside, RoundContext context, Shard shard) {
     Table pages = context.tables().pages();
-    long page = Sharding.beside(beside, Hashes.of(handles[0], context.epoch()));
+    long page = Sharding.colocatedKey(beside, Hashes.of(handles[0], context.epoch()));
     while (shard.get(pages, page) != null) {
-      page = Sharding.beside(page, page + 1);
+      page = Sharding.colocatedKey(page, page + 1);
     }
     shard.put(pages, page, new ByteWriter().longs(handles).toBytes());
     return page;

@@ -34,28 +34,28 @@ public final class SubEntityExpander {
   private static final int MAX_MENTIONS = 1 << 14;
 
   /** Blunders contradict fewer than one in so many mentions. */
-  private static final int BLUNDERS = 8;
+  private static final int MENTIONS_PER_DATA_ERROR = 8;
 
   /** A former name is one rival value, and blunders add one in some dozens of mentions. */
-  private static final int MIN_RIVALS = 3;
+  private static final int MIN_CONFLICTING_VALUES = 3;
 
-  private static final int MENTIONS_A_RIVAL = 64;
+  private static final int MENTIONS_PER_CONFLICTING_VALUE = 64;
 
   /** So many of the largest entities can be unsealed at one home. */
-  private static final int ENTITIES_AT_ONCE = 4;
+  private static final int MAX_ENTITIES_PER_SHARD = 4;
 
   private SubEntityExpander() {}
 
   /** Whether many mentions contradict the sub-entity that they are sealed in, in many ways. */
   public static boolean hidesContradictions(List<MoveUnit> parts) {
-    return isDivided(parts)
-        && parts.stream().mapToLong(part -> part.summary().rivals()).sum()
-            >= MIN_RIVALS + size(parts) / MENTIONS_A_RIVAL;
+    return isContradictory(parts)
+        && parts.stream().mapToLong(unit -> unit.summary().conflictingValues()).sum()
+            >= MIN_CONFLICTING_VALUES + size(parts) / MENTIONS_PER_CONFLICTING_VALUE;
   }
 
-  private static boolean isDivided(List<MoveUnit> parts) {
-    return parts.stream().mapToLong(part -> part.summary().dissent()).sum()
-        >= size(parts) / BLUNDERS;
+  private static boolean isContradictory(List<MoveUnit> parts) {
+    return parts.stream().mapToLong(unit -> unit.summary().conflictingMentions()).sum()
+        >= size(parts) / MENTIONS_PER_DATA_ERROR;
   }
 
   /**
@@ -63,24 +63,24 @@ public final class SubEntityExpander {
    * sub-entities show. A giant always has as many as it may, so that is no sign.
    */
   public static boolean isDoubtfulAfterRefit(List<MoveUnit> parts) {
-    return isFull(parts) || (size(parts) > SubEntityCollapser.MOST_PARTS && isDivided(parts));
+    return isFull(parts) || (size(parts) > SubEntityCollapser.MAX_UNITS && isContradictory(parts));
   }
 
   /**
    * The sealed parts of an entity that had as many as it may and has split between them, or else
    * none. Those parts may hold further strangers, and no entity will show that any more.
    */
-  public static List<MoveUnit> partsIfSplitWhenFull(
+  public static List<MoveUnit> unitsIfSplitWhenFull(
       StoredEntity before, List<UnpackedEntity> after) {
-    if (before.size() <= SubEntityCollapser.MOST_PARTS) {
+    if (before.size() <= SubEntityCollapser.MAX_UNITS) {
       return List.of();
     }
     List<MoveUnit> sealed = new ArrayList<>();
     int heirs = 0;
     for (UnpackedEntity heir : after) {
       List<MoveUnit> inherited =
-          heir.parts().stream()
-              .filter(part -> part.isSealed() && part.entity() == before.id())
+          heir.units().stream()
+              .filter(unit -> unit.isCollapsed() && unit.entity() == before.id())
               .toList();
       heirs += sealed.addAll(inherited) ? 1 : 0;
     }
@@ -96,14 +96,15 @@ public final class SubEntityExpander {
   }
 
   /** Marks the sealed mentions, of the most divided sub-entities first, and returns how many. */
-  public static long mark(List<MoveUnit> parts, Exchange mail) {
+  public static long mark(List<MoveUnit> parts, Exchange exchange) {
     Comparator<MoveUnit> mostDividedFirst =
-        Comparator.comparingDouble(part -> -(double) part.summary().dissent() / part.size());
+        Comparator.comparingDouble(
+            unit -> -(double) unit.summary().conflictingMentions() / unit.size());
     long marked = 0;
-    for (MoveUnit part : parts.stream().sorted(mostDividedFirst).toList()) {
-      for (MemberPage page : part.pages()) {
+    for (MoveUnit unit : parts.stream().sorted(mostDividedFirst).toList()) {
+      for (MemberPage page : unit.pages()) {
         if (marked + page.size() <= MAX_MENTIONS) {
-          mail.post(MessageChannels.PAGES_TO_UNSEAL, page.id());
+          exchange.send(MessageChannels.PAGES_TO_EXPAND, page.id());
           marked += page.size();
         }
       }
@@ -119,9 +120,9 @@ public final class SubEntityExpander {
   }
 
   /** The same, but of each entity only as much text as its home can take from all shards. */
-  public static LongSortedSet affordable(
+  public static LongSortedSet markedWithinBudget(
       Shard shard, ShardLookup lookup, InferenceSettings settings) {
-    long maxBytes = settings.textBytes() / ENTITIES_AT_ONCE / shard.sharding().shards();
+    long maxBytes = settings.textBytes() / MAX_ENTITIES_PER_SHARD / shard.sharding().shards();
     Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
     LongSortedSet handles = new LongRBTreeSet();
     for (long handle : marked(shard)) {
@@ -144,15 +145,15 @@ public final class SubEntityExpander {
   }
 
   /** Passes marks on from pages to their mentions, and stores those that have arrived. */
-  public static void apply(ShardLookup lookup, Shard shard, Exchange mail) {
-    mail.each(
-        MessageChannels.PAGES_TO_UNSEAL,
+  public static void apply(ShardLookup lookup, Shard shard, Exchange exchange) {
+    exchange.forEach(
+        MessageChannels.PAGES_TO_EXPAND,
         (page, in) -> {
           for (long handle : lookup.page(page)) {
-            mail.post(MessageChannels.MENTIONS_TO_UNSEAL, handle);
+            exchange.send(MessageChannels.MENTIONS_TO_EXPAND, handle);
           }
         });
-    mail.each(
-        MessageChannels.MENTIONS_TO_UNSEAL, (handle, in) -> shard.put(MARKED, handle, new byte[1]));
+    exchange.forEach(
+        MessageChannels.MENTIONS_TO_EXPAND, (handle, in) -> shard.put(MARKED, handle, new byte[1]));
   }
 }

@@ -23,30 +23,30 @@ import java.util.List;
  */
 public final class SummaryCombiner {
   /** How many mentions of an entity all shards together send one by one. */
-  private static final int SINGLY = 4096;
+  private static final int MAX_SENT_SINGLY = 4096;
 
   /** How many summaries may wait here for their bundles. */
-  private static final int MOST_WAITING = 16_384;
+  private static final int MAX_BUFFERED = 16_384;
 
   private final RoundContext context;
   private final Model model;
   private final Shard shard;
-  private final Exchange mail;
+  private final Exchange exchange;
   private final Long2IntOpenHashMap counts = new Long2IntOpenHashMap();
-  private final Long2ObjectMap<List<MoveUnit>> bundles = new Long2ObjectLinkedOpenHashMap<>();
-  private int waiting;
+  private final Long2ObjectMap<List<MoveUnit>> buffers = new Long2ObjectLinkedOpenHashMap<>();
+  private int buffered;
 
-  public SummaryCombiner(RoundContext context, Shard shard, Exchange mail) {
+  public SummaryCombiner(RoundContext context, Shard shard, Exchange exchange) {
     this.context = context;
     this.model = context.model();
     this.shard = shard;
-    this.mail = mail;
+    this.exchange = exchange;
   }
 
   /** Takes a mention of this shard, with its assignment in the generation that is in use. */
   public void add(Assignment live, long handle, Summary summary) {
     if (live.page() == EntityIds.NONE) {
-      SummaryRevision.place(live.entity(), handle, summary, mail);
+      SummaryRevision.sendAddition(live.entity(), handle, summary, exchange);
     } else {
       add(live.entity(), handle, summary);
     }
@@ -54,32 +54,33 @@ public final class SummaryCombiner {
 
   /** Takes a mention of this shard, whose entity may be of any size. */
   public void add(long entity, long handle, Summary summary) {
-    if (counts.addTo(entity, 1) < SINGLY / shard.sharding().shards()) {
-      SummaryRevision.place(entity, handle, summary, mail);
+    if (counts.addTo(entity, 1) < MAX_SENT_SINGLY / shard.sharding().shards()) {
+      SummaryRevision.sendAddition(entity, handle, summary, exchange);
       return;
     }
-    MoveUnit part = MoveUnit.mention(entity, handle, summary, 0);
-    bundles.computeIfAbsent(entity, (long absent) -> new ArrayList<>()).add(part);
-    if (++waiting == MOST_WAITING) {
+    MoveUnit unit = MoveUnit.mention(entity, handle, summary, 0);
+    buffers.computeIfAbsent(entity, (long absent) -> new ArrayList<>()).add(unit);
+    if (++buffered == MAX_BUFFERED) {
       flush();
     }
   }
 
   /** Sends all that waits. */
   public void flush() {
-    bundles.long2ObjectEntrySet().forEach(bundle -> send(bundle.getLongKey(), bundle.getValue()));
-    bundles.clear();
-    waiting = 0;
+    buffers.long2ObjectEntrySet().forEach(bundle -> send(bundle.getLongKey(), bundle.getValue()));
+    buffers.clear();
+    buffered = 0;
   }
 
   private void send(long entity, List<MoveUnit> mentions) {
-    if (mentions.size() <= SubEntityCollapser.MOST_PARTS) {
-      mentions.forEach(part -> SummaryRevision.place(entity, part.handle(), part.summary(), mail));
+    if (mentions.size() <= SubEntityCollapser.MAX_UNITS) {
+      mentions.forEach(
+          unit -> SummaryRevision.sendAddition(entity, unit.handle(), unit.summary(), exchange));
       return;
     }
     List<MoveUnit> sealed =
-        SubEntityCollapser.seal(entity, mentions, model, handles -> list(entity, handles));
-    SummaryRevision.placeSealed(entity, UnpackedEntity.of(sealed, model), mail);
+        SubEntityCollapser.collapse(entity, mentions, model, handles -> list(entity, handles));
+    SummaryRevision.sendCollapsed(entity, UnpackedEntity.of(sealed, model), exchange);
   }
 
   private long list(long entity, long[] handles) {

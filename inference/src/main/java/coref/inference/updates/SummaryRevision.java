@@ -22,25 +22,25 @@ import java.util.List;
  *
  * @param handle or {@link EntityIds#NONE} if {@code summary} is a row of sealed sub-entities
  */
-public record SummaryRevision(boolean withdraws, long handle, long page, byte[] summary) {
-  public static void withdraw(Assignment from, long handle, Summary summary, Exchange mail) {
-    send(from.entity(), true, handle, from.page(), MoveUnit.pack(summary), mail);
+public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] summary) {
+  public static void sendRemoval(Assignment from, long handle, Summary summary, Exchange exchange) {
+    send(from.entity(), true, handle, from.page(), MoveUnit.pack(summary), exchange);
   }
 
-  public static void place(long entity, long handle, Summary summary, Exchange mail) {
-    send(entity, false, handle, EntityIds.NONE, MoveUnit.pack(summary), mail);
+  public static void sendAddition(long entity, long handle, Summary summary, Exchange exchange) {
+    send(entity, false, handle, EntityIds.NONE, MoveUnit.pack(summary), exchange);
   }
 
   /** Puts in sub-entities whose pages and assignments the sender has written. */
-  static void placeSealed(long entity, UnpackedEntity sealed, Exchange mail) {
-    byte[] row = StoredEntity.row(sealed.parts(), sealed.summary(), true, 0);
-    send(entity, false, EntityIds.NONE, EntityIds.NONE, row, mail);
+  static void sendCollapsed(long entity, UnpackedEntity sealed, Exchange exchange) {
+    byte[] row = StoredEntity.row(sealed.units(), sealed.summary(), true, 0);
+    send(entity, false, EntityIds.NONE, EntityIds.NONE, row, exchange);
   }
 
   private static void send(
-      long entity, boolean withdraws, long handle, long page, byte[] summary, Exchange mail) {
+      long entity, boolean withdraws, long handle, long page, byte[] summary, Exchange exchange) {
 
-    ByteWriter out = mail.post(MessageChannels.REVISIONS, entity);
+    ByteWriter out = exchange.send(MessageChannels.REVISIONS, entity);
     out.varint(withdraws ? 1 : 0).fixed64(handle).signed(page).bytes(summary);
   }
 
@@ -50,47 +50,47 @@ public record SummaryRevision(boolean withdraws, long handle, long page, byte[] 
 
   /** What is left of the entity after the withdrawals. It takes over the sealed summaries. */
   public static List<MoveUnit> remaining(
-      StoredEntity entity, List<SummaryRevision> all, Model model, Exchange mail) {
-    List<MoveUnit> parts = new ArrayList<>(entity.parts());
+      StoredEntity entity, List<SummaryRevision> all, Model model, Exchange exchange) {
+    List<MoveUnit> parts = new ArrayList<>(entity.units());
     Long2ObjectMap<List<SummaryRevision>> byPage = new Long2ObjectOpenHashMap<>(0);
     for (SummaryRevision revision : all) {
-      if (!revision.withdraws) {
+      if (!revision.isRemoval) {
         continue;
       }
       if (revision.page == EntityIds.NONE) {
-        parts.removeIf(part -> part.handle() == revision.handle);
+        parts.removeIf(unit -> unit.handle() == revision.handle);
       } else {
         byPage.computeIfAbsent(revision.page, (long page) -> new ArrayList<>()).add(revision);
-        EntityUpdates.removeFromPage(revision.page, revision.handle, mail);
+        EntityUpdates.removeFromPage(revision.page, revision.handle, exchange);
       }
     }
-    parts.replaceAll(part -> takeFromPages(part, byPage, model));
-    parts.removeIf(part -> part.size() == 0);
+    parts.replaceAll(unit -> takeFromPages(unit, byPage, model));
+    parts.removeIf(unit -> unit.size() == 0);
     return parts;
   }
 
   /** The parts that are put in. Each single mention is assigned to the entity, on no page. */
-  public static List<MoveUnit> placed(
-      StoredEntity stored, List<SummaryRevision> all, Model model, Exchange mail) {
+  public static List<MoveUnit> added(
+      StoredEntity stored, List<SummaryRevision> all, Model model, Exchange exchange) {
     long entity = stored.id();
     List<MoveUnit> parts = new ArrayList<>();
     for (SummaryRevision revision : all) {
       if (revision.handle == EntityIds.NONE) {
-        parts.addAll(new StoredEntity(entity, revision.summary, model, 0).parts());
-      } else if (!revision.withdraws) {
-        long fresh = freshIn(stored, revision.handle);
+        parts.addAll(new StoredEntity(entity, revision.summary, model, 0).units());
+      } else if (!revision.isRemoval) {
+        long fresh = unpublishedIn(stored, revision.handle);
         parts.add(MoveUnit.mention(entity, revision.handle, revision.unpack(model), fresh));
-        EntityUpdates.assign(revision.handle, new Assignment(entity, EntityIds.NONE), mail);
+        EntityUpdates.assign(revision.handle, new Assignment(entity, EntityIds.NONE), exchange);
       }
     }
     return parts;
   }
 
   /** A mention that no snapshot has shown must not take the id from one that a snapshot has. */
-  private static long freshIn(StoredEntity stored, long handle) {
-    for (MoveUnit part : stored.parts()) {
-      if (part.handle() == handle) {
-        return part.fresh();
+  private static long unpublishedIn(StoredEntity stored, long handle) {
+    for (MoveUnit unit : stored.units()) {
+      if (unit.handle() == handle) {
+        return unit.unpublished();
       }
     }
     return 0;
@@ -98,19 +98,20 @@ public record SummaryRevision(boolean withdraws, long handle, long page, byte[] 
 
   /** In one pass, since a giant that grew a little in each epoch has very many pages. */
   private static MoveUnit takeFromPages(
-      MoveUnit part, Long2ObjectMap<List<SummaryRevision>> byPage, Model model) {
-    if (part.pages().stream().noneMatch(page -> byPage.containsKey(page.id()))) {
-      return part;
+      MoveUnit unit, Long2ObjectMap<List<SummaryRevision>> byPage, Model model) {
+    if (unit.pages().stream().noneMatch(page -> byPage.containsKey(page.id()))) {
+      return unit;
     }
     List<MemberPage> pages = new ArrayList<>();
-    for (MemberPage page : part.pages()) {
+    for (MemberPage page : unit.pages()) {
       List<SummaryRevision> withdrawn = byPage.getOrDefault(page.id(), List.of());
-      withdrawn.forEach(revision -> part.summary().remove(revision.unpack(model)));
+      withdrawn.forEach(revision -> unit.summary().remove(revision.unpack(model)));
       if (page.size() > withdrawn.size()) {
         pages.add(new MemberPage(page.id(), page.size() - withdrawn.size()));
       }
     }
-    return MoveUnit.sealed(part.entity(), pages, part.summary(), part.keys(), part.fresh());
+    return MoveUnit.collapsed(
+        unit.entity(), pages, unit.summary(), unit.keys(), unit.unpublished());
   }
 
   private Summary unpack(Model model) {

@@ -8,7 +8,7 @@ import java.util.List;
 import org.junit.jupiter.api.Test;
 
 final class BlockingIndexRowTest {
-  private static final long SHORT_ID = EntityIds.mint(Long.MAX_VALUE, 1, id -> true);
+  private static final long SHORT_ID = EntityIds.allocate(Long.MAX_VALUE, 1, id -> true);
 
   @Test
   void aKeyOfOneSmallEntityTakesEightBytes() {

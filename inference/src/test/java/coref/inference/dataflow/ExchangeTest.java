@@ -21,20 +21,20 @@ class ExchangeTest {
     Map<Long, List<Long>> expected = new TreeMap<>();
     List<Packet> packets = new ArrayList<>();
     for (int sender = 0; sender < 2; sender++) {
-      Exchange mail = new Exchange(sender, ONE_SHARD, List.of());
+      Exchange exchange = new Exchange(sender, ONE_SHARD, List.of());
       for (long i = 0; i < count; i++) {
         // Hashes, small numbers, and a few keys that come again and again.
         long key = Sharding.key(random.nextLong()) >>> random.nextInt(Long.SIZE);
-        mail.post(3, key).varint(2 * i + sender);
-        mail.post(4, key).varint(0);
+        exchange.send(3, key).varint(2 * i + sender);
+        exchange.send(4, key).varint(0);
         expected.computeIfAbsent(key, absent -> new ArrayList<>()).add(2 * i + sender);
       }
-      packets.addAll(0, mail.close());
+      packets.addAll(0, exchange.close());
     }
 
     List<Map.Entry<Long, List<Long>>> visited = new ArrayList<>();
     new Exchange(0, ONE_SHARD, packets)
-        .byKey(3, ByteReader::varint, (key, group) -> visited.add(Map.entry(key, group)));
+        .forEachKey(3, ByteReader::varint, (key, group) -> visited.add(Map.entry(key, group)));
 
     assertThat(visited).isEqualTo(List.copyOf(expected.entrySet()));
   }

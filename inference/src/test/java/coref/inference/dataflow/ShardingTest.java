@@ -16,7 +16,7 @@ final class ShardingTest {
       assertThat(sharding.firstKey(shard)).isEqualTo(next);
       assertThat(sharding.shardOf(next)).isEqualTo(shard);
       assertThat(sharding.shardOf(last)).isEqualTo(shard);
-      assertThat(sharding.shardOf(Sharding.beside(last, last + 1))).isEqualTo(shard);
+      assertThat(sharding.shardOf(Sharding.colocatedKey(last, last + 1))).isEqualTo(shard);
       next = last + 1;
     }
     assertThat(next - 1).isEqualTo(Long.MAX_VALUE);

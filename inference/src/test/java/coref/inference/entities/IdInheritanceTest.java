@@ -20,11 +20,11 @@ final class IdInheritanceTest {
   @Test
   void theLargestPartOfASplitKeepsTheId() {
     StoredEntity old = stored(7, true, parts(7, 5, 0));
-    IdInheritance lineage =
+    IdInheritance inheritance =
         new IdInheritance(List.of(old), List.of(whole(parts(7, 2, 0)), whole(parts(7, 3, 0))));
-    assertThat(lineage.forebear(0)).isNull();
-    assertThat(lineage.forebear(1)).isSameAs(old);
-    assertThat(lineage.retired()).isEmpty();
+    assertThat(inheritance.predecessor(0)).isNull();
+    assertThat(inheritance.predecessor(1)).isSameAs(old);
+    assertThat(inheritance.retired()).isEmpty();
   }
 
   @Test
@@ -32,10 +32,10 @@ final class IdInheritanceTest {
     StoredEntity grown = stored(1, true, join(parts(1, 2, 0), parts(1, 9, 1)));
     StoredEntity known = stored(2, true, parts(2, 3, 0));
     StoredEntity unseen = stored(3, false, parts(3, 20, 0));
-    UnpackedEntity all = whole(join(join(grown.parts(), known.parts()), unseen.parts()));
-    IdInheritance lineage = new IdInheritance(List.of(grown, known, unseen), List.of(all));
-    assertThat(lineage.forebear(0)).isSameAs(known);
-    assertThat(lineage.retired())
+    UnpackedEntity all = whole(join(join(grown.units(), known.units()), unseen.units()));
+    IdInheritance inheritance = new IdInheritance(List.of(grown, known, unseen), List.of(all));
+    assertThat(inheritance.predecessor(0)).isSameAs(known);
+    assertThat(inheritance.retired())
         .containsExactly(
             new IdInheritance.RetiredId(grown, 2), new IdInheritance.RetiredId(unseen, 2));
   }
@@ -52,25 +52,25 @@ final class IdInheritanceTest {
     StoredEntity host =
         holding(1, true, List.of(moved(2, 21, true), moved(2, 22, false)), 11, 12, 13, 21, 22);
     StoredEntity split = holding(9, false, List.of(moved(2, 23, false)), 23);
-    IdInheritance lineage =
+    IdInheritance inheritance =
         new IdInheritance(
             List.of(host, split),
-            List.of(whole(some(host, 11, 12, 13)), whole(join(some(host, 21, 22), split.parts()))));
-    assertThat(lineage.forebear(0)).isSameAs(host);
-    assertThat(lineage.revived(1)).isEqualTo(2);
-    assertThat(lineage.retired()).containsExactly(new IdInheritance.RetiredId(split, 2));
-    assertThat(lineage.transfers(0)).isEmpty();
-    assertThat(lineage.transfers(1)).isEmpty();
+            List.of(whole(some(host, 11, 12, 13)), whole(join(some(host, 21, 22), split.units()))));
+    assertThat(inheritance.predecessor(0)).isSameAs(host);
+    assertThat(inheritance.revived(1)).isEqualTo(2);
+    assertThat(inheritance.retired()).containsExactly(new IdInheritance.RetiredId(split, 2));
+    assertThat(inheritance.movedMentions(0)).isEmpty();
+    assertThat(inheritance.movedMentions(1)).isEmpty();
   }
 
   @Test
   void anIdDoesNotLeaveWithMentionsThatItGainedInThisEpoch() {
     StoredEntity host =
         holding(1, true, List.of(moved(2, 21, false), moved(2, 22, false)), 11, 21, 22);
-    IdInheritance lineage =
+    IdInheritance inheritance =
         new IdInheritance(List.of(host), List.of(whole(some(host, 21, 22)), whole(some(host, 11))));
-    assertThat(lineage.forebear(1)).isSameAs(host);
-    assertThat(lineage.revived(0)).as("another entity has that id").isEqualTo(EntityIds.NONE);
+    assertThat(inheritance.predecessor(1)).isSameAs(host);
+    assertThat(inheritance.revived(0)).as("another entity has that id").isEqualTo(EntityIds.NONE);
   }
 
   @Test
@@ -78,11 +78,11 @@ final class IdInheritanceTest {
     StoredEntity host = holding(1, true, List.of(moved(2, 21, true)), 11, 21);
     StoredEntity split =
         holding(9, false, List.of(moved(2, 22, false), moved(2, 23, false)), 22, 23);
-    IdInheritance lineage =
-        new IdInheritance(List.of(host, split), List.of(host.whole(), split.whole()));
-    assertThat(lineage.revived(1)).isEqualTo(2);
-    assertThat(lineage.holdsOtherIds(0)).isTrue();
-    assertThat(lineage.transfers(0)).containsExactly(moved(2, 21, false));
+    IdInheritance inheritance =
+        new IdInheritance(List.of(host, split), List.of(host.unpacked(), split.unpacked()));
+    assertThat(inheritance.revived(1)).isEqualTo(2);
+    assertThat(inheritance.holdsOtherIds(0)).isTrue();
+    assertThat(inheritance.movedMentions(0)).containsExactly(moved(2, 21, false));
   }
 
   private static MovedMentions moved(long from, long handle, boolean holdsId) {
@@ -100,8 +100,8 @@ final class IdInheritanceTest {
   }
 
   private static List<MoveUnit> some(StoredEntity entity, long... handles) {
-    return entity.parts().stream()
-        .filter(part -> LongStream.of(handles).anyMatch(handle -> handle == part.handle()))
+    return entity.units().stream()
+        .filter(unit -> LongStream.of(handles).anyMatch(handle -> handle == unit.handle()))
         .toList();
   }
 

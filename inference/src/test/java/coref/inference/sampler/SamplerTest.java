@@ -48,12 +48,12 @@ final class SamplerTest {
         (move, gained) -> {
           made.add(move.kind);
           assertThat(gained)
-              .as("after the %s of %s", move.kind, move.parts)
+              .as("after the %s of %s", move.kind, move.units)
               .isEqualTo(score(entities.partition(), mentions))
               .isEqualTo(entities.score());
         });
     sampler.anneal();
-    sampler.settle();
+    sampler.finishGreedily();
     assertThat(made).containsExactlyInAnyOrder(Move.Kind.values());
   }
 
@@ -64,7 +64,9 @@ final class SamplerTest {
     List<Mention> mentions =
         IntStream.range(0, 120).mapToObj(i -> people.mention("m" + i, i % 6, 0)).toList();
     List<MoveUnit> all =
-        singletons(mentions).entities().stream().flatMap(whole -> whole.parts().stream()).toList();
+        singletons(mentions).entities().stream()
+            .flatMap(unpacked -> unpacked.units().stream())
+            .toList();
     OwnedEntities entities = new OwnedEntities(MODEL, List.of(UnpackedEntity.of(all, MODEL)));
     long before = entities.score();
     Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, seed, new WorkCounter());
@@ -73,8 +75,8 @@ final class SamplerTest {
           assertThat(move.delta).isPositive();
           assertThat(before + gained).isEqualTo(score(entities.partition(), mentions));
         });
-    sampler.reconsiderAll();
-    sampler.settle();
+    sampler.enqueueAll();
+    sampler.finishGreedily();
     assertThat(entities.partition().stream().filter(entity -> entity.length >= 10)).hasSize(6);
   }
 
@@ -95,15 +97,15 @@ final class SamplerTest {
     for (long before = -1, seed = 0; entities.score() > before; seed++) {
       before = entities.score();
       Sampler greedy = new Sampler(entities, SamplerSettings.STANDARD, seed, new WorkCounter());
-      greedy.reconsiderAll();
-      greedy.settle();
+      greedy.enqueueAll();
+      greedy.finishGreedily();
     }
     long stuck = entities.score();
     SamplerSettings hot = new SamplerSettings(true, true, 6, 5, true);
     for (int seed = 0; seed < 10; seed++) {
       long before = entities.score();
       List<int[]> partition = entities.partition();
-      new Sampler(entities, hot, seed, new WorkCounter()).settle();
+      new Sampler(entities, hot, seed, new WorkCounter()).finishGreedily();
       assertThat(entities.score()).isEqualTo(score(entities.partition(), mentions));
       if (entities.score() <= before) {
         assertThat(entities.partition()).containsExactlyElementsOf(partition);
@@ -152,7 +154,7 @@ final class SamplerTest {
       OwnedEntities entities = singletons(HANDFUL);
       Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, seed, new WorkCounter());
       sampler.anneal();
-      sampler.settle();
+      sampler.finishGreedily();
       assertThat(entities.score()).as("seed %d", seed).isEqualTo(best);
     }
   }
@@ -165,16 +167,16 @@ final class SamplerTest {
     WorkCounter annealing = new WorkCounter();
     Sampler thorough = new Sampler(annealed, SamplerSettings.STANDARD, 0, annealing);
     thorough.anneal();
-    thorough.settle();
+    thorough.finishGreedily();
 
     List<MoveUnit> parts =
-        annealed.entities().stream().flatMap(one -> one.parts().stream()).toList();
-    OwnedEntities placed = new OwnedEntities(MODEL, Sampler.lineUp(parts));
+        annealed.entities().stream().flatMap(one -> one.units().stream()).toList();
+    OwnedEntities placed = new OwnedEntities(MODEL, Sampler.initializationOrder(parts));
     WorkCounter placing = new WorkCounter();
     Sampler quick = new Sampler(placed, SamplerSettings.STANDARD, 0, placing);
     quick.observe((move, gained) -> assertThat(gained).isEqualTo(placed.score()));
-    quick.place();
-    quick.settle();
+    quick.initialize();
+    quick.finishGreedily();
 
     assertThat(placed.score()).isGreaterThan(annealed.score() - annealed.score() / 200);
     assertThat(3 * placing.proposals()).isLessThan(2 * annealing.proposals());
@@ -193,14 +195,19 @@ final class SamplerTest {
   }
 
   /** The delta of each move that is made before the greedy finish. */
-  private static List<Long> movesOfPlacing(List<Mention> mentions, SamplerSettings tactics) {
+  private static List<Long> movesOfPlacing(
+      List<Mention> mentions, SamplerSettings samplerSettings) {
     List<MoveUnit> parts =
-        singletons(mentions).entities().stream().flatMap(one -> one.parts().stream()).toList();
+        singletons(mentions).entities().stream().flatMap(one -> one.units().stream()).toList();
     Sampler sampler =
-        new Sampler(new OwnedEntities(MODEL, Sampler.lineUp(parts)), tactics, 0, new WorkCounter());
+        new Sampler(
+            new OwnedEntities(MODEL, Sampler.initializationOrder(parts)),
+            samplerSettings,
+            0,
+            new WorkCounter());
     List<Long> deltas = new ArrayList<>();
     sampler.observe((move, gained) -> deltas.add(move.delta));
-    sampler.place();
+    sampler.initialize();
     return deltas;
   }
 
@@ -211,13 +218,13 @@ final class SamplerTest {
 
   private static long workOnOneEntity(int size) {
     TestPopulation people = new TestPopulation(size);
-    WorkCounter effort = new WorkCounter();
+    WorkCounter work = new WorkCounter();
     List<Mention> mentions =
         IntStream.range(0, size).mapToObj(i -> people.mention("m" + i, 0, 0)).toList();
-    Sampler sampler = new Sampler(singletons(mentions), SamplerSettings.STANDARD, 0, effort);
+    Sampler sampler = new Sampler(singletons(mentions), SamplerSettings.STANDARD, 0, work);
     sampler.anneal();
-    sampler.settle();
-    return effort.work();
+    sampler.finishGreedily();
+    return work.work();
   }
 
   private static Mention maria(Map<String, String> attrs) {
@@ -228,7 +235,8 @@ final class SamplerTest {
     List<UnpackedEntity> entities = new ArrayList<>();
     mentions.forEach(
         m ->
-            entities.add(UnpackedEntity.of(MoveUnit.arrival(entities.size(), MODEL.summarize(m)))));
+            entities.add(
+                UnpackedEntity.of(MoveUnit.newMention(entities.size(), MODEL.summarize(m)))));
     return new OwnedEntities(MODEL, entities);
   }
 

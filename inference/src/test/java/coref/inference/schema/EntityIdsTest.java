@@ -14,7 +14,7 @@ final class EntityIdsTest {
     long neighbour = buckets.firstKey(12_345);
     LongSet taken = new LongOpenHashSet();
     for (int seed = 0; seed < 300_000; seed++) {
-      long id = EntityIds.mint(neighbour, seed, taken::add);
+      long id = EntityIds.allocate(neighbour, seed, taken::add);
       if (seed < 1000 || seed > 299_000) {
         assertThat(buckets.shardOf(id)).isEqualTo(12_345);
         assertThat(EntityIds.parse(EntityIds.format(id))).isEqualTo(id);

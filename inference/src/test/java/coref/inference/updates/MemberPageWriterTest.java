@@ -20,11 +20,11 @@ final class MemberPageWriterTest {
             new InMemoryModelStore(),
             "",
             0,
-            RoundContext.BlockingMode.LISTING);
+            RoundContext.BlockingMode.INDEXING);
     long[] pages = new long[2];
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
       workers.run(
-          (shard, mail, tally) -> {
+          (shard, exchange, counters) -> {
             pages[0] = MemberPageWriter.write(new long[] {5, 6}, 0, context, shard);
             pages[1] = MemberPageWriter.write(new long[] {5, 7}, 0, context, shard);
           });

@@ -73,9 +73,9 @@ final class SubEntityExpanderTest {
     fuse(strangers(0, 130), null);
     long entity = InvariantChecker.of(resolver, corpus).get("s0");
     Stage restless =
-        (shard, mail, tally) ->
+        (shard, exchange, counters) ->
             shard.put(
-                InferenceTables.RESTLESS, entity, new ByteWriter().longs(new long[0]).toBytes());
+                InferenceTables.UNSETTLED, entity, new ByteWriter().longs(new long[0]).toBytes());
     resolver.intercept(
         stage -> stage instanceof InitialClusteringStage ? restless.then(stage) : stage);
     resolver.advance();
@@ -93,30 +93,31 @@ final class SubEntityExpanderTest {
   }
 
   private static Stage fusing(InitialClusteringStage real, Long entity) {
-    return (shard, mail, tally) -> {
+    return (shard, exchange, counters) -> {
       // A new entity does not look for candidates, so that no round samples it.
       RoundContext context =
           real.context()
               .with(
                   entity == null
                       ? RoundContext.BlockingMode.RESCORING
-                      : RoundContext.BlockingMode.LISTING);
-      SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
-      List<StoredEntity> before = entity == null ? List.of() : List.of(owner.load(entity));
+                      : RoundContext.BlockingMode.INDEXING);
+      SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+      List<StoredEntity> before = entity == null ? List.of() : List.of(worker.load(entity));
       List<MoveUnit> parts = new ArrayList<>();
       for (StoredEntity old : before) {
-        owner.discount(old);
-        parts.addAll(old.parts());
+        worker.subtractScore(old);
+        parts.addAll(old.units());
       }
-      mail.each(
-          MessageChannels.ARRIVALS,
-          (home, in) -> parts.add(NewMention.read(in).toPart(owner.model())));
-      mail.each(
-          MessageChannels.VISITS,
-          (host, in) -> parts.add(SuperEntityMember.read(in).toArrival().toPart(owner.model())));
-      List<UnpackedEntity> all = List.of(UnpackedEntity.of(parts, owner.model()));
-      owner.keep(new SuperEntity(0, before, all, true, SuperEntityWorker.NO_KEYS));
-      owner.report(tally);
+      exchange.forEach(
+          MessageChannels.NEW_MENTIONS,
+          (home, in) -> parts.add(NewMention.read(in).toUnit(worker.model())));
+      exchange.forEach(
+          MessageChannels.SUPER_ENTITY_MEMBERS,
+          (host, in) ->
+              parts.add(SuperEntityMember.read(in).toNewMention().toUnit(worker.model())));
+      List<UnpackedEntity> all = List.of(UnpackedEntity.of(parts, worker.model()));
+      worker.storeUnchanged(new SuperEntity(0, before, all, true, SuperEntityWorker.NO_KEYS));
+      worker.report(counters);
     };
   }
 

@@ -24,16 +24,16 @@ public record BlockingKeys(
     WeightedValue name,
     WeightedValue birthDate,
     WeightedValue identifier,
-    MultiValuedFactor circumstances,
+    MultiValuedFactor multiValued,
     TopicFactor topics) {
   /** Each is a row on disk. Only a mention with fewer than this has room for the weaker kinds. */
-  private static final int USUAL = 9;
+  private static final int USUAL_KEY_COUNT = 9;
 
-  private static final int MOST = 24;
+  private static final int MAX_KEYS = 24;
   private static final int TOKENS = 4;
 
   /** Where the name alone may not lead to the entity, any value that they share has to. */
-  private static final int TOKENS_AMONG_NAMESAKES = 10;
+  private static final int TOKENS_FOR_COMMON_NAME = 10;
 
   /** Light values that are common are mostly noise, so only these heaviest may all be common. */
   private static final int ANY_TOKENS = 6;
@@ -51,7 +51,7 @@ public record BlockingKeys(
   private static final double MAYBE_ONE_MORE = -2;
   private static final double TOO_MANY_TO_TRY = 4;
   private static final double TOO_MANY_FOR_ONE_VALUE = 6;
-  private static final double HOT = 7;
+  private static final double HOT_LOG_COUNT = 7;
 
   enum Kind {
     NAME,
@@ -72,15 +72,15 @@ public record BlockingKeys(
 
   /** Alike for the usual ways to write one name. */
   public long nameKey() {
-    return NameBlockingKeys.wholeKey(name.wording(), weights);
+    return NameBlockingKeys.wholeKey(name.words(), weights);
   }
 
   /** The first of these that the mention has: month of birth, identifier, heaviest value. */
-  public long furtherKey() {
+  public long secondaryKey() {
     if (birthDate != null || identifier != null) {
       return birthDate != null ? Hashes.of(0, birthDate.month()) : identifier.code();
     }
-    int[] tokens = circumstances.heaviest(1);
+    int[] tokens = multiValued.heaviest(1);
     return Hashes.of(0, tokens.length == 0 ? 0 : tokens[0]);
   }
 
@@ -91,26 +91,26 @@ public record BlockingKeys(
    */
   public long[] coarse() {
     NameBlockingKeys named = NameBlockingKeys.of(name, weights);
-    int[] tokens = circumstances.heaviest(COARSE_TOKENS);
+    int[] tokens = multiValued.heaviest(COARSE_TOKENS);
     long[] keys = new long[tokens.length + 1];
     for (int t = 0; t < tokens.length; t++) {
-      boolean common = TokenEncoding.crowding(tokens[t]) == FrequencyClass.COMMON;
+      boolean common = TokenEncoding.frequencyClass(tokens[t]) == FrequencyClass.COMMON;
       keys[t] = Kind.VALUE.key(tokens[t], common ? named.other : 0, weights);
     }
-    keys[tokens.length] = named.clanKey;
+    keys[tokens.length] = named.surnameKey;
     return keys;
   }
 
   /** Hashes of the values that keys are made from, each by itself however common it is. */
   public int[] valueHashes() {
-    IntArrayList hashes = new IntArrayList(circumstances.heaviest(HASHED_TOKENS));
+    IntArrayList hashes = new IntArrayList(multiValued.heaviest(HASHED_TOKENS));
     NameBlockingKeys named = NameBlockingKeys.of(name, weights);
     hashes.add(Long.hashCode(named.wholeKey));
-    hashes.add(Long.hashCode(named.clanKey));
+    hashes.add(Long.hashCode(named.surnameKey));
     hashes.add(Long.hashCode(named.other));
     if (birthDate != null) {
       hashes.add(Long.hashCode(birthDate.code()));
-      hashes.add(Long.hashCode(furtherKey()));
+      hashes.add(Long.hashCode(secondaryKey()));
     }
     return hashes.toIntArray();
   }
@@ -118,14 +118,14 @@ public record BlockingKeys(
   /** The most useful first. */
   public long[] all() {
     NameBlockingKeys named = NameBlockingKeys.of(name, weights);
-    boolean crowded = named.isCrowded();
+    boolean crowded = named.isSurnameFrequent();
     KeyList keys = new KeyList();
     keys.add(named.wholeKey);
     for (long key : named.aliasKeys) {
       keys.add(key);
     }
     if (!crowded) {
-      keys.add(named.clanKey);
+      keys.add(named.surnameKey);
     }
     if (identifier != null) {
       keys.add(Kind.IDENTIFIER.key(identifier.code(), 0, weights));
@@ -140,21 +140,21 @@ public record BlockingKeys(
         keys.add(Kind.VALUE.key(word, 0, weights));
       }
     }
-    boolean ambiguous = crowded && named.namesakes > MAYBE_ONE_MORE;
-    int[] tokens = circumstances.heaviest(ambiguous ? TOKENS_AMONG_NAMESAKES : TOKENS);
+    boolean ambiguous = crowded && named.logNameEntities > MAYBE_ONE_MORE;
+    int[] tokens = multiValued.heaviest(ambiguous ? TOKENS_FOR_COMMON_NAME : TOKENS);
     int commons = 0;
     for (int t = 0; t < tokens.length; t++) {
-      if (TokenEncoding.crowding(tokens[t]) != FrequencyClass.COMMON
+      if (TokenEncoding.frequencyClass(tokens[t]) != FrequencyClass.COMMON
           || commons++ < TOKENS
           || t < ANY_TOKENS) {
         keys.add(valueKey(tokens[t], named));
       }
     }
-    if (tokens.length > 0 && TokenEncoding.crowding(tokens[0]) != FrequencyClass.RARE) {
+    if (tokens.length > 0 && TokenEncoding.frequencyClass(tokens[0]) != FrequencyClass.RARE) {
       // It may be rarer than the model can tell, and then finds the entity under any name.
       keys.add(Kind.VALUE.key(tokens[0], 0, weights));
     }
-    if (named.fullKey != 0 && named.namesakes > FrequencyClass.FEW) {
+    if (named.fullKey != 0 && named.logNameEntities > FrequencyClass.FEW) {
       keys.add(named.fullKey);
     }
     if (named.shortened != null && ambiguous) {
@@ -162,7 +162,7 @@ public record BlockingKeys(
         keys.add(valueKey(tokens[t], named.shortened));
       }
     }
-    if (named.namesakes > HOT) {
+    if (named.logNameEntities > HOT_LOG_COUNT) {
       addPairs(tokens, named, keys);
     }
     addWeaker(ambiguous ? new int[0] : tokens, named, keys);
@@ -170,16 +170,18 @@ public record BlockingKeys(
   }
 
   private long valueKey(int token, NameBlockingKeys named) {
-    return Kind.VALUE.key(token, enoughOf(named, TokenEncoding.crowding(token)), weights);
+    return Kind.VALUE.key(
+        token, shortestSelectiveName(named, TokenEncoding.frequencyClass(token)), weights);
   }
 
   /** As little of the name as leaves few strangers who share it, and such a value too. */
-  private static long enoughOf(NameBlockingKeys named, FrequencyClass crowding) {
-    return switch (crowding) {
+  private static long shortestSelectiveName(NameBlockingKeys named, FrequencyClass frequencyClass) {
+    return switch (frequencyClass) {
       case RARE -> 0;
-      case MILD -> named.initials;
-      case HEAVY -> named.shortest();
-      case COMMON -> named.clanHolders > TOO_MANY_FOR_ONE_VALUE ? named.wholeKey : named.shortest();
+      case MODERATE -> named.initials;
+      case FREQUENT -> named.shortest();
+      case COMMON ->
+          named.logSurnameEntities > TOO_MANY_FOR_ONE_VALUE ? named.wholeKey : named.shortest();
     };
   }
 
@@ -193,7 +195,7 @@ public record BlockingKeys(
     }
     int left = birthDate == null ? 0 : PAIRED_TOKENS;
     for (int token : tokens) {
-      if (TokenEncoding.crowding(token) == FrequencyClass.COMMON && left-- > 0) {
+      if (TokenEncoding.frequencyClass(token) == FrequencyClass.COMMON && left-- > 0) {
         keys.add(Kind.DATE.key(birthDate.month(), Hashes.of(named.wholeKey, token), weights));
       }
     }
@@ -203,24 +205,24 @@ public record BlockingKeys(
     for (long key : named.rareWordKeys) {
       keys.addIfRoom(key);
     }
-    keys.addIfRoom(named.beginningKey);
+    keys.addIfRoom(named.prefixKey);
     for (int token : tokens) {
-      if (TokenEncoding.crowding(token) != FrequencyClass.RARE) {
+      if (TokenEncoding.frequencyClass(token) != FrequencyClass.RARE) {
         keys.addIfRoom(Kind.VALUE.key(token, named.other, weights));
       }
     }
-    if (named.clanHolders <= TOO_MANY_TO_TRY) {
-      keys.addIfRoom(named.clanKey); // Crowded, it may still be all that a bare name has.
+    if (named.logSurnameEntities <= TOO_MANY_TO_TRY) {
+      keys.addIfRoom(named.surnameKey); // Crowded, it may still be all that a bare name has.
     }
   }
 
-  /** The first {@link #MOST} distinct keys. */
+  /** The first {@link #MAX_KEYS} distinct keys. */
   private static final class KeyList {
-    private final long[] keys = new long[MOST];
+    private final long[] keys = new long[MAX_KEYS];
     private int size;
 
     void add(long key) {
-      boolean wanted = size < MOST;
+      boolean wanted = size < MAX_KEYS;
       for (int i = 0; i < size && wanted; i++) {
         wanted = keys[i] != key;
       }
@@ -230,13 +232,13 @@ public record BlockingKeys(
     }
 
     void addIfRoom(long key) {
-      if (size < USUAL) {
+      if (size < USUAL_KEY_COUNT) {
         add(key);
       }
     }
 
     long[] toArray() {
-      return size == MOST ? keys : Arrays.copyOf(keys, size);
+      return size == MAX_KEYS ? keys : Arrays.copyOf(keys, size);
     }
   }
 }

@@ -23,23 +23,23 @@ final class NameBlockingKeys {
   final long[] aliasKeys;
 
   /** The sounds of the family name or first word, and of the most telling other word. */
-  final long clan;
+  final long surname;
 
   final long other;
 
   /** The clan's key: with the first initial, unless the clan is rare. */
-  final long clanKey;
+  final long surnameKey;
 
   /** The first letters of the two words, in either order. */
   final long initials;
 
   /** In nats: the logs of how many entities are expected to hold the whole key, and the clan's. */
-  final double namesakes;
+  final double logNameEntities;
 
-  final double clanHolders;
+  final double logSurnameEntities;
 
   /** The other word with the clan's first letters, for when the rest of those are mistyped. */
-  final long beginningKey;
+  final long prefixKey;
 
   final long[] rareWordKeys;
 
@@ -57,7 +57,7 @@ final class NameBlockingKeys {
     if (name.cachedKeys instanceof NameBlockingKeys cached && cached.weights == weights) {
       return cached;
     }
-    NameBlockingKeys keys = new NameBlockingKeys(name.wording(), weights);
+    NameBlockingKeys keys = new NameBlockingKeys(name.words(), weights);
     name.cachedKeys = keys;
     return keys;
   }
@@ -66,14 +66,14 @@ final class NameBlockingKeys {
     this.weights = weights;
     boolean person = weights.person();
     String clanWord = person ? name.last() : name.first();
-    clan = sound(clanWord, weights);
+    surname = sound(clanWord, weights);
     String otherWord = person ? Nicknames.formal(name.first()) : heaviestAfterFirst(name);
     other = sound(otherWord, weights);
     // A company's later words come and go.
     String second = person ? otherWord : name.words[Math.min(1, name.words.length - 1)];
     initials = Hashes.of(1, clanWord.charAt(0)) + Hashes.of(1, second.charAt(0));
     int letters = clanWord.charAt(0) << 8 | (clanWord.length() > 1 ? clanWord.charAt(1) : 0);
-    beginningKey = Kind.BEGINNING.key(other, letters, weights);
+    prefixKey = Kind.BEGINNING.key(other, letters, weights);
 
     long[] keys = new long[name.words.length];
     int count = 0;
@@ -85,13 +85,14 @@ final class NameBlockingKeys {
       }
     }
     rareWordKeys = Arrays.copyOf(keys, count);
-    clanKey =
+    surnameKey =
         rare || !person
-            ? Kind.WORD.key(clan, 0, weights)
-            : Kind.INITIAL.key(clan, otherWord.charAt(0), weights);
+            ? Kind.WORD.key(surname, 0, weights)
+            : Kind.INITIAL.key(surname, otherWord.charAt(0), weights);
     double nats = ValueWeighting.word(clanWord, weights) + (person ? ValueWeighting.INITIAL : 0);
-    clanHolders = weights.unique() - nats;
-    namesakes = weights.unique() - (double) unitsOfWholeKey(name, person) / WeightedValue.PER_NAT;
+    logSurnameEntities = weights.uniqueIdf() - nats;
+    logNameEntities =
+        weights.uniqueIdf() - (double) unitsOfWholeKey(name, person) / WeightedValue.PER_NAT;
     wholeKey = wholeKey(name, weights);
     int words = name.words.length;
     boolean middle = person && words > 2;
@@ -108,13 +109,13 @@ final class NameBlockingKeys {
   }
 
   /** Whether more than a few hold the clan's key. */
-  boolean isCrowded() {
-    return clanHolders > FrequencyClass.FEW;
+  boolean isSurnameFrequent() {
+    return logSurnameEntities > FrequencyClass.FEW;
   }
 
   /** The clan, with the initial if it needs that. */
   long shortest() {
-    return isCrowded() ? clanKey : clan;
+    return isSurnameFrequent() ? surnameKey : surname;
   }
 
   /** Alike for either order of a person's names, with or without middle names. */
@@ -122,7 +123,7 @@ final class NameBlockingKeys {
     long sounds =
         weights.person()
             ? Hashes.of(0, sound(name.first(), weights)) + Hashes.of(0, sound(name.last(), weights))
-            : WordNormalizer.sound(name.joined());
+            : WordNormalizer.phoneticCode(name.joined());
     return Kind.NAME.key(sounds, 0, weights);
   }
 
@@ -150,6 +151,6 @@ final class NameBlockingKeys {
   }
 
   private static long sound(String word, Weights weights) {
-    return WordNormalizer.sound(weights.person() ? Nicknames.formal(word) : word);
+    return WordNormalizer.phoneticCode(weights.person() ? Nicknames.formal(word) : word);
   }
 }

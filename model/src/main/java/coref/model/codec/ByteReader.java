@@ -13,9 +13,9 @@ public final class ByteReader {
   private record InternedString(byte[] bytes, String text) {}
 
   /** Shared by all threads: whichever entry one of them sees is right. */
-  private static final InternedString[] USUAL = new InternedString[1024];
+  private static final InternedString[] INTERNED = new InternedString[1024];
 
-  private static final int LONGEST_USUAL = 64;
+  private static final int MAX_INTERNED_LENGTH = 64;
 
   private final byte[] buffer;
   private int position;
@@ -159,17 +159,17 @@ public final class ByteReader {
   }
 
   /** A {@link #string} that is one of a few, such as a key. It is seldom made, or hashed, anew. */
-  public String usualString() {
+  public String internedString() {
     int length = count();
     int from = take(length);
     int slot = length == 0 ? 0 : 31 * (31 * length + buffer[from]) + 7 * buffer[position - 1];
-    InternedString usual = USUAL[slot & (USUAL.length - 1)];
-    if (usual == null
-        || !Arrays.equals(usual.bytes, 0, usual.bytes.length, buffer, from, position)) {
-      usual = new InternedString(since(from), new String(buffer, from, length, UTF_8));
-      USUAL[slot & (USUAL.length - 1)] = length <= LONGEST_USUAL ? usual : null;
+    InternedString interned = INTERNED[slot & (INTERNED.length - 1)];
+    if (interned == null
+        || !Arrays.equals(interned.bytes, 0, interned.bytes.length, buffer, from, position)) {
+      interned = new InternedString(since(from), new String(buffer, from, length, UTF_8));
+      INTERNED[slot & (INTERNED.length - 1)] = length <= MAX_INTERNED_LENGTH ? interned : null;
     }
-    return usual.text;
+    return interned.text;
   }
 
   /** Passes what {@link #bytes} or {@link #string} would read. */

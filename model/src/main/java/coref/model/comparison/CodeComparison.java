@@ -5,7 +5,7 @@ import coref.model.features.EditDistance;
 /** Compares dates and identifiers. */
 final class CodeComparison {
   /** A code is one slip away from some forty others, any of which a stranger may have. */
-  private static final int SLIP = WeightedValue.units(3.5);
+  private static final int EDIT_PENALTY = WeightedValue.units(3.5);
 
   private CodeComparison() {}
 
@@ -26,7 +26,7 @@ final class CodeComparison {
     if (swapsDayAndMonth(a, b) || swapsDayAndMonth(b, a)) {
       return ValueComparison.of(ComparisonLevel.TYPO, evidence);
     }
-    return slips(a.substring(0, length), b.substring(0, length), length / 2 - 2, evidence);
+    return editDistance(a.substring(0, length), b.substring(0, length), length / 2 - 2, evidence);
   }
 
   private static boolean swapsDayAndMonth(String date, String other) {
@@ -47,18 +47,18 @@ final class CodeComparison {
       return ValueComparison.CONFLICT;
     }
     int evidence = Math.min(value.weights[0], leader.weights[0]);
-    int link = slips(a, b, Math.min(2, a.length() / 3), evidence);
+    int link = editDistance(a, b, Math.min(2, a.length() / 3), evidence);
     // In a crowded series, a near identifier is as likely another's as any other is.
     return ValueComparison.evidence(link) == 0 ? ValueComparison.CONFLICT : link;
   }
 
-  private static int slips(String a, String b, int most, int evidence) {
+  private static int editDistance(String a, String b, int most, int evidence) {
     int slips = EditDistance.between(a, b, most);
     if (slips > most) {
       return ValueComparison.CONFLICT;
     }
     return ValueComparison.of(
         slips == 1 ? ComparisonLevel.TYPO : ComparisonLevel.TYPOS,
-        Math.max(0, evidence - slips * SLIP));
+        Math.max(0, evidence - slips * EDIT_PENALTY));
   }
 }

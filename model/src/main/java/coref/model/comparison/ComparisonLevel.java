@@ -31,7 +31,7 @@ public enum ComparisonLevel {
   }
 
   /** Whether relatives differ in this way. */
-  public boolean isRivalry() {
+  public boolean isTypicalOfRelatives() {
     return ordinal() >= LOOKALIKE.ordinal();
   }
 

@@ -13,8 +13,8 @@ public final class IdfKeys {
   public static final String IDENTIFIER = "\0identifier";
 
   /**
-   * The values of all fields together, as {@link coref.model.features.TokenizedField#anywhere} has
-   * them.
+   * The values of all fields together, as {@link
+   * coref.model.features.TokenizedField#keyIndependent} has them.
    */
   public static final String ANYWHERE = "\0anywhere";
 
@@ -42,7 +42,7 @@ public final class IdfKeys {
   public static final long OTHER_IN_DOCUMENT = Hashes.of("\0other in document");
 
   /** With this many strangers a slip away, a near identifier is no evidence at all. */
-  public static final double CROWDED = 2;
+  public static final double DENSE_SERIES = 2;
 
   private IdfKeys() {}
 

@@ -62,10 +62,10 @@ public final class IdfTable {
   }
 
   public static IdfTable read(ByteReader in) {
-    IdfTable rarities = new IdfTable();
+    IdfTable idfTable = new IdfTable();
     for (long entry : in.longs()) {
-      rarities.put(entry);
+      idfTable.put(entry);
     }
-    return rarities;
+    return idfTable;
   }
 }

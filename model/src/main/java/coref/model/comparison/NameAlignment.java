@@ -8,42 +8,42 @@ import coref.model.features.WordNormalizer;
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
 final class NameAlignment {
   /** The doubt that one difference leaves: a slip, or words that are left out. */
-  private static final int SLIP = WeightedValue.units(2);
+  private static final int EDIT_PENALTY = WeightedValue.units(2);
 
   /** What one letter tells. Two words that differ prove no more than their common letters. */
-  private static final int LETTER = WeightedValue.units(2);
+  private static final int LETTER_WEIGHT = WeightedValue.units(2);
 
   /** The share of one description that the other must have, to be a form of it. */
-  private static final double COVERED = 0.4;
+  private static final double MIN_DESCRIPTION_OVERLAP = 0.4;
 
   private final ValueWords name;
-  private final ValueWords leader;
+  private final ValueWords reference;
   private final NameVocabulary vocabulary;
   private final boolean person;
 
   private final int[] nameLetters;
-  private final int[] leaderLetters;
+  private final int[] referenceLetters;
 
   /** Bits of the words that have no partner yet. */
-  private int looseInName;
+  private int unpairedInName;
 
-  private int looseInLeader;
-  private int doubt;
+  private int unpairedInReference;
+  private int penalty;
 
   /** What a company's name pays for the words that it lacks. */
   private int dropped;
 
-  private ComparisonLevel relation = ComparisonLevel.PART;
+  private ComparisonLevel level = ComparisonLevel.PART;
 
-  private NameAlignment(ValueWords name, ValueWords leader, NameVocabulary vocabulary) {
+  private NameAlignment(ValueWords name, ValueWords reference, NameVocabulary vocabulary) {
     this.name = name;
-    this.leader = leader;
+    this.reference = reference;
     this.vocabulary = vocabulary;
     person = vocabulary.person();
     nameLetters = name.letters();
-    leaderLetters = leader.letters();
-    looseInName = (1 << name.words.length) - 1;
-    looseInLeader = (1 << leader.words.length) - 1;
+    referenceLetters = reference.letters();
+    unpairedInName = (1 << name.words.length) - 1;
+    unpairedInReference = (1 << reference.words.length) - 1;
     pairEqualWords();
     pairSplitWords();
     pairSimilarWords();
@@ -66,8 +66,8 @@ final class NameAlignment {
   }
 
   private static int closer(int link, int other) {
-    boolean rival = ValueComparison.relation(link).isRivalry();
-    if (rival != ValueComparison.relation(other).isRivalry()) {
+    boolean rival = ValueComparison.level(link).isTypicalOfRelatives();
+    if (rival != ValueComparison.level(other).isTypicalOfRelatives()) {
       return rival ? other : link;
     }
     return ValueComparison.evidence(other) > ValueComparison.evidence(link) ? other : link;
@@ -79,66 +79,75 @@ final class NameAlignment {
     }
     NameAlignment pairs = new NameAlignment(name, leader, vocabulary);
     if (vocabulary.person()) {
-      return pairs.link(pairs.leftoverOfPersons());
+      return pairs.toComparison(pairs.leftoverOfPersons());
     }
     boolean described =
         (name.shape == NameForm.DESCRIPTIVE || leader.shape == NameForm.DESCRIPTIVE)
             && !name.isComplete()
             && !leader.isComplete();
-    return described ? pairs.linkOfDescriptions() : pairs.link(pairs.leftoverOfCompanies());
+    return described
+        ? pairs.compareDescriptions()
+        : pairs.toComparison(pairs.leftoverOfCompanies());
   }
 
   /** Each writer of a description adds and drops words, so only the share in common counts. */
-  private int linkOfDescriptions() {
-    int inName = name.weightWithout(looseInName);
-    int inLeader = leader.weightWithout(looseInLeader);
+  private int compareDescriptions() {
+    int inName = name.weightWithout(unpairedInName);
+    int inLeader = reference.weightWithout(unpairedInReference);
     double covered =
         Math.max(
-            inName / (name.weightWithout(0) + 1.0), inLeader / (leader.weightWithout(0) + 1.0));
-    int shared = Math.min(Math.max(inName, inLeader), Math.min(name.weight, leader.weight));
+            inName / (name.weightWithout(0) + 1.0), inLeader / (reference.weightWithout(0) + 1.0));
+    int shared = Math.min(Math.max(inName, inLeader), Math.min(name.weight, reference.weight));
     return ValueComparison.of(
-        covered < COVERED ? ComparisonLevel.CONFLICT : ComparisonLevel.PART,
+        covered < MIN_DESCRIPTION_OVERLAP ? ComparisonLevel.CONFLICT : ComparisonLevel.PART,
         (int) (shared * covered));
   }
 
-  private int link(ComparisonLevel leftover) {
-    int whole = Math.min(name.weight, leader.weight);
-    if (leftover.isRivalry()
-        && name.length() == leader.length()
-        && name.joined().equals(leader.joined())) {
+  private int toComparison(ComparisonLevel leftover) {
+    int whole = Math.min(name.weight, reference.weight);
+    if (leftover.isTypicalOfRelatives()
+        && name.length() == reference.length()
+        && name.joined().equals(reference.joined())) {
       // A space is out of place.
       return ValueComparison.of(ComparisonLevel.TYPO, whole);
     }
-    int paired = Math.min(name.weightWithout(looseInName), leader.weightWithout(looseInLeader));
-    int evidence = Math.min(dropped > 0 ? whole - dropped - doubt : whole, paired - doubt);
-    ComparisonLevel worst = relation.worse(leftover);
+    int paired =
+        Math.min(name.weightWithout(unpairedInName), reference.weightWithout(unpairedInReference));
+    int evidence = Math.min(dropped > 0 ? whole - dropped - penalty : whole, paired - penalty);
+    ComparisonLevel worst = level.worse(leftover);
     boolean ofRelatives = worst == ComparisonLevel.VARIANT || worst == ComparisonLevel.CONFLICT;
     int link = ValueComparison.of(worst, evidence);
-    return ofRelatives && !(person && shareGivenName()) ? ValueComparison.ofRelatives(link) : link;
+    return ofRelatives && !(person && shareGivenName())
+        ? ValueComparison.asHouseholdOnly(link)
+        : link;
   }
 
   /** Whether both first words are paired, or all words of one name. Relatives' seldom are. */
   private boolean shareGivenName() {
-    return relation != ComparisonLevel.VARIANT
-        && (((looseInName | looseInLeader) & 1) == 0 || looseInName == 0 || looseInLeader == 0);
+    return level != ComparisonLevel.VARIANT
+        && (((unpairedInName | unpairedInReference) & 1) == 0
+            || unpairedInName == 0
+            || unpairedInReference == 0);
   }
 
   /** Middle names come and go. A first or last name that the other lacks tells more. */
   private ComparisonLevel leftoverOfPersons() {
-    boolean firstLoose = ((looseInName | looseInLeader) & 1) != 0;
-    if (looseInName != 0 && looseInLeader != 0) {
-      return !firstLoose && isLastLoose(name, looseInName) && isLastLoose(leader, looseInLeader)
+    boolean firstLoose = ((unpairedInName | unpairedInReference) & 1) != 0;
+    if (unpairedInName != 0 && unpairedInReference != 0) {
+      return !firstLoose
+              && isLastUnpaired(name, unpairedInName)
+              && isLastUnpaired(reference, unpairedInReference)
           ? ComparisonLevel.RENAMING
           : ComparisonLevel.CONFLICT;
     }
-    if (firstLoose && name.words.length > 1 && leader.words.length > 1) {
+    if (firstLoose && name.words.length > 1 && reference.words.length > 1) {
       return ComparisonLevel.VARIANT;
     }
-    if (relation == ComparisonLevel.TYPOS && (looseInName | looseInLeader) != 0) {
+    if (level == ComparisonLevel.TYPOS && (unpairedInName | unpairedInReference) != 0) {
       // Two slips and a missing word are too many accidents: Seonju would pass for any Seung X.
       return ComparisonLevel.LOOKALIKE;
     }
-    return looseInName == 0 ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT;
+    return unpairedInName == 0 ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT;
   }
 
   /**
@@ -146,19 +155,19 @@ final class NameAlignment {
    * form claims to be complete: "Apex" may be short for "Apex Solar Ltd", and "Apex Ltd" is not.
    */
   private ComparisonLevel leftoverOfCompanies() {
-    if (looseInName != 0 && looseInLeader != 0) {
-      return (looseInName & looseInLeader & 1) != 0
+    if (unpairedInName != 0 && unpairedInReference != 0) {
+      return (unpairedInName & unpairedInReference & 1) != 0
           ? ComparisonLevel.RENAMING
           : ComparisonLevel.CONFLICT;
     }
-    if (looseInName == 0 && looseInLeader == 0) {
-      return name.isComplete() && !leader.isComplete()
+    if (unpairedInName == 0 && unpairedInReference == 0) {
+      return name.isComplete() && !reference.isComplete()
           ? ComparisonLevel.REFINEMENT
           : ComparisonLevel.PART;
     }
-    return looseInName == 0
-        ? shortened(name, leader, looseInLeader, ComparisonLevel.PART)
-        : shortened(leader, name, looseInName, ComparisonLevel.REFINEMENT);
+    return unpairedInName == 0
+        ? shortened(name, reference, unpairedInReference, ComparisonLevel.PART)
+        : shortened(reference, name, unpairedInName, ComparisonLevel.REFINEMENT);
   }
 
   /**
@@ -177,26 +186,26 @@ final class NameAlignment {
     for (int rest = loose; rest != 0 && harmless; rest &= rest - 1) {
       String word = longer.words[Integer.numberOfTrailingZeros(rest)];
       harmless = !WordNormalizer.hasDigit(word);
-      rarest = Math.max(rarest, vocabulary.rarity(word));
+      rarest = Math.max(rarest, vocabulary.idf(word));
     }
     if (!harmless) {
       return ComparisonLevel.VARIANT;
     }
-    doubt += SLIP;
+    penalty += EDIT_PENALTY;
     dropped = WeightedValue.units(atEnd ? rarest / 2 : rarest);
     return ifHarmless;
   }
 
-  private static boolean isLastLoose(ValueWords value, int loose) {
+  private static boolean isLastUnpaired(ValueWords value, int loose) {
     return loose >> (value.words.length - 1) != 0;
   }
 
   private void pairEqualWords() {
     for (int i = 0; i < name.words.length; i++) {
-      for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
+      for (int rest = unpairedInReference; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
-        if (nameLetters[i] == leaderLetters[j]
-            && name.words[i].equals(leader.words[j])
+        if (nameLetters[i] == referenceLetters[j]
+            && name.words[i].equals(reference.words[j])
             && mayPair(i, j)) {
           pair(1 << i, 1 << j);
           break;
@@ -207,25 +216,31 @@ final class NameAlignment {
 
   /** A first initial does not stand for a middle name, or spouses would pass for each other. */
   private boolean mayPair(int i, int j) {
-    boolean initial = name.words[i].length() == 1 || leader.words[j].length() == 1;
+    boolean initial = name.words[i].length() == 1 || reference.words[j].length() == 1;
     return !initial
         || (i == 0) == (j == 0)
-        || (i == 0 ? j == leader.words.length - 1 : i == name.words.length - 1);
+        || (i == 0 ? j == reference.words.length - 1 : i == name.words.length - 1);
   }
 
   /** "Mac Donald" and "Macdonald". */
   private void pairSplitWords() {
-    for (int left = looseInName; left != 0; left &= left - 1) {
+    for (int left = unpairedInName; left != 0; left &= left - 1) {
       int i = Integer.numberOfTrailingZeros(left);
-      for (int rest = looseInLeader; rest != 0 && (looseInName >> i & 1) != 0; rest &= rest - 1) {
+      for (int rest = unpairedInReference;
+          rest != 0 && (unpairedInName >> i & 1) != 0;
+          rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
-        if ((looseInName >> i & 3) == 3 && joins(name, i, leader.words[j])) {
+        if ((unpairedInName >> i & 3) == 3 && joins(name, i, reference.words[j])) {
           pair(3 << i, 1 << j);
-        } else if ((looseInLeader >> j & 3) == 3 && joins(leader, j, name.words[i])) {
+        } else if ((unpairedInReference >> j & 3) == 3 && joins(reference, j, name.words[i])) {
           pair(1 << i, 3 << j);
-        } else if (person && (looseInName >> i & 3) == 3 && respells(name, i, leader.words[j])) {
+        } else if (person
+            && (unpairedInName >> i & 3) == 3
+            && respells(name, i, reference.words[j])) {
           pairRespelled(3 << i, 1 << j);
-        } else if (person && (looseInLeader >> j & 3) == 3 && respells(leader, j, name.words[i])) {
+        } else if (person
+            && (unpairedInReference >> j & 3) == 3
+            && respells(reference, j, name.words[i])) {
           pairRespelled(1 << i, 3 << j);
         }
       }
@@ -244,21 +259,21 @@ final class NameAlignment {
   }
 
   private void pairRespelled(int inName, int inLeader) {
-    relation = relation.worse(ComparisonLevel.SPELLING);
+    level = level.worse(ComparisonLevel.SPELLING);
     pair(inName, inLeader);
   }
 
   private void pairSimilarWords() {
-    for (int left = looseInName; left != 0; left &= left - 1) {
+    for (int left = unpairedInName; left != 0; left &= left - 1) {
       int i = Integer.numberOfTrailingZeros(left);
-      for (int rest = looseInLeader; rest != 0; rest &= rest - 1) {
+      for (int rest = unpairedInReference; rest != 0; rest &= rest - 1) {
         int j = Integer.numberOfTrailingZeros(rest);
-        ComparisonLevel likeness = mayPair(i, j) ? likeness(i, j) : null;
+        ComparisonLevel likeness = mayPair(i, j) ? compareWords(i, j) : null;
         if (likeness != null) {
-          doubt += doubtOf(i, j, likeness);
+          penalty += penaltyOf(i, j, likeness);
           // The relation's cost pays for one word's slip only.
-          doubt += likeness.isNoise() && relation.isNoise() ? SLIP : 0;
-          relation = relation.worse(likeness);
+          penalty += likeness.isNoise() && level.isNoise() ? EDIT_PENALTY : 0;
+          level = level.worse(likeness);
           pair(1 << i, 1 << j);
           break;
         }
@@ -267,22 +282,23 @@ final class NameAlignment {
   }
 
   /** How much less two similar words prove than the lighter would if they were equal. */
-  private int doubtOf(int i, int j, ComparisonLevel likeness) {
+  private int penaltyOf(int i, int j, ComparisonLevel likeness) {
     int slips = likeness == ComparisonLevel.TYPOS ? 2 : likeness == ComparisonLevel.TYPO ? 1 : 0;
-    int doubtful = likeness.isNoise() ? Math.max(1, slips) * SLIP : SLIP / 2;
-    int letters = Math.min(name.words[i].length(), leader.words[j].length()) - slips;
+    int doubtful = likeness.isNoise() ? Math.max(1, slips) * EDIT_PENALTY : EDIT_PENALTY / 2;
+    int letters = Math.min(name.words[i].length(), reference.words[j].length()) - slips;
     // A company's word may be any run of letters, and a person's is one of a stock of names.
     int beyondLetters =
-        person ? 0 : Math.min(name.weights[i], leader.weights[j]) - LETTER * letters;
+        person ? 0 : Math.min(name.weights[i], reference.weights[j]) - LETTER_WEIGHT * letters;
     return Math.max(
-        0, Math.max(beyondLetters, doubtful - Math.abs(name.weights[i] - leader.weights[j])));
+        0, Math.max(beyondLetters, doubtful - Math.abs(name.weights[i] - reference.weights[j])));
   }
 
   /** Null if the two words are unlike. What the corpus says of them overrules their letters. */
-  private ComparisonLevel likeness(int i, int j) {
+  private ComparisonLevel compareWords(int i, int j) {
     String word = name.words[i];
-    String other = leader.words[j];
-    ComparisonLevel byLetters = mayResemble(i, j) ? WordComparison.of(word, other, person) : null;
+    String other = reference.words[j];
+    ComparisonLevel byLetters =
+        mayResemble(i, j) ? WordComparison.compare(word, other, person) : null;
     byLetters = byLetters == null ? WordComparison.withoutArticle(word, other) : byLetters;
     if (!person || word.length() == 1 || other.length() == 1) {
       return byLetters;
@@ -291,7 +307,7 @@ final class NameAlignment {
       return byLetters == null || byLetters.isNoise() ? ComparisonLevel.SPELLING : byLetters;
     }
     if (byLetters == null) {
-      return WordComparison.mayBePetName(word, other) ? ComparisonLevel.LOOKALIKE : null;
+      return WordComparison.mayBeDiminutive(word, other) ? ComparisonLevel.LOOKALIKE : null;
     }
     boolean distinct =
         byLetters.isNoise()
@@ -303,18 +319,18 @@ final class NameAlignment {
   /** Rules most pairs of words out by their letters alone, which is much faster. */
   private boolean mayResemble(int i, int j) {
     int one = nameLetters[i];
-    int other = leaderLetters[j];
-    boolean initial = name.words[i].length() == 1 || leader.words[j].length() == 1;
+    int other = referenceLetters[j];
+    boolean initial = name.words[i].length() == 1 || reference.words[j].length() == 1;
     boolean nicknames = (initial ? one | other : one & other) < 0;
     // Two slips change at most four letters. Short forms keep the first.
     return Integer.bitCount((one ^ other) << 1) <= 4
-        || name.words[i].charAt(0) == leader.words[j].charAt(0)
+        || name.words[i].charAt(0) == reference.words[j].charAt(0)
         || (person && nicknames);
   }
 
   private void pair(int inName, int inLeader) {
-    looseInName &= ~inName;
-    looseInLeader &= ~inLeader;
+    unpairedInName &= ~inName;
+    unpairedInReference &= ~inLeader;
   }
 
   private static boolean isAcronym(ValueWords acronym, ValueWords full) {

@@ -18,7 +18,7 @@ public record NameVocabulary(boolean person, IdfTable table) {
   private static final double UNLISTED = -1;
 
   /** In nats: any one slip for a word is at least this much rarer than the word. */
-  private static final double SLIP_RARITY = 4;
+  private static final double TYPO_IDF_GAP = 4;
 
   /** One that knows no word. */
   public static NameVocabulary empty(boolean person) {
@@ -39,7 +39,7 @@ public record NameVocabulary(boolean person, IdfTable table) {
   boolean areDistinct(String one, String other) {
     double first = table.get(word(one), UNLISTED);
     double second = first == UNLISTED ? UNLISTED : table.get(word(other), UNLISTED);
-    return second != UNLISTED && Math.abs(first - second) < SLIP_RARITY;
+    return second != UNLISTED && Math.abs(first - second) < TYPO_IDF_GAP;
   }
 
   /** Whether several entities have the word in their usual name. */
@@ -48,7 +48,7 @@ public record NameVocabulary(boolean person, IdfTable table) {
   }
 
   /** In nats. */
-  double rarity(String word) {
+  double idf(String word) {
     return table.get(word(word), table.get(OTHER_WORDS, 0));
   }
 

@@ -28,17 +28,18 @@ public enum SingleValuedField {
   }
 
   /** Whether two values differ in a way that relatives' do. */
-  public boolean areRivals(WeightedValue one, WeightedValue other, NameVocabulary vocabulary) {
+  public boolean differLikeRelatives(
+      WeightedValue one, WeightedValue other, NameVocabulary vocabulary) {
     return !one.equals(other)
-        && ValueComparison.relation(compare(one, other, vocabulary)).isRivalry();
+        && ValueComparison.level(compare(one, other, vocabulary)).isTypicalOfRelatives();
   }
 
   /** The {@link ValueComparison} of a value to another, which it does not equal. */
   public int compare(WeightedValue value, WeightedValue leader, NameVocabulary vocabulary) {
     return switch (this) {
-      case NAME -> NameAlignment.compare(value.wording(), leader.wording(), vocabulary);
-      case BIRTH_DATE -> CodeComparison.compareDates(value.wording(), leader.wording());
-      case IDENTIFIER -> CodeComparison.compareIdentifiers(value.wording(), leader.wording());
+      case NAME -> NameAlignment.compare(value.words(), leader.words(), vocabulary);
+      case BIRTH_DATE -> CodeComparison.compareDates(value.words(), leader.words());
+      case IDENTIFIER -> CodeComparison.compareIdentifiers(value.words(), leader.words());
       case GENDER, QUALIFIER -> ValueComparison.CONFLICT;
     };
   }

@@ -14,35 +14,35 @@ public final class ValueComparison {
 
   public static final int CONFLICT = of(ComparisonLevel.CONFLICT, 0);
 
-  private static final int OF_RELATIVES = 1 << 8;
-  private static final int MOST_EVIDENCE = 1022;
-  private static final ComparisonLevel[] RELATIONS = ComparisonLevel.values();
+  private static final int HOUSEHOLD_ONLY = 1 << 8;
+  private static final int MAX_EVIDENCE = 1022;
+  private static final ComparisonLevel[] LEVELS = ComparisonLevel.values();
 
   private ValueComparison() {}
 
-  static int of(ComparisonLevel relation, int evidence) {
-    return Math.max(0, Math.min(MOST_EVIDENCE, evidence)) << 9 | relation.ordinal();
+  static int of(ComparisonLevel level, int evidence) {
+    return Math.max(0, Math.min(MAX_EVIDENCE, evidence)) << 9 | level.ordinal();
   }
 
   /** The same link, where all that the values have in common is what relatives would. */
-  static int ofRelatives(int link) {
-    return link | OF_RELATIVES;
+  static int asHouseholdOnly(int link) {
+    return link | HOUSEHOLD_ONLY;
   }
 
-  public static boolean isOfRelatives(int link) {
-    return (link & OF_RELATIVES) != 0;
+  public static boolean isHouseholdOnly(int link) {
+    return (link & HOUSEHOLD_ONLY) != 0;
   }
 
-  public static ComparisonLevel relation(int link) {
-    return RELATIONS[link & 15];
+  public static ComparisonLevel level(int link) {
+    return LEVELS[link & 15];
   }
 
   public static ComparisonLevel inherited(int link) {
-    return RELATIONS[link >> 4 & 15];
+    return LEVELS[link >> 4 & 15];
   }
 
   public static ComparisonLevel worst(int link) {
-    return RELATIONS[Math.max(link & 15, link >> 4 & 15)];
+    return LEVELS[Math.max(link & 15, link >> 4 & 15)];
   }
 
   public static int evidence(int link) {
@@ -50,17 +50,17 @@ public final class ValueComparison {
   }
 
   /** Whether it leads to the commonest value by way of a rivalry. */
-  public static boolean dissents(int link) {
-    return link != NONE && worst(link).isRivalry();
+  public static boolean conflictsWithTopValue(int link) {
+    return link != NONE && worst(link).isTypicalOfRelatives();
   }
 
   /** Whether the value is another name or code altogether, and no form of any leader. */
   public static boolean isUnrelated(int link) {
-    return link != NONE && relation(link).ordinal() >= ComparisonLevel.RENAMING.ordinal();
+    return link != NONE && level(link).ordinal() >= ComparisonLevel.RENAMING.ordinal();
   }
 
   /** A direct link, to a value that has the link {@code next} itself. */
   public static int after(int link, int next) {
-    return dissents(next) ? link | worst(next).ordinal() << 4 : link;
+    return conflictsWithTopValue(next) ? link | worst(next).ordinal() << 4 : link;
   }
 }

@@ -18,13 +18,13 @@ import java.util.Arrays;
  * <p>Characters are ASCII, and two digits in a row share a byte from 128 up.
  */
 public final class ValueWords {
-  /** The least {@link #fullness} of more than one word. */
+  /** The least {@link #completeness} of more than one word. */
   static final int TWO_WORDS = 2 << 16;
 
   private static final int HEADER = 2;
   private static final int DIGIT_PAIRS = 128;
-  private static final int LONGEST = 127;
-  private static final int HEAVIEST = 255;
+  private static final int MAX_LENGTH = 127;
+  private static final int MAX_WEIGHT = 255;
 
   private static final NameForm[] SHAPES = NameForm.values();
 
@@ -46,8 +46,8 @@ public final class ValueWords {
   /** Takes the arrays over, and cuts down what would not fit when packed. */
   public ValueWords(String[] words, int[] weights, int weight, NameForm shape, ValueWords alias) {
     for (int i = 0; i < words.length; i++) {
-      words[i] = words[i].length() > LONGEST ? words[i].substring(0, LONGEST) : words[i];
-      weights[i] = Math.max(0, Math.min(HEAVIEST, weights[i]));
+      words[i] = words[i].length() > MAX_LENGTH ? words[i].substring(0, MAX_LENGTH) : words[i];
+      weights[i] = Math.max(0, Math.min(MAX_WEIGHT, weights[i]));
     }
     this.words = words;
     this.weights = weights;
@@ -141,7 +141,7 @@ public final class ValueWords {
   }
 
   static ValueWords unpack(byte[] packed) {
-    String[] words = new String[fullness(packed) >> 16];
+    String[] words = new String[completeness(packed) >> 16];
     int[] weights = new int[words.length];
     byte[] characters = new byte[2 * packed.length];
     int at = HEADER;
@@ -168,9 +168,11 @@ public final class ValueWords {
   }
 
   /** Higher for more words, then for longer ones, then for a complete name. */
-  static int fullness(byte[] packed) {
+  static int completeness(byte[] packed) {
     int words = 0;
-    for (int at = HEADER; at < packed.length && packed[at] != 0; at += (packed[at] & LONGEST) + 2) {
+    for (int at = HEADER;
+        at < packed.length && packed[at] != 0;
+        at += (packed[at] & MAX_LENGTH) + 2) {
       words++;
     }
     return words << 16 | packed.length << 1 | (packed[1] & 1);

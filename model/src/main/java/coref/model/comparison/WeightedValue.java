@@ -23,8 +23,8 @@ public final class WeightedValue implements Comparable<WeightedValue> {
   public final int weight;
 
   private final byte[] packed;
-  private final int fullness;
-  private ValueWords wording;
+  private final int completeness;
+  private ValueWords words;
 
   /** Of a name: the parts of its blocking keys, which are costly to derive and are cached here. */
   public Object cachedKeys;
@@ -33,13 +33,13 @@ public final class WeightedValue implements Comparable<WeightedValue> {
     this.packed = packed;
     this.fingerprint = fingerprint;
     weight = ValueWords.weight(packed);
-    fullness = ValueWords.fullness(packed);
+    completeness = ValueWords.completeness(packed);
   }
 
-  public static WeightedValue of(ValueWords wording) {
-    byte[] packed = wording.pack();
+  public static WeightedValue of(ValueWords valueWords) {
+    byte[] packed = valueWords.pack();
     WeightedValue value = new WeightedValue(packed, Hashes.of(packed));
-    value.wording = wording;
+    value.words = valueWords;
     return value;
   }
 
@@ -57,21 +57,21 @@ public final class WeightedValue implements Comparable<WeightedValue> {
     if (weight <= most) {
       return this;
     }
-    ValueWords heavy = wording();
+    ValueWords heavy = words();
     int[] lighter = Arrays.stream(heavy.weights).map(units -> units * most / weight).toArray();
     return of(new ValueWords(heavy.words, lighter, most, heavy.shape, heavy.alias));
   }
 
-  public ValueWords wording() {
-    if (wording == null) {
-      wording = ValueWords.unpack(packed);
+  public ValueWords words() {
+    if (words == null) {
+      words = ValueWords.unpack(packed);
     }
-    return wording;
+    return words;
   }
 
   /** Of a date or an identifier: a hash that is the same whatever weight its source gives it. */
   public long code() {
-    return Hashes.of(wording().first());
+    return Hashes.of(words().first());
   }
 
   /** Of a date: a number for its year and month. */
@@ -87,14 +87,14 @@ public final class WeightedValue implements Comparable<WeightedValue> {
   public static WeightedValue read(ByteReader in) {
     byte[] packed = in.bytes();
     WeightedValue value = new WeightedValue(packed, Hashes.of(packed));
-    return value.fullness < ValueWords.TWO_WORDS ? value : ValueInterner.intern(value);
+    return value.completeness < ValueWords.TWO_WORDS ? value : ValueInterner.intern(value);
   }
 
   /** The more telling value first. */
   @Override
   public int compareTo(WeightedValue other) {
-    if (fullness != other.fullness) {
-      return other.fullness - fullness;
+    if (completeness != other.completeness) {
+      return other.completeness - completeness;
     }
     int order = Long.compare(fingerprint, other.fingerprint);
     return order != 0 ? order : Arrays.compare(packed, other.packed);
@@ -114,6 +114,6 @@ public final class WeightedValue implements Comparable<WeightedValue> {
 
   @Override
   public String toString() {
-    return String.join(" ", wording().words);
+    return String.join(" ", words().words);
   }
 }

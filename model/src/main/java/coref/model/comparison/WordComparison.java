@@ -10,7 +10,7 @@ final class WordComparison {
   private WordComparison() {}
 
   /** Null if they are unlike. */
-  static ComparisonLevel of(String word, String leaderWord, boolean person) {
+  static ComparisonLevel compare(String word, String leaderWord, boolean person) {
     boolean adds = word.length() > leaderWord.length();
     String shorter = adds ? leaderWord : word;
     String longer = adds ? word : leaderWord;
@@ -56,7 +56,7 @@ final class WordComparison {
    * Whether the shorter is the longer's end, as Emeka of Chukwuemeka, or its beginning with a
    * diminutive's ending, as Gabi of Gabriele. Either may as well be someone else's own name.
    */
-  static boolean mayBePetName(String word, String other) {
+  static boolean mayBeDiminutive(String word, String other) {
     String shorter = word.length() < other.length() ? word : other;
     String longer = word.length() < other.length() ? other : word;
     return shorter.length() > 3
@@ -68,8 +68,8 @@ final class WordComparison {
 
   /** Whether they have the same consonants, and at least two. */
   private static boolean soundAlike(String one, String other) {
-    long sound = WordNormalizer.sound(one);
-    return sound > Byte.MAX_VALUE && sound == WordNormalizer.sound(other);
+    long sound = WordNormalizer.phoneticCode(one);
+    return sound > Byte.MAX_VALUE && sound == WordNormalizer.phoneticCode(other);
   }
 
   /** Whether they are the same once folded, but for one slip in five letters. */
@@ -82,7 +82,8 @@ final class WordComparison {
 
   private static ComparisonLevel misspelling(String shorter, String longer, boolean person) {
     boolean soundAlike =
-        longer.length() > 4 && WordNormalizer.sound(shorter) == WordNormalizer.sound(longer);
+        longer.length() > 4
+            && WordNormalizer.phoneticCode(shorter) == WordNormalizer.phoneticCode(longer);
     int most = longer.length() < 3 ? 0 : longer.length() < 6 ? 1 : 2;
     int slips = EditDistance.between(shorter, longer, most);
     if (!person && shorter.length() > 5 && longer.startsWith(shorter)) {

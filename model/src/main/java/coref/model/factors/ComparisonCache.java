@@ -9,19 +9,19 @@ import coref.model.comparison.WeightedValue;
 final class ComparisonCache {
   private static final ThreadLocal<ComparisonCache> OF_THREAD =
       ThreadLocal.withInitial(ComparisonCache::new);
-  private static final int LINKS = 1 << 11;
+  private static final int COMPARISONS = 1 << 11;
 
   /** Working room for changing a slot. */
-  final ValueCountsDelta recount = new ValueCountsDelta(this);
+  final ValueCountsDelta scratchDelta = new ValueCountsDelta(this);
 
   /** In threes: a value's fingerprint, its leader's, and their link. */
-  private final long[] links = new long[3 * LINKS];
+  private final long[] comparisons = new long[3 * COMPARISONS];
 
   /** The two values of each link, which their fingerprints only suggest. */
-  private final WeightedValue[] linked = new WeightedValue[3 * LINKS];
+  private final WeightedValue[] compared = new WeightedValue[3 * COMPARISONS];
 
   /** The trait and the model of each link. */
-  private final DisagreementCosts[] comparedUnder = new DisagreementCosts[LINKS];
+  private final DisagreementCosts[] comparedUnder = new DisagreementCosts[COMPARISONS];
 
   private ComparisonCache() {}
 
@@ -34,20 +34,21 @@ final class ComparisonCache {
    * equal.
    */
   @SuppressWarnings("ReferenceEquality") // Comparing two models would take far longer.
-  int compare(WeightedValue value, WeightedValue leader, DisagreementCosts noise) {
-    int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (LINKS - 1));
-    if (links[at] != value.fingerprint
-        || links[at + 1] != leader.fingerprint
-        || comparedUnder[at / 3] != noise
-        || !value.equals(linked[at])
-        || !leader.equals(linked[at + 1])) {
-      links[at + 2] = noise.trait().compare(value, leader, noise.vocabulary());
-      comparedUnder[at / 3] = noise;
-      links[at] = value.fingerprint;
-      links[at + 1] = leader.fingerprint;
-      linked[at] = value;
-      linked[at + 1] = leader;
+  int compare(WeightedValue value, WeightedValue leader, DisagreementCosts disagreementCosts) {
+    int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (COMPARISONS - 1));
+    if (comparisons[at] != value.fingerprint
+        || comparisons[at + 1] != leader.fingerprint
+        || comparedUnder[at / 3] != disagreementCosts
+        || !value.equals(compared[at])
+        || !leader.equals(compared[at + 1])) {
+      comparisons[at + 2] =
+          disagreementCosts.field().compare(value, leader, disagreementCosts.vocabulary());
+      comparedUnder[at / 3] = disagreementCosts;
+      comparisons[at] = value.fingerprint;
+      comparisons[at + 1] = leader.fingerprint;
+      compared[at] = value;
+      compared[at + 1] = leader;
     }
-    return (int) links[at + 2];
+    return (int) comparisons[at + 2];
   }
 }

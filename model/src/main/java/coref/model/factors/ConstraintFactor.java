@@ -25,11 +25,11 @@ public final class ConstraintFactor {
   }
 
   public static ConstraintFactor of(long[] ends) {
-    ConstraintFactor ties = new ConstraintFactor();
+    ConstraintFactor constraints = new ConstraintFactor();
     for (long end : ends) {
-      ties.add(end);
+      constraints.add(end);
     }
-    return ties;
+    return constraints;
   }
 
   public long score() {

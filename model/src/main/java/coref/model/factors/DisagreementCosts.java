@@ -15,41 +15,41 @@ import java.util.stream.IntStream;
  * ComparisonLevel}.
  *
  * @param first for a value's first mention
- * @param again for each further one, since chance does not make the same blunder twice
- * @param rivalry for a value that is common within the entity: see {@link #rivalry(int, long,
- *     long)}
- * @param kept what a nat in common earns a value that could be a relative's. Where there are
- *     relatives it is little, as they have the family name in common too
- * @param proof see {@link #proof(WeightedValue, long)}
- * @param discord see {@link #discord(long)}
+ * @param repeat for each further one, since chance does not make the same blunder twice
+ * @param competingValueCost for a value that is common within the entity: see {@link
+ *     #competingValueCost(int, long, long)}
+ * @param householdCredit what a nat in common earns a value that could be a relative's. Where there
+ *     are relatives it is little, as they have the family name in common too
+ * @param repeatedIdentifierCredit see {@link #repeatedIdentifierCredit(WeightedValue, long)}
+ * @param unrelatedValueCost see {@link #unrelatedValueCost(long)}
  * @param unique the weight of a value that one entity alone has
  */
 public record DisagreementCosts(
-    SingleValuedField trait,
+    SingleValuedField field,
     NameVocabulary vocabulary,
     long[] first,
-    long[] again,
-    long[] rivalry,
-    long kept,
-    long proof,
-    long discord,
+    long[] repeat,
+    long[] competingValueCost,
+    long householdCredit,
+    long repeatedIdentifierCredit,
+    long unrelatedValueCost,
     long unique) {
   /** A value with this share of the mentions is no accident. */
-  private static final double NO_ACCIDENT = 0.25;
+  private static final double SYSTEMATIC_SHARE = 0.25;
 
   /** More repeats prove no more, or two halves of a giant would outweigh an analyst's decision. */
-  private static final long PROVEN = 1 << 15;
+  private static final long MAX_CREDITED_REPEATS = 1 << 15;
 
   private static final double[] LOG_FACTORIALS =
       IntStream.range(0, 256).mapToDouble(DisagreementCosts::logFactorial).toArray();
 
   /** What a value's first mention earns. */
   long score(int link) {
-    ComparisonLevel relation = ValueComparison.relation(link);
-    long perNat = ValueComparison.isOfRelatives(link) ? kept : FixedPoint.NAT;
+    ComparisonLevel level = ValueComparison.level(link);
+    long perNat = ValueComparison.isHouseholdOnly(link) ? householdCredit : FixedPoint.NAT;
     return ValueComparison.evidence(link) * perNat / WeightedValue.PER_NAT
-        - first[relation.ordinal()]
-        - again[ValueComparison.inherited(link).ordinal()];
+        - first[level.ordinal()]
+        - repeat[ValueComparison.inherited(link).ordinal()];
   }
 
   /** What all mentions of a value earn. */
@@ -59,53 +59,61 @@ public record DisagreementCosts(
     }
     long repeats =
         (count - 1) * value.weight * WeightedValue.UNIT
-            + (ValueComparison.dissents(link) ? 0 : proof(value, count));
+            + (ValueComparison.conflictsWithTopValue(link)
+                ? 0
+                : repeatedIdentifierCredit(value, count));
     if (link == ValueComparison.NONE) {
       return repeats;
     }
     long rivalry =
-        ValueComparison.relation(link).isRivalry() ? Math.round(fullRivalry(link, count)) : 0;
-    repeats += ValueComparison.isUnrelated(link) ? discord(count) : 0;
+        ValueComparison.level(link).isTypicalOfRelatives()
+            ? Math.round(fullCompetingValueCost(link, count))
+            : 0;
+    repeats += ValueComparison.isUnrelated(link) ? unrelatedValueCost(count) : 0;
     return repeats
         + score(link)
-        - (count - 1) * again[ValueComparison.worst(link).ordinal()]
+        - (count - 1) * repeat[ValueComparison.worst(link).ordinal()]
         - rivalry;
   }
 
   /** What two sets gain by a merge if all their mentions give one value. */
   long gainOfAgreeing(WeightedValue value, long some, long others) {
     return (long) value.weight * WeightedValue.UNIT
-        + proof(value, some + others)
-        - proof(value, some)
-        - proof(value, others);
+        + repeatedIdentifierCredit(value, some + others)
+        - repeatedIdentifierCredit(value, some)
+        - repeatedIdentifierCredit(value, others);
   }
 
   /**
    * What a leader pays for repeating a slip. A large entity may do that, but not in a quarter of
    * its mentions. A rival value has paid in its {@link #term}, in full however large the entity is.
    */
-  long rivalry(int link, long count, long mentions) {
-    if (link == ValueComparison.NONE || count == 1 || ValueComparison.relation(link).isRivalry()) {
+  long competingValueCost(int link, long count, long mentions) {
+    if (link == ValueComparison.NONE
+        || count == 1
+        || ValueComparison.level(link).isTypicalOfRelatives()) {
       return 0;
     }
-    return Math.round(fullRivalry(link, count) * Math.min(1, count / (NO_ACCIDENT * mentions)));
+    return Math.round(
+        fullCompetingValueCost(link, count) * Math.min(1, count / (SYSTEMATIC_SHARE * mentions)));
   }
 
   /** It grows with the root of the count, as do the values that two relatives come to share. */
-  private double fullRivalry(int link, long count) {
-    return rivalry[ValueComparison.relation(link).ordinal()] * (Math.sqrt((double) count) - 1);
+  private double fullCompetingValueCost(int link, long count) {
+    return competingValueCost[ValueComparison.level(link).ordinal()]
+        * (Math.sqrt((double) count) - 1);
   }
 
   /**
    * What an entity pays if so many mentions give values that are {@linkplain
    * ValueComparison#isUnrelated unrelated} to its commonest. Each such value gets the part for its
    * own mentions back in its {@link #term}. So one rival costs nothing more, and among k equal
-   * rivals each mention pays in proportion to log k: twice what the {@link #proof} of a shared
-   * identifier earns it. No identifier can then hold many unrelated names together, and no merge
-   * lowers this cost.
+   * rivals each mention pays in proportion to log k: twice what the {@link
+   * #repeatedIdentifierCredit} of a shared identifier earns it. No identifier can then hold many
+   * unrelated names together, and no merge lowers this cost.
    */
-  long discord(long unrelated) {
-    return Math.round(discord * logFactorialOf(unrelated));
+  long unrelatedValueCost(long unrelated) {
+    return Math.round(unrelatedValueCost * logFactorialOf(unrelated));
   }
 
   /**
@@ -113,36 +121,41 @@ public record DisagreementCosts(
    * they grow, so that it pays for every repeat of another name. It is not for a stand-in that many
    * entities were seen to have, which would draw them all together.
    */
-  private long proof(WeightedValue value, long count) {
-    if (proof == 0 || count == 1 || (long) value.weight * WeightedValue.UNIT <= unique) {
+  private long repeatedIdentifierCredit(WeightedValue value, long count) {
+    if (repeatedIdentifierCredit == 0
+        || count == 1
+        || (long) value.weight * WeightedValue.UNIT <= unique) {
       return 0;
     }
-    return Math.round(proof * logFactorialOf(count));
+    return Math.round(repeatedIdentifierCredit * logFactorialOf(count));
   }
 
   private static double logFactorialOf(long n) {
     return n < LOG_FACTORIALS.length ? LOG_FACTORIALS[(int) n] : logFactorial(n);
   }
 
-  /** By Stirling's formula, roughly; 0 for 1. Beyond {@link #PROVEN} it goes straight on. */
+  /**
+   * By Stirling's formula, roughly; 0 for 1. Beyond {@link #MAX_CREDITED_REPEATS} it goes straight
+   * on.
+   */
   private static double logFactorial(long n) {
-    double curved = (double) Math.min(n, PROVEN);
+    double curved = (double) Math.min(n, MAX_CREDITED_REPEATS);
     return n <= 1 ? 0 : n * StrictMath.log(curved) - curved + 1;
   }
 
   void writeTo(ByteWriter out) {
     out.longs(first)
-        .longs(again)
-        .longs(rivalry)
-        .varint(kept)
-        .varint(proof)
-        .varint(discord)
+        .longs(repeat)
+        .longs(competingValueCost)
+        .varint(householdCredit)
+        .varint(repeatedIdentifierCredit)
+        .varint(unrelatedValueCost)
         .varint(unique);
   }
 
-  static DisagreementCosts read(SingleValuedField trait, NameVocabulary vocabulary, ByteReader in) {
+  static DisagreementCosts read(SingleValuedField field, NameVocabulary vocabulary, ByteReader in) {
     return new DisagreementCosts(
-        trait,
+        field,
         vocabulary,
         in.longs(),
         in.longs(),

@@ -49,7 +49,7 @@ public final class DocumentFactor {
     long penalty = features.document() == null ? 0 : units(IdfKeys.OTHER_IN_DOCUMENT, weights);
     long bonus = penalty == 0 ? 0 : units(IdfKeys.SAME_IN_DOCUMENT, weights);
     // Where documents only part relatives, a birth date or an identifier does that for fewer bytes.
-    if (penalty == 0 || (bonus == 0 && features.hasCode())) {
+    if (penalty == 0 || (bonus == 0 && features.hasDateOrIdentifier())) {
       return null;
     }
     long document = Hashes.of(features.document()) >>> (Long.SIZE - DOCUMENT_BITS);
@@ -61,7 +61,7 @@ public final class DocumentFactor {
   }
 
   private static long units(long mark, Weights weights) {
-    return Math.min(MAX_WEIGHT, (long) (weights.rarities().get(mark, 0) * FixedPoint.NAT) / UNIT);
+    return Math.min(MAX_WEIGHT, (long) (weights.idfTable().get(mark, 0) * FixedPoint.NAT) / UNIT);
   }
 
   private static long bonus(long entry) {
@@ -108,7 +108,7 @@ public final class DocumentFactor {
     }
     long[] more = Arrays.copyOf(keys, keys.length + 1);
     more[keys.length] =
-        Hashes.of(~(entries[0] >>> NAME_BITS), WordNormalizer.sound(name.wording().last()));
+        Hashes.of(~(entries[0] >>> NAME_BITS), WordNormalizer.phoneticCode(name.words().last()));
     return more;
   }
 

@@ -53,12 +53,12 @@ public final class EntitySignature {
       SingleValuedFactor name, SingleValuedFactor birthDate, SingleValuedFactor identifier) {
     int signature = name == null || name.isEmpty() ? UNKNOWN : initials(name);
     if (isDecisive(birthDate)) {
-      String digits = birthDate.leader().wording().first();
+      String digits = birthDate.topValue().words().first();
       signature |= field(Integer.parseInt(digits, 0, 4, 10)) << YEAR;
       signature |= digits.length() < 6 ? 0 : field(Integer.parseInt(digits, 4, 6, 10)) << MONTH;
     }
     if (isDecisive(identifier)) {
-      signature |= field(identifier.leader().code()) << IDENTIFIER;
+      signature |= field(identifier.topValue().code()) << IDENTIFIER;
     }
     return signature;
   }
@@ -89,18 +89,19 @@ public final class EntitySignature {
   }
 
   /** An entity that holds rival values may have to give some away, so it matches any. */
-  private static boolean isDecisive(SingleValuedFactor slot) {
-    return slot != null
-        && slot.leader() != null
-        && slot.dissent() == 0
-        && slot.noise.first()[ComparisonLevel.CONFLICT.ordinal()] >= MIN_CONFLICT_COST;
+  private static boolean isDecisive(SingleValuedFactor factor) {
+    return factor != null
+        && factor.topValue() != null
+        && factor.conflictingMentions() == 0
+        && factor.disagreementCosts.first()[ComparisonLevel.CONFLICT.ordinal()]
+            >= MIN_CONFLICT_COST;
   }
 
   private static int initials(SingleValuedFactor names) {
-    boolean person = names.noise.vocabulary().person();
+    boolean person = names.disagreementCosts.vocabulary().person();
     int initials = 0;
-    for (int rank = 0; rank < names.leaders(); rank++) {
-      for (ValueWords name = names.value(rank).wording(); name != null; name = name.alias) {
+    for (int rank = 0; rank < names.topValues(); rank++) {
+      for (ValueWords name = names.value(rank).words(); name != null; name = name.alias) {
         for (String word : name.words) {
           initials |= initial(word);
         }

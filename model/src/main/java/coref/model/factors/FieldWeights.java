@@ -13,7 +13,8 @@ import coref.model.features.TokenizedField;
  * @param unlistedWhole the same of a {@linkplain TokenizedField#isWhole whole value}
  * @param hit minus the log of how often a mention's value is among the rest of its entity's
  * @param miss the cost of its not being there
- * @param trust from 0, for what belongs to the filing and not the entity, such as its date, to 1
+ * @param reliability from 0, for what belongs to the filing and not the entity, such as its date,
+ *     to 1
  * @param given by another field's number: the most that this field can add once that one agrees. A
  *     city adds nothing to a postcode
  */
@@ -24,14 +25,14 @@ public record FieldWeights(
     double unlistedWhole,
     double hit,
     double miss,
-    double trust,
+    double reliability,
     double[] given) {
   double unlisted(long token) {
     return TokenizedField.isWhole(token) ? unlistedWhole : unlisted;
   }
 
   FieldWeights withUnlisted(double nats) {
-    return new FieldWeights(number, token, nats, unlistedWhole, hit, miss, trust, given);
+    return new FieldWeights(number, token, nats, unlistedWhole, hit, miss, reliability, given);
   }
 
   /** The most that this field adds to another. */
@@ -40,12 +41,12 @@ public record FieldWeights(
   }
 
   FieldWeights withToken(int shared) {
-    return new FieldWeights(number, shared, unlisted, unlistedWhole, hit, miss, trust, given);
+    return new FieldWeights(number, shared, unlisted, unlistedWhole, hit, miss, reliability, given);
   }
 
   void writeTo(ByteWriter out) {
     out.varint(number).varint(token).varint(given.length);
-    write(out, unlisted, unlistedWhole, hit, miss, trust);
+    write(out, unlisted, unlistedWhole, hit, miss, reliability);
     write(out, given);
   }
 

@@ -8,9 +8,9 @@ public enum FrequencyClass {
   /** A few at most. It is a key by itself. */
   RARE,
   /** Up to some hundreds. The two initials divide those by about ninety. */
-  MILD,
+  MODERATE,
   /** More. It needs the family name. */
-  HEAVY,
+  FREQUENT,
   /** So many that namesakes share it by chance, which the score allows for too. */
   COMMON;
 
@@ -21,10 +21,10 @@ public enum FrequencyClass {
   private static final double HUNDREDS = 6.5;
 
   /** In nats: what up to some twenty entities share is rare enough. */
-  private static final double CROWD = 3;
+  private static final double RARE_LOG_COUNT = 3;
 
   public static boolean isRare(double nats, Weights weights) {
-    return nats > weights.unique() - CROWD;
+    return nats > weights.uniqueIdf() - RARE_LOG_COUNT;
   }
 
   /**
@@ -34,6 +34,6 @@ public enum FrequencyClass {
    *     does not list. Its estimate is then only the sample's limit, and most are far rarer
    */
   static FrequencyClass of(double logHolders, boolean unseen) {
-    return logHolders <= FEW ? RARE : logHolders <= HUNDREDS || unseen ? MILD : HEAVY;
+    return logHolders <= FEW ? RARE : logHolders <= HUNDREDS || unseen ? MODERATE : FREQUENT;
   }
 }

@@ -22,7 +22,7 @@ public final class MultiValuedFactor {
   private static final double SPREAD = 0.6;
 
   /** Half of that cost is reached at this many mentions' worth of distinct values. */
-  private static final double ROOM = 8;
+  private static final double HALF_SPREAD_MENTIONS = 8;
 
   /** A rare value is seldom shared by chance, so only this share of it counts as spread. */
   private static final double RARE = 0.25;
@@ -54,11 +54,11 @@ public final class MultiValuedFactor {
     this.mentions = mentions;
     this.ambiguity = ambiguity;
     for (int i = 0; i < bag.fields() && mentions > 1; i++) {
-      unshared += TokenBag.sum(bag.tallyAt(i)) * WeightedValue.UNIT - mean(bag.tallyAt(i));
+      unshared += TokenBag.sum(bag.statsAt(i)) * WeightedValue.UNIT - mean(bag.statsAt(i));
     }
     for (int i = bag.fields(); i < bag.size(); i++) {
-      long sum = TokenBag.sum(bag.tallyAt(i)) * WeightedValue.UNIT;
-      long mean = mentions == 1 ? sum : mean(bag.tallyAt(i));
+      long sum = TokenBag.sum(bag.statsAt(i)) * WeightedValue.UNIT;
+      long mean = mentions == 1 ? sum : mean(bag.statsAt(i));
       total += sum;
       common += TokenEncoding.ifCommon(bag.tokenAt(i), mean);
       rare += mean - TokenEncoding.ifCommon(bag.tokenAt(i), mean);
@@ -86,7 +86,7 @@ public final class MultiValuedFactor {
     double own = (double) total / mentions;
     double beyond = Math.max(0, common + RARE * rare - own);
     double weight = SPREAD * ambiguity / mentions / Weights.FULLY_AMBIGUOUS;
-    return -Math.round(weight * beyond * beyond / (beyond + ROOM * own));
+    return -Math.round(weight * beyond * beyond / (beyond + HALF_SPREAD_MENTIONS * own));
   }
 
   /** The weight of all values of all mentions. */
@@ -123,12 +123,12 @@ public final class MultiValuedFactor {
     long sharedFields = 0;
     long sharedValues = 0;
     long sharedCommon = 0;
-    TokenBag theirs = other.bag.tidy();
+    TokenBag theirs = other.bag.compact();
     int[] positions = bag.locate(theirs);
     for (int i = 0; i < positions.length; i++) {
       int token = theirs.tokenAt(i);
-      long tally = theirs.tallyAt(i);
-      long rest = bag.tallyOf(token, positions[i]) - (sign > 0 ? 0 : tally);
+      long tally = theirs.statsAt(i);
+      long rest = bag.statsOf(token, positions[i]) - (sign > 0 ? 0 : tally);
       if (rest != 0) {
         long overlap = mean(rest) + mean(tally) - mean(rest + tally);
         if (TokenEncoding.isField(token)) {
@@ -166,8 +166,8 @@ public final class MultiValuedFactor {
   /** The tokens of at most so many values, the heaviest first. */
   public int[] heaviest(int most) {
     long[] ranked = new long[most];
-    for (int i = bag.tidy().fields(); i < bag.size(); i++) {
-      long entry = TokenBag.sum(bag.tallyAt(i)) << 32 | bag.tokenAt(i);
+    for (int i = bag.compact().fields(); i < bag.size(); i++) {
+      long entry = TokenBag.sum(bag.statsAt(i)) << 32 | bag.tokenAt(i);
       // One pass of an insertion sort, without branches.
       for (int at = 0; at < most; at++) {
         long excess = (entry - ranked[at]) & ((ranked[at] - entry) >> 63);

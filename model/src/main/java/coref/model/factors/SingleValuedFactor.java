@@ -20,15 +20,15 @@ import java.util.function.Consumer;
  */
 public final class SingleValuedFactor {
   /** More than any merge gains. */
-  private static final long ANYTHING = 1L << 48;
+  private static final long UNBOUNDED_GAIN = 1L << 48;
 
-  final DisagreementCosts noise;
+  final DisagreementCosts disagreementCosts;
 
   /** The commonest value; null if none is common. */
-  private WeightedValue leader;
+  private WeightedValue topValue;
 
   /** Null if all mentions give the leader, as in most slots. */
-  private ValueCounts ballot;
+  private ValueCounts valueCounts;
 
   private long mentions;
 
@@ -36,18 +36,18 @@ public final class SingleValuedFactor {
   private long terms;
 
   private long score;
-  private long dissent;
+  private long conflictingMentions;
 
   /** How many mentions give a value that is {@linkplain ValueComparison#isUnrelated unrelated}. */
   private long unrelated;
 
-  public SingleValuedFactor(DisagreementCosts noise) {
-    this.noise = noise;
+  public SingleValuedFactor(DisagreementCosts disagreementCosts) {
+    this.disagreementCosts = disagreementCosts;
   }
 
-  public SingleValuedFactor(DisagreementCosts noise, WeightedValue value) {
-    this.noise = noise;
-    leader = value;
+  public SingleValuedFactor(DisagreementCosts disagreementCosts, WeightedValue value) {
+    this.disagreementCosts = disagreementCosts;
+    topValue = value;
     mentions = 1;
   }
 
@@ -61,8 +61,8 @@ public final class SingleValuedFactor {
   }
 
   /** The commonest value; null if none is common. */
-  public WeightedValue leader() {
-    return leader;
+  public WeightedValue topValue() {
+    return topValue;
   }
 
   public long score() {
@@ -70,83 +70,85 @@ public final class SingleValuedFactor {
   }
 
   /** How many mentions give a value that rivals the commonest. */
-  public long dissent() {
-    return dissent;
+  public long conflictingMentions() {
+    return conflictingMentions;
   }
 
   /** The score if the other's values were added (sign 1) or taken away (sign -1). */
   public long scoreWith(SingleValuedFactor other, int sign) {
     return isUnanimousWith(other)
-        ? noise.term(leader, ValueComparison.NONE, mentions + sign * other.mentions)
-        : ComparisonCache.get().recount.score(this, other, sign);
+        ? disagreementCosts.term(topValue, ValueComparison.NONE, mentions + sign * other.mentions)
+        : ComparisonCache.get().scratchDelta.score(this, other, sign);
   }
 
   /**
    * About the most that a merge could gain: a shared value once, and back what one side pays for a
    * difference that the other explains, or has paid for already.
    */
-  public long gainAtBest(SingleValuedFactor other) {
-    if (leader == null || other.leader == null) {
-      return ANYTHING;
+  public long maxGain(SingleValuedFactor other) {
+    if (topValue == null || other.topValue == null) {
+      return UNBOUNDED_GAIN;
     }
-    WeightedValue heavier = leader.weight > other.leader.weight ? leader : other.leader;
+    WeightedValue heavier = topValue.weight > other.topValue.weight ? topValue : other.topValue;
     long refund =
-        ballot == null && other.ballot == null ? 0 : noise.first()[ComparisonLevel.TYPO.ordinal()];
-    return noise.gainOfAgreeing(heavier, mentions, other.mentions) + refund;
+        valueCounts == null && other.valueCounts == null
+            ? 0
+            : disagreementCosts.first()[ComparisonLevel.TYPO.ordinal()];
+    return disagreementCosts.gainOfAgreeing(heavier, mentions, other.mentions) + refund;
   }
 
-  /** By how much a merge falls short of {@link #gainAtBest}, if the sides are plainly rivals. */
-  public long lossByRivalry(SingleValuedFactor other) {
-    if (leader == null || other.leader == null) {
+  /** By how much a merge falls short of {@link #maxGain}, if the sides are plainly rivals. */
+  public long lossByConflict(SingleValuedFactor other) {
+    if (topValue == null || other.topValue == null) {
       return 0;
     }
-    for (int j = 0; j < other.leaders(); j++) {
+    for (int j = 0; j < other.topValues(); j++) {
       if (find(other.value(j)) >= 0) {
         return 0;
       }
     }
-    ComparisonCache memo = ComparisonCache.get();
+    ComparisonCache cache = ComparisonCache.get();
     long best = Long.MIN_VALUE;
-    for (int i = 0; i < leaders(); i++) {
-      for (int j = 0; j < other.leaders() && standsApart(i); j++) {
-        if (other.standsApart(j)) {
-          int link = memo.compare(other.value(j), value(i), noise);
-          if (!ValueComparison.dissents(link)) {
+    for (int i = 0; i < topValues(); i++) {
+      for (int j = 0; j < other.topValues() && isIndependentValue(i); j++) {
+        if (other.isIndependentValue(j)) {
+          int link = cache.compare(other.value(j), value(i), disagreementCosts);
+          if (!ValueComparison.conflictsWithTopValue(link)) {
             return 0;
           }
-          best = Math.max(best, noise.score(link));
+          best = Math.max(best, disagreementCosts.score(link));
         }
       }
     }
-    return gainAtBest(other) - best;
+    return maxGain(other) - best;
   }
 
   /** Whether a leader is the first or a rival, and not just another form of one of those. */
-  private boolean standsApart(int rank) {
-    return rank == 0 || ValueComparison.dissents(link(rank));
+  private boolean isIndependentValue(int rank) {
+    return rank == 0 || ValueComparison.conflictsWithTopValue(comparison(rank));
   }
 
   /** Adds the other's values (sign 1) or takes them away (sign -1). The other is not empty. */
   public void add(SingleValuedFactor other, int sign) {
     if (mentions == 0) {
-      leader = other.leader;
-      ballot = other.ballot == null ? null : other.ballot.copy();
+      topValue = other.topValue;
+      valueCounts = other.valueCounts == null ? null : other.valueCounts.copy();
       mentions = other.mentions;
       terms = other.terms;
       score = other.score;
-      dissent = other.dissent;
+      conflictingMentions = other.conflictingMentions;
       unrelated = other.unrelated;
     } else if (isUnanimousWith(other)) {
-      agree(leader, mentions + sign * other.mentions);
+      agree(topValue, mentions + sign * other.mentions);
     } else {
-      elect(other, sign);
+      findTopValues(other, sign);
     }
   }
 
   /** The same values at another source's costs. Unless those are this slot's, it is a copy. */
   @SuppressWarnings("ReferenceEquality") // A model has each of its costs once.
-  public SingleValuedFactor under(DisagreementCosts costs) {
-    if (costs == noise) {
+  public SingleValuedFactor withCosts(DisagreementCosts costs) {
+    if (costs == disagreementCosts) {
       return this;
     }
     SingleValuedFactor copy = new SingleValuedFactor(costs);
@@ -159,37 +161,37 @@ public final class SingleValuedFactor {
   }
 
   private boolean isUnanimousWith(SingleValuedFactor other) {
-    return ballot == null && other.ballot == null && leader.equals(other.leader);
+    return valueCounts == null && other.valueCounts == null && topValue.equals(other.topValue);
   }
 
   private void agree(WeightedValue value, long count) {
-    leader = count == 0 ? null : value;
+    topValue = count == 0 ? null : value;
     mentions = count;
-    terms = noise.term(value, ValueComparison.NONE, count);
+    terms = disagreementCosts.term(value, ValueComparison.NONE, count);
     score = terms;
   }
 
-  private void elect(SingleValuedFactor other, int sign) {
-    ValueCountsDelta recount = ComparisonCache.get().recount;
-    score = recount.score(this, other, sign);
-    if (ballot == null) {
-      ballot = new ValueCounts(4);
-      ballot.append(leader, mentions, ValueComparison.NONE);
+  private void findTopValues(SingleValuedFactor other, int sign) {
+    ValueCountsDelta delta = ComparisonCache.get().scratchDelta;
+    score = delta.score(this, other, sign);
+    if (valueCounts == null) {
+      valueCounts = new ValueCounts(4);
+      valueCounts.append(topValue, mentions, ValueComparison.NONE);
     }
-    recount.commit(ballot);
-    mentions = recount.total;
-    terms = recount.terms;
-    dissent = recount.dissent;
-    unrelated = recount.unrelated;
-    leader = ballot.leaders == 0 ? null : ballot.values[0];
-    ballot = ballot.distinct > 1 ? ballot : null;
+    delta.commit(valueCounts);
+    mentions = delta.total;
+    terms = delta.terms;
+    conflictingMentions = delta.conflictingMentions;
+    unrelated = delta.unrelated;
+    topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
+    valueCounts = valueCounts.distinct > 1 ? valueCounts : null;
   }
 
   /** Tells how each value but the commonest is explained. */
-  public void forEachRelation(Consumer<ComparisonLevel> action) {
+  public void forEachLevel(Consumer<ComparisonLevel> action) {
     for (int i = 0; i < distinct(); i++) {
-      if (link(i) != ValueComparison.NONE) {
-        action.accept(ValueComparison.relation(link(i)));
+      if (comparison(i) != ValueComparison.NONE) {
+        action.accept(ValueComparison.level(comparison(i)));
       }
     }
   }
@@ -197,32 +199,34 @@ public final class SingleValuedFactor {
   // The values of a slot that is not empty, by their positions in its ballot.
 
   int distinct() {
-    return ballot == null ? 1 : ballot.distinct;
+    return valueCounts == null ? 1 : valueCounts.distinct;
   }
 
-  int leaders() {
-    return ballot == null ? 1 : ballot.leaders;
+  int topValues() {
+    return valueCounts == null ? 1 : valueCounts.topValues;
   }
 
   /** How many of the first values include all that have more than so many votes. */
   int contenders(long votes) {
-    return ballot == null ? 1 : votes < ballot.bar ? ballot.distinct : ballot.contenders;
+    return valueCounts == null
+        ? 1
+        : votes < valueCounts.threshold ? valueCounts.distinct : valueCounts.contenders;
   }
 
   int find(WeightedValue value) {
-    return ballot != null ? ballot.find(value) : leader.equals(value) ? 0 : -1;
+    return valueCounts != null ? valueCounts.find(value) : topValue.equals(value) ? 0 : -1;
   }
 
   WeightedValue value(int position) {
-    return ballot == null ? leader : ballot.values[position];
+    return valueCounts == null ? topValue : valueCounts.values[position];
   }
 
   long count(int position) {
-    return ballot == null ? mentions : ballot.counts[position];
+    return valueCounts == null ? mentions : valueCounts.counts[position];
   }
 
-  int link(int position) {
-    return ballot == null ? ValueComparison.NONE : ballot.links[position];
+  int comparison(int position) {
+    return valueCounts == null ? ValueComparison.NONE : valueCounts.comparisons[position];
   }
 
   long unrelated() {
@@ -240,17 +244,17 @@ public final class SingleValuedFactor {
    *     written as its position there
    */
   public void writeTo(ByteWriter out, boolean single, SingleValuedFactor whole) {
-    if (ballot != null) {
-      ballot.writeTo(out.varint(0), whole);
+    if (valueCounts != null) {
+      valueCounts.writeTo(out.varint(0), whole);
     } else {
-      writeValue(leader, single ? out : out.varint(mentions), whole);
+      writeValue(topValue, single ? out : out.varint(mentions), whole);
     }
   }
 
   static void writeValue(WeightedValue value, ByteWriter out, SingleValuedFactor whole) {
     if (whole == null) {
       value.writeTo(out);
-    } else if (whole.ballot != null) {
+    } else if (whole.valueCounts != null) {
       out.varint(Objects.checkIndex(whole.find(value), whole.distinct()));
     }
   }
@@ -258,36 +262,39 @@ public final class SingleValuedFactor {
   static WeightedValue readValue(ByteReader in, SingleValuedFactor whole) {
     return whole == null
         ? WeightedValue.read(in)
-        : whole.value(whole.ballot == null ? 0 : in.count());
+        : whole.value(whole.valueCounts == null ? 0 : in.count());
   }
 
   public static SingleValuedFactor read(
-      ByteReader in, DisagreementCosts noise, boolean single, SingleValuedFactor whole) {
+      ByteReader in,
+      DisagreementCosts disagreementCosts,
+      boolean single,
+      SingleValuedFactor whole) {
     if (single) {
-      return new SingleValuedFactor(noise, readValue(in, whole));
+      return new SingleValuedFactor(disagreementCosts, readValue(in, whole));
     }
-    SingleValuedFactor slot = new SingleValuedFactor(noise);
+    SingleValuedFactor factor = new SingleValuedFactor(disagreementCosts);
     long agreeing = in.varint();
     if (agreeing > 0) {
-      slot.agree(readValue(in, whole), agreeing);
+      factor.agree(readValue(in, whole), agreeing);
     } else {
-      slot.addUp(ValueCounts.read(in, whole));
+      factor.addUp(ValueCounts.read(in, whole));
     }
-    return slot;
+    return factor;
   }
 
   private void addUp(ValueCounts read) {
-    ballot = read;
-    leader = ballot.leaders == 0 ? null : ballot.values[0];
-    for (int i = 0; i < ballot.distinct; i++) {
+    valueCounts = read;
+    topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
+    for (int i = 0; i < valueCounts.distinct; i++) {
       mentions += count(i);
-      terms += noise.term(value(i), link(i), count(i));
-      dissent += ValueComparison.dissents(link(i)) ? count(i) : 0;
-      unrelated += ValueComparison.isUnrelated(link(i)) ? count(i) : 0;
+      terms += disagreementCosts.term(value(i), comparison(i), count(i));
+      conflictingMentions += ValueComparison.conflictsWithTopValue(comparison(i)) ? count(i) : 0;
+      unrelated += ValueComparison.isUnrelated(comparison(i)) ? count(i) : 0;
     }
-    score = terms - noise.discord(unrelated);
-    for (int rank = 1; rank < ballot.leaders; rank++) {
-      score -= noise.rivalry(link(rank), count(rank), mentions);
+    score = terms - disagreementCosts.unrelatedValueCost(unrelated);
+    for (int rank = 1; rank < valueCounts.topValues; rank++) {
+      score -= disagreementCosts.competingValueCost(comparison(rank), count(rank), mentions);
     }
   }
 }

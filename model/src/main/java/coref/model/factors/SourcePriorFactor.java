@@ -47,7 +47,7 @@ public final class SourcePriorFactor {
   }
 
   /** The weights of the source that most mentions have. Its noise holds for the whole entity. */
-  public Weights commonest() {
+  public Weights mainSource() {
     int commonest = 0;
     for (int source = 1; source < mentions.length; source++) {
       commonest = mentions[source] > mentions[commonest] ? source : commonest;
@@ -63,7 +63,7 @@ public final class SourcePriorFactor {
   public long prior() {
     int host = -1;
     for (int source = 0; source < mentions.length; source++) {
-      if (mentions[source] > 0 && (host < 0 || against(source) > against(host))) {
+      if (mentions[source] > 0 && (host < 0 || priorOdds(source) > priorOdds(host))) {
         host = source;
       }
     }
@@ -79,11 +79,11 @@ public final class SourcePriorFactor {
 
   private long costOfJoining(int source, int host) {
     long lighter = Math.max(0, meanName(host) - meanName(source));
-    return Math.max(against(source), against(host) - lighter);
+    return Math.max(priorOdds(source), priorOdds(host) - lighter);
   }
 
-  private long against(int source) {
-    return weights.get(source).against();
+  private long priorOdds(int source) {
+    return weights.get(source).priorOdds();
   }
 
   private long meanName(int source) {

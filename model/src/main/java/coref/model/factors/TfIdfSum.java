@@ -22,7 +22,7 @@ final class TfIdfSum {
   private static final double WEIGHT = 1.0 / 16;
 
   /** In nats: the exponent reaches 1, and grows no further, with e to this power of namesakes. */
-  private static final double CROWD = 10;
+  private static final double MAX_LOG_NAME_ENTITIES = 10;
 
   /** Beyond so many texts, each earns no more, or one could outweigh an analyst's decision. */
   private static final double MAX_PAIRED = 1 << 15;
@@ -40,7 +40,7 @@ final class TfIdfSum {
   private long chance;
 
   /** Of each text's log of its name's bearers, in units of weight. */
-  private long bearers;
+  private long logNameEntities;
 
   /** The part of {@link #excess} that comes from pairing each text with itself. */
   private long own;
@@ -52,20 +52,20 @@ final class TfIdfSum {
     words = new TokenBag(0);
   }
 
-  private TfIdfSum(TokenBag words, long texts, long chance, long bearers) {
+  private TfIdfSum(TokenBag words, long texts, long chance, long logNameEntities) {
     this.words = words;
     this.texts = texts;
     this.chance = chance;
-    this.bearers = bearers;
+    this.logNameEntities = logNameEntities;
     for (int i = 0; i < words.size(); i++) {
-      squared += TokenBag.sum(words.tallyAt(i)) * TokenBag.sum(words.tallyAt(i));
+      squared += TokenBag.sum(words.statsAt(i)) * TokenBag.sum(words.statsAt(i));
     }
     own = excess(squared, chance);
   }
 
   /** Of one text, which has this dot product with a random one. */
   static TfIdfSum of(TokenBag words, double chance, double namesakes) {
-    int bearers = WeightedValue.units(Math.min(CROWD, StrictMath.log1p(namesakes)));
+    int bearers = WeightedValue.units(Math.min(MAX_LOG_NAME_ENTITIES, StrictMath.log1p(namesakes)));
     return new TfIdfSum(words, 1, Math.round(STEPS * Math.sqrt(chance)), bearers);
   }
 
@@ -90,39 +90,39 @@ final class TfIdfSum {
             * pairs
             / (2 * WeightedValue.PER_NAT * WeightedValue.PER_NAT)
             * Math.min(1, MAX_PAIRED / texts);
-    double exponent = bearers / (CROWD * WeightedValue.PER_NAT * texts);
+    double exponent = bearers / (MAX_LOG_NAME_ENTITIES * WeightedValue.PER_NAT * texts);
     return Math.round(FixedPoint.NAT * nats / StrictMath.pow(texts / 2.0, exponent));
   }
 
   /** The score if the other's texts were added (sign 1) or taken away (sign -1). */
   long scoreWith(TfIdfSum other, int sign) {
-    long newSquared = squaredWith(other, words.locate(other.words.tidy()), sign);
+    long newSquared = squaredWith(other, words.locate(other.words.compact()), sign);
     return score(
         texts + sign * other.texts,
         excess(newSquared, chance + sign * other.chance) - own - sign * other.own,
-        bearers + sign * other.bearers);
+        logNameEntities + sign * other.logNameEntities);
   }
 
   void add(TfIdfSum other, int sign) {
-    int[] positions = words.locate(other.words.tidy());
+    int[] positions = words.locate(other.words.compact());
     squared = squaredWith(other, positions, sign);
     words.add(other.words, positions, sign);
     texts += sign * other.texts;
     chance += sign * other.chance;
-    bearers += sign * other.bearers;
+    logNameEntities += sign * other.logNameEntities;
     own += sign * other.own;
     addUpScore();
   }
 
   private void addUpScore() {
-    score = score(texts, excess(squared, chance) - own, bearers);
+    score = score(texts, excess(squared, chance) - own, logNameEntities);
   }
 
   private long squaredWith(TfIdfSum other, int[] positions, int sign) {
     long product = 0;
     for (int i = 0; i < positions.length; i++) {
-      long ours = words.tallyOf(other.words.tokenAt(i), positions[i]);
-      product += TokenBag.sum(ours) * TokenBag.sum(other.words.tallyAt(i));
+      long ours = words.statsOf(other.words.tokenAt(i), positions[i]);
+      product += TokenBag.sum(ours) * TokenBag.sum(other.words.statsAt(i));
     }
     return squared + other.squared + 2L * sign * product;
   }
@@ -131,9 +131,9 @@ final class TfIdfSum {
    * Of one text: a weighted min-hash, so that two texts tend to choose the words that they share.
    */
   long[] keys(long name, int most) {
-    long[] ranked = new long[words.tidy().size()];
+    long[] ranked = new long[words.compact().size()];
     Arrays.setAll(
-        ranked, i -> (words.tokenAt(i) / TokenBag.sum(words.tallyAt(i))) << 32 | words.tokenAt(i));
+        ranked, i -> (words.tokenAt(i) / TokenBag.sum(words.statsAt(i))) << 32 | words.tokenAt(i));
     Arrays.sort(ranked);
     return Arrays.stream(ranked)
         .limit(most)
@@ -143,7 +143,7 @@ final class TfIdfSum {
   }
 
   void writeTo(ByteWriter out, TfIdfSum whole) {
-    out.varint(texts).varint(chance).varint(bearers);
+    out.varint(texts).varint(chance).varint(logNameEntities);
     if (whole == null) {
       words.writeTo(out);
     } else {

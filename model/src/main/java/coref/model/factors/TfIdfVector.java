@@ -23,12 +23,12 @@ public final class TfIdfVector {
    * frequency.
    */
   public static long token(TokenizedField field, long token) {
-    return Hashes.of(IdfKeys.LONG_TEXTS, field.anywhere(token));
+    return Hashes.of(IdfKeys.LONG_TEXTS, field.keyIndependent(token));
   }
 
   /** In nats; 0 if the word does not recur, or if the source has no long texts. */
-  static double rarity(TokenizedField field, long token, Weights weights) {
-    return weights.rarities().get(token(field, token), 0);
+  static double idf(TokenizedField field, long token, Weights weights) {
+    return weights.idfTable().get(token(field, token), 0);
   }
 
   /**
@@ -37,14 +37,14 @@ public final class TfIdfVector {
    */
   public static TopicFactor of(Features features, WeightedValue name, Weights weights) {
     if (weights.ambiguity(name) == 0
-        || features.hasCode()
-        || weights.rarities().get(IdfKeys.LONG_TEXTS, 0) == 0) {
+        || features.hasDateOrIdentifier()
+        || weights.idfTable().get(IdfKeys.LONG_TEXTS, 0) == 0) {
       return null;
     }
     LongArrayList rarestFirst = new LongArrayList();
     for (TokenizedField field : features.fields()) {
       for (long token : field.tokens()) {
-        int weight = WeightedValue.units(rarity(field, token, weights));
+        int weight = WeightedValue.units(idf(field, token, weights));
         if (weight > 0) {
           rarestFirst.add((long) -weight << 32 | TokenEncoding.ofWord(token(field, token)));
         }
@@ -61,9 +61,9 @@ public final class TfIdfVector {
       entries[i] = rarestFirst.getLong(i) << 32 | weight;
       chance += weight * weight * StrictMath.exp((double) -weight / WeightedValue.PER_NAT);
     }
-    double namesakes = StrictMath.exp(weights.unique() - name.nats());
+    double namesakes = StrictMath.exp(weights.uniqueIdf() - name.nats());
     return new TopicFactor(
-        Hashes.of(name.wording().joined()),
+        Hashes.of(name.words().joined()),
         TfIdfSum.of(TokenBag.of(entries, entries.length), chance, namesakes));
   }
 }

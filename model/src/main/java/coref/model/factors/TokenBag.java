@@ -19,9 +19,9 @@ final class TokenBag {
   private static final int LARGE = 1024;
 
   private int[] tokens;
-  private long[] tallies;
+  private long[] stats;
   private int size;
-  private int unheld;
+  private int zeroCounts;
 
   /** A bit for each token that is a field's number. Those come first. */
   private long fields;
@@ -31,7 +31,7 @@ final class TokenBag {
 
   TokenBag(int capacity) {
     tokens = new int[capacity];
-    tallies = new long[capacity];
+    stats = new long[capacity];
   }
 
   /**
@@ -43,13 +43,13 @@ final class TokenBag {
     for (int i = 0; i < count; i++) {
       int token = (int) (entries[i] >> 32);
       if (i == count - 1 || token != (int) (entries[i + 1] >> 32)) {
-        bag.append(token, tally(1, entries[i] & Integer.MAX_VALUE));
+        bag.append(token, packStats(1, entries[i] & Integer.MAX_VALUE));
       }
     }
     return bag;
   }
 
-  static long tally(long count, long sum) {
+  static long packStats(long count, long sum) {
     return count << SUM_BITS | sum;
   }
 
@@ -63,29 +63,29 @@ final class TokenBag {
 
   /** A copy, with room for the new tokens of a mention or two. */
   TokenBag copy() {
-    TokenBag copy = new TokenBag(tidy().size + 24);
+    TokenBag copy = new TokenBag(compact().size + 24);
     System.arraycopy(tokens, 0, copy.tokens, 0, size);
-    System.arraycopy(tallies, 0, copy.tallies, 0, size);
+    System.arraycopy(stats, 0, copy.stats, 0, size);
     copy.size = size;
     copy.fields = fields;
     return copy;
   }
 
   /** Gives a position to each token that is held, and to no other. Returns this. */
-  TokenBag tidy() {
+  TokenBag compact() {
     if (recent != null) {
-      TokenBag others = recent.tidy();
+      TokenBag others = recent.compact();
       recent = null;
       insert(others);
     }
-    if (unheld > 0) {
+    if (zeroCounts > 0) {
       int positions = size;
       size = 0;
-      unheld = 0;
+      zeroCounts = 0;
       fields = 0;
       for (int i = 0; i < positions; i++) {
-        if (tallies[i] != 0) {
-          append(tokens[i], tallies[i]);
+        if (stats[i] != 0) {
+          append(tokens[i], stats[i]);
         }
       }
     }
@@ -106,8 +106,8 @@ final class TokenBag {
     return tokens[position];
   }
 
-  long tallyAt(int position) {
-    return tallies[position];
+  long statsAt(int position) {
+    return stats[position];
   }
 
   /**
@@ -139,13 +139,13 @@ final class TokenBag {
   }
 
   /** The tally of a token that was {@linkplain #locate located}; zero if no mention holds it. */
-  long tallyOf(int token, int position) {
-    return position >= 0 ? tallies[position] : recent == null ? 0 : recent.search(token);
+  long statsOf(int token, int position) {
+    return position >= 0 ? stats[position] : recent == null ? 0 : recent.search(token);
   }
 
   private long search(int token) {
     int position = Arrays.binarySearch(tokens, 0, size, token);
-    return tallyOf(token, position);
+    return statsOf(token, position);
   }
 
   /** Adds a bag that was {@linkplain #locate located} (sign 1), or takes it away (sign -1). */
@@ -154,12 +154,12 @@ final class TokenBag {
     for (int i = 0; i < other.size; i++) {
       int position = positions[i];
       if (position >= 0) {
-        unheld -= tallies[position] == 0 ? 1 : 0;
-        tallies[position] += sign * other.tallies[i];
-        unheld += tallies[position] == 0 ? 1 : 0;
+        zeroCounts -= stats[position] == 0 ? 1 : 0;
+        stats[position] += sign * other.stats[i];
+        zeroCounts += stats[position] == 0 ? 1 : 0;
       } else {
         absent = absent == null ? new TokenBag(other.size - i) : absent;
-        absent.append(other.tokens[i], other.tallies[i]);
+        absent.append(other.tokens[i], other.stats[i]);
       }
     }
     if (absent != null && size < LARGE && recent == null) {
@@ -169,15 +169,16 @@ final class TokenBag {
       recent.add(absent, recent.locate(absent), sign);
     }
     // At about the root of the size, shifting the recent tokens costs as much as taking them in.
-    if (2 * unheld > size || (recent != null && (long) recent.size * recent.size > 16L * size)) {
-      tidy();
+    if (2 * zeroCounts > size
+        || (recent != null && (long) recent.size * recent.size > 16L * size)) {
+      compact();
     }
   }
 
   private void append(int token, long tally) {
     fields |= TokenEncoding.isField(token) ? 1L << token : 0;
     tokens[size] = token;
-    tallies[size++] = tally;
+    stats[size++] = tally;
   }
 
   /** Merges in tokens that are not here, from the highest down. */
@@ -185,16 +186,16 @@ final class TokenBag {
     int count = absent.size;
     if (size + count > tokens.length) {
       tokens = Arrays.copyOf(tokens, size + count + size / 2);
-      tallies = Arrays.copyOf(tallies, tokens.length);
+      stats = Arrays.copyOf(stats, tokens.length);
     }
     int from = size - 1;
     for (int next = count - 1; next >= 0; next--) {
       for (; from >= 0 && tokens[from] > absent.tokens[next]; from--) {
         tokens[from + next + 1] = tokens[from];
-        tallies[from + next + 1] = tallies[from];
+        stats[from + next + 1] = stats[from];
       }
       tokens[from + next + 1] = absent.tokens[next];
-      tallies[from + next + 1] = absent.tallies[next];
+      stats[from + next + 1] = absent.stats[next];
     }
     size += count;
     fields |= absent.fields;
@@ -205,21 +206,20 @@ final class TokenBag {
    * each; how many bits the sums and the counts need; all tallies, in as many bytes as that makes.
    */
   void writeTo(ByteWriter out) {
-    tidy();
+    compact();
     out.varint(fields).varint(size - fields());
     for (int i = fields(); i < size; i++) {
       out.fixed32(tokens[i]);
     }
     long all = 0;
     for (int i = 0; i < size; i++) {
-      all |= tallies[i] - tally(1, 0);
+      all |= stats[i] - packStats(1, 0);
     }
     int sumBits = Long.SIZE - Long.numberOfLeadingZeros(sum(all));
     int countBits = Long.SIZE - Long.numberOfLeadingZeros(count(all));
     out.varint(countBits << 6 | sumBits);
     for (int i = 0; i < size; i++) {
-      out.fixed(
-          (count(tallies[i]) - 1) << sumBits | sum(tallies[i]), (sumBits + countBits + 7) / 8);
+      out.fixed((count(stats[i]) - 1) << sumBits | sum(stats[i]), (sumBits + countBits + 7) / 8);
     }
   }
 
@@ -229,13 +229,13 @@ final class TokenBag {
    * as most are; otherwise the tally follows.
    */
   void writeTo(ByteWriter out, boolean single, TokenBag whole) {
-    int[] positions = whole.locate(tidy());
+    int[] positions = whole.locate(compact());
     out.varint(size);
     for (int i = 0, last = 0; i < size; last = positions[i++]) {
-      boolean usual = tallies[i] == whole.meanAt(positions[i]);
+      boolean usual = stats[i] == whole.meanAt(positions[i]);
       out.varint((positions[i] - last) << 1 | (usual ? 1 : 0));
       if (!usual) {
-        (single ? out : out.varint(count(tallies[i]))).varint(sum(tallies[i]));
+        (single ? out : out.varint(count(stats[i]))).varint(sum(stats[i]));
       }
     }
   }
@@ -246,7 +246,7 @@ final class TokenBag {
       int step = in.count();
       position += step >> 1;
       long tally =
-          step % 2 == 1 ? whole.meanAt(position) : tally(single ? 1 : in.varint(), in.varint());
+          step % 2 == 1 ? whole.meanAt(position) : packStats(single ? 1 : in.varint(), in.varint());
       bag.append(whole.tokens[position], tally);
     }
     return bag;
@@ -254,8 +254,8 @@ final class TokenBag {
 
   /** The tally of one mention that gives a token its mean weight. */
   private long meanAt(int position) {
-    long count = count(tallies[position]);
-    return tally(1, (long) ((double) sum(tallies[position]) / count + 0.5));
+    long count = count(stats[position]);
+    return packStats(1, (long) ((double) sum(stats[position]) / count + 0.5));
   }
 
   static TokenBag read(ByteReader in) {
@@ -270,10 +270,10 @@ final class TokenBag {
     in.fixed32s(bag.tokens, position);
     int bits = in.count();
     int sumBits = bits & 63;
-    in.fixeds(bag.tallies, (sumBits + (bits >> 6) + 7) / 8);
+    in.fixeds(bag.stats, (sumBits + (bits >> 6) + 7) / 8);
     for (int i = 0; i < bag.size; i++) {
-      long packed = bag.tallies[i];
-      bag.tallies[i] = tally((packed >>> sumBits) + 1, packed & ((1L << sumBits) - 1));
+      long packed = bag.stats[i];
+      bag.stats[i] = packStats((packed >>> sumBits) + 1, packed & ((1L << sumBits) - 1));
     }
     return bag;
   }

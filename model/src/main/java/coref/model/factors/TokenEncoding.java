@@ -10,8 +10,8 @@ public final class TokenEncoding {
 
   private TokenEncoding() {}
 
-  static int ofValue(long hash, FrequencyClass crowding) {
-    return Math.max(FIRST_VALUE, (int) (hash >>> 35) << 2) | crowding.ordinal();
+  static int ofValue(long hash, FrequencyClass frequencyClass) {
+    return Math.max(FIRST_VALUE, (int) (hash >>> 35) << 2) | frequencyClass.ordinal();
   }
 
   static int ofWord(long hash) {
@@ -22,7 +22,7 @@ public final class TokenEncoding {
     return token < FIRST_VALUE;
   }
 
-  public static FrequencyClass crowding(int token) {
+  public static FrequencyClass frequencyClass(int token) {
     return FrequencyClass.ALL[token & 3];
   }
 

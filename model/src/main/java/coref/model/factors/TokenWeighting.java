@@ -20,18 +20,18 @@ public final class TokenWeighting {
   /**
    * All tokens of a field are worth at most this many times its rarest: they are not independent.
    */
-  private static final double PARTS_OF_A_VALUE = 1.4;
+  private static final double MAX_FIELD_WEIGHT_RATIO = 1.4;
 
   private static final double ITEMS_OR_WORDS = 4;
 
   /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
-  private static final double TOPIC = 2;
+  private static final double TOPIC_DISCOUNT = 2;
 
   /**
    * In nats: a value that many entities have is common, unless it is rarer than this. Among a
    * billion entities every street has its crowd, and still two namesakes seldom share one.
    */
-  private static final double SELDOM = 10;
+  private static final double MIN_RARE_IDF = 10;
 
   /**
    * A field with more is a long text. Its words that recur in the corpus are left to {@link
@@ -40,10 +40,10 @@ public final class TokenWeighting {
   public static final int MAX_TOKENS = 48;
 
   /** A lighter token is not worth its bytes. */
-  private static final int LIGHTEST = WeightedValue.units(0.375);
+  private static final int MIN_TOKEN_WEIGHT = WeightedValue.units(0.375);
 
   /** In nats: a value counts at most as this much rarer under its key than it is anywhere. */
-  private static final double RARER_HERE = 1;
+  private static final double MAX_IDF_EXCESS = 1;
 
   private static final double UNLISTED = -1;
 
@@ -52,43 +52,45 @@ public final class TokenWeighting {
   private final FieldWeights learned;
 
   /** Under any key, so that a token is common or rare wherever it is met. */
-  private final double[] rarities;
+  private final double[] idfs;
 
   /** In nats: what sharing each token would tell, were it the only one. */
-  private final double[] evidence;
+  private final double[] tokenWeights;
 
   private double sum = Double.MIN_NORMAL;
   private double rarest;
 
   /** What sharing all of the field would tell, were it the only one. */
-  private final double worth;
+  private final double fieldWeight;
 
   private TokenWeighting(TokenizedField field, FieldWeights anywhere, Weights weights) {
     this.field = field;
     tokens = field.tokens();
     learned = weights.field(field.key());
-    rarities = new double[tokens.length];
-    evidence = new double[tokens.length];
-    double discount = learned.hit() + (field.shape() == TokenizedField.Kind.TEXT ? TOPIC : 0);
+    idfs = new double[tokens.length];
+    tokenWeights = new double[tokens.length];
+    double discount =
+        learned.hit() + (field.shape() == TokenizedField.Kind.TEXT ? TOPIC_DISCOUNT : 0);
     for (int t = 0; t < tokens.length; t++) {
       double here = learned.unlisted(tokens[t]);
-      rarities[t] = weights.rarities().get(field.anywhere(tokens[t]), UNLISTED);
-      if (rarities[t] == UNLISTED) {
-        rarities[t] = anywhere.unlisted(tokens[t]);
+      idfs[t] = weights.idfTable().get(field.keyIndependent(tokens[t]), UNLISTED);
+      if (idfs[t] == UNLISTED) {
+        idfs[t] = anywhere.unlisted(tokens[t]);
       } else {
-        here = Math.min(weights.rarities().get(tokens[t], here), rarities[t] + RARER_HERE);
+        here = Math.min(weights.idfTable().get(tokens[t], here), idfs[t] + MAX_IDF_EXCESS);
       }
-      evidence[t] = learned.trust() * Math.max(0, here - discount);
+      tokenWeights[t] = learned.reliability() * Math.max(0, here - discount);
     }
     if (tokens.length > MAX_TOKENS) {
-      thin(weights);
+      subsample(weights);
     }
-    for (double nats : evidence) {
+    for (double nats : tokenWeights) {
       sum += nats;
       rarest = nats > rarest ? nats : rarest;
     }
-    double most = field.shape() == TokenizedField.Kind.VALUE ? PARTS_OF_A_VALUE : ITEMS_OR_WORDS;
-    worth = Math.min(sum, most * rarest);
+    double most =
+        field.shape() == TokenizedField.Kind.VALUE ? MAX_FIELD_WEIGHT_RATIO : ITEMS_OR_WORDS;
+    fieldWeight = Math.min(sum, most * rarest);
   }
 
   /** The circumstances of one mention, under the weights of its own source among those of all. */
@@ -115,16 +117,17 @@ public final class TokenWeighting {
   }
 
   /** Keeps a long text's rarer words, chosen by hash so that two texts keep the same ones. */
-  private void thin(Weights weights) {
+  private void subsample(Weights weights) {
     double[] ranks = new double[tokens.length];
     for (int t = 0; t < ranks.length; t++) {
-      evidence[t] = TfIdfVector.rarity(field, tokens[t], weights) > 0 ? 0 : evidence[t];
-      ranks[t] = ((tokens[t] & 0xffffff) + 1) / (evidence[t] * evidence[t] * evidence[t]);
+      tokenWeights[t] = TfIdfVector.idf(field, tokens[t], weights) > 0 ? 0 : tokenWeights[t];
+      ranks[t] =
+          ((tokens[t] & 0xffffff) + 1) / (tokenWeights[t] * tokenWeights[t] * tokenWeights[t]);
     }
     double[] sorted = ranks.clone();
     Arrays.sort(sorted);
     for (int t = 0; t < ranks.length; t++) {
-      evidence[t] = ranks[t] < sorted[MAX_TOKENS] ? evidence[t] : 0;
+      tokenWeights[t] = ranks[t] < sorted[MAX_TOKENS] ? tokenWeights[t] : 0;
     }
   }
 
@@ -139,24 +142,24 @@ public final class TokenWeighting {
           adds = Math.min(adds, all[f].learned.given(all[g].learned));
         }
       }
-      together += adds == 0 ? 0 : all[f].worth * adds / all[f].rarest;
-      apart += all[f].worth;
+      together += adds == 0 ? 0 : all[f].fieldWeight * adds / all[f].rarest;
+      apart += all[f].fieldWeight;
     }
     return together / apart;
   }
 
   private void addTo(LongArrayList entries, double independent, List<Weights> sources) {
     // Fields that agree together also differ together, but less surely: a typo spoils only one.
-    double miss = Math.min(learned.miss(), worth) * (1 + independent) / 2;
+    double miss = Math.min(learned.miss(), fieldWeight) * (1 + independent) / 2;
     boolean counts = learned.token() > 0 && tokens.length <= MAX_TOKENS;
-    miss = counts && WeightedValue.units(miss) >= LIGHTEST ? miss : 0;
+    miss = counts && WeightedValue.units(miss) >= MIN_TOKEN_WEIGHT ? miss : 0;
     if (miss > 0) {
       entries.add((long) learned.token() << 32 | WeightedValue.units(miss));
     }
-    double perNat = (independent * worth + miss) / sum;
+    double perNat = (independent * fieldWeight + miss) / sum;
     for (int t = 0; t < tokens.length; t++) {
-      int weight = evidence[t] == 0 ? 0 : WeightedValue.units(perNat * evidence[t]);
-      if (weight >= LIGHTEST) {
+      int weight = tokenWeights[t] == 0 ? 0 : WeightedValue.units(perNat * tokenWeights[t]);
+      if (weight >= MIN_TOKEN_WEIGHT) {
         entries.add((long) token(t, sources) << 32 | weight);
       }
     }
@@ -167,21 +170,21 @@ public final class TokenWeighting {
    * value that a source does not list, only the largest has a say.
    */
   private int token(int t, List<Weights> sources) {
-    long value = field.anywhere(tokens[t]);
+    long value = field.keyIndependent(tokens[t]);
     double logHolders = 0;
     boolean unseen = TokenizedField.isWhole(value);
     boolean common = false;
     for (int s = 0; s < sources.size(); s++) {
       Weights source = sources.get(s);
-      double rarity = rarities[t];
+      double rarity = idfs[t];
       if (sources.size() > 1) {
         double unlisted =
             s == 0 ? source.field(IdfKeys.ANYWHERE).unlisted(value) : Double.MAX_VALUE;
-        rarity = source.rarities().get(value, unlisted);
+        rarity = source.idfTable().get(value, unlisted);
       }
-      logHolders = Math.max(logHolders, source.unique() - rarity);
-      unseen = unseen && !source.rarities().has(value);
-      common |= !FrequencyClass.isRare(rarity, source) && rarity < SELDOM;
+      logHolders = Math.max(logHolders, source.uniqueIdf() - rarity);
+      unseen = unseen && !source.idfTable().has(value);
+      common |= !FrequencyClass.isRare(rarity, source) && rarity < MIN_RARE_IDF;
     }
     return TokenEncoding.ofValue(
         value, common ? FrequencyClass.COMMON : FrequencyClass.of(logHolders, unseen));

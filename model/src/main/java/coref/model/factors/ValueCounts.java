@@ -10,27 +10,27 @@ import java.util.Arrays;
 /**
  * The distinct values of a slot, each with its count and its {@link ValueComparison}. The
  * <i>leaders</i> come first, by rank; then the other <i>contenders</i>; then the rest, whose counts
- * are at most {@link #bar}. So the commonest can be found again after a change without looking at
- * them all.
+ * are at most {@link #threshold}. So the commonest can be found again after a change without
+ * looking at them all.
  */
 final class ValueCounts {
-  static final int MOST_LEADERS = 8;
+  static final int MAX_TOP_VALUES = 8;
 
   /**
    * A leader has more than one in this many of the votes. Otherwise a giant's rare values would
    * take turns as its last leader, and each turn would have all its values compared anew.
    */
-  private static final int LEADER_SHARE = 64;
+  private static final int TOP_VALUE_SHARE = 64;
 
-  private static final int MOST_UNINDEXED = 24;
+  private static final int MAX_UNINDEXED = 24;
 
   WeightedValue[] values;
   long[] counts;
-  int[] links;
-  int leaders;
+  int[] comparisons;
+  int topValues;
   int contenders;
   int distinct;
-  long bar;
+  long threshold;
 
   /** Positions by value. Null until there are many values and one is looked for. */
   private Object2IntOpenHashMap<WeightedValue> index;
@@ -38,23 +38,23 @@ final class ValueCounts {
   ValueCounts(int capacity) {
     values = new WeightedValue[capacity];
     counts = new long[capacity];
-    links = new int[capacity];
+    comparisons = new int[capacity];
   }
 
   ValueCounts copy() {
     ValueCounts copy = new ValueCounts(distinct + 2);
     for (int i = 0; i < distinct; i++) {
-      copy.append(values[i], counts[i], links[i]);
+      copy.append(values[i], counts[i], comparisons[i]);
     }
-    copy.leaders = leaders;
+    copy.topValues = topValues;
     copy.contenders = contenders;
-    copy.bar = bar;
+    copy.threshold = threshold;
     return copy;
   }
 
   /** A leader has more votes than this. */
-  static long needed(long total) {
-    return rounded(total) / LEADER_SHARE;
+  static long minTopCount(long total) {
+    return rounded(total) / TOP_VALUE_SHARE;
   }
 
   /** Negative if the first ranks higher. Leaders depend on the counts alone. */
@@ -73,7 +73,7 @@ final class ValueCounts {
 
   /** The value's position, or -1. */
   int find(WeightedValue value) {
-    if (index == null && distinct > MOST_UNINDEXED) {
+    if (index == null && distinct > MAX_UNINDEXED) {
       index = new Object2IntOpenHashMap<>(distinct);
       index.defaultReturnValue(-1);
       for (int i = 0; i < distinct; i++) {
@@ -95,23 +95,23 @@ final class ValueCounts {
     if (distinct == values.length) {
       values = Arrays.copyOf(values, 2 * distinct + 2);
       counts = Arrays.copyOf(counts, values.length);
-      links = Arrays.copyOf(links, values.length);
+      comparisons = Arrays.copyOf(comparisons, values.length);
     }
     set(distinct++, value, count, link);
   }
 
-  /** Overwrites a position. The caller gives its former value another, or {@link #forget}s it. */
+  /** Overwrites a position. The caller gives its former value another, or {@link #unindex}s it. */
   void set(int position, WeightedValue value, long count, int link) {
     if (index != null) {
       index.put(value, position);
     }
     values[position] = value;
     counts[position] = count;
-    links[position] = link;
+    comparisons[position] = link;
   }
 
   /** Swaps a value into a position, having appended it if it is new. */
-  void bring(WeightedValue value, int position) {
+  void swapIn(WeightedValue value, int position) {
     int from = find(value);
     if (from < 0) {
       from = distinct;
@@ -123,12 +123,12 @@ final class ValueCounts {
   private void swap(int one, int other) {
     WeightedValue value = values[one];
     long count = counts[one];
-    int link = links[one];
-    set(one, values[other], counts[other], links[other]);
+    int link = comparisons[one];
+    set(one, values[other], counts[other], comparisons[other]);
     set(other, value, count, link);
   }
 
-  void forget(WeightedValue value) {
+  void unindex(WeightedValue value) {
     if (index != null) {
       index.removeInt(value);
     }
@@ -138,7 +138,7 @@ final class ValueCounts {
   void closeGap(int from, int to) {
     for (int position = to - 1; position >= from; position--) {
       if (--distinct > position) {
-        set(position, values[distinct], counts[distinct], links[distinct]);
+        set(position, values[distinct], counts[distinct], comparisons[distinct]);
       }
       values[distinct] = null;
     }
@@ -152,7 +152,7 @@ final class ValueCounts {
    */
   void writeTo(ByteWriter out, SingleValuedFactor whole) {
     it.unimi.dsi.fastutil.Arrays.quickSort(
-        leaders,
+        topValues,
         distinct,
         (i, j) -> compareRanks(values[i], counts[i], values[j], counts[j]),
         this::swap);
@@ -160,34 +160,34 @@ final class ValueCounts {
     out.varint(distinct);
     for (int i = 0; i < distinct; i++) {
       SingleValuedFactor.writeValue(values[i], out, whole);
-      out.varint(counts[i]).varint((links[i] + 1) & ValueComparison.NONE);
+      out.varint(counts[i]).varint((comparisons[i] + 1) & ValueComparison.NONE);
     }
   }
 
   static ValueCounts read(ByteReader in, SingleValuedFactor whole) {
     int distinct = in.items();
-    ValueCounts ballot = new ValueCounts(distinct);
+    ValueCounts valueCounts = new ValueCounts(distinct);
     long total = 0;
     for (int i = 0; i < distinct; i++) {
-      ballot.append(
+      valueCounts.append(
           SingleValuedFactor.readValue(in, whole),
           in.varint(),
           (in.count() - 1) & ValueComparison.NONE);
-      total += ballot.counts[i];
+      total += valueCounts.counts[i];
     }
-    long needed = needed(total);
-    while (ballot.leaders < Math.min(MOST_LEADERS, distinct)
-        && ballot.counts[ballot.leaders] > needed) {
-      ballot.leaders++;
+    long needed = minTopCount(total);
+    while (valueCounts.topValues < Math.min(MAX_TOP_VALUES, distinct)
+        && valueCounts.counts[valueCounts.topValues] > needed) {
+      valueCounts.topValues++;
     }
-    ballot.bar = needed / 2;
-    ballot.findContenders();
-    return ballot;
+    valueCounts.threshold = needed / 2;
+    valueCounts.findContenders();
+    return valueCounts;
   }
 
   private void findContenders() {
     contenders = distinct;
-    while (contenders > 0 && counts[contenders - 1] <= bar) {
+    while (contenders > 0 && counts[contenders - 1] <= threshold) {
       contenders--;
     }
   }

@@ -1,6 +1,6 @@
 package coref.model.factors;
 
-import static coref.model.factors.ValueCounts.MOST_LEADERS;
+import static coref.model.factors.ValueCounts.MAX_TOP_VALUES;
 
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.ValueComparison;
@@ -12,84 +12,87 @@ import coref.model.comparison.WeightedValue;
  * value may be explained differently, and all of them become rows.
  */
 final class ValueCountsDelta {
-  private final ComparisonCache memo;
-  private DisagreementCosts noise;
+  private final ComparisonCache cache;
+  private DisagreementCosts disagreementCosts;
 
   private WeightedValue[] values = new WeightedValue[16];
   private long[] before = new long[16];
   private long[] after = new long[16];
-  private int[] links = new int[16];
-  private boolean[] leads = new boolean[16];
+  private int[] comparisons = new int[16];
+  private boolean[] isTop = new boolean[16];
   private int rows;
 
   /** So many rows are the slot's first values, in their places. */
   private int copied;
 
   /** The leaders' rows. */
-  private final int[] ranked = new int[MOST_LEADERS];
+  private final int[] ranked = new int[MAX_TOP_VALUES];
 
-  private final int[] options = new int[MOST_LEADERS];
-  private int leaders;
+  private final int[] options = new int[MAX_TOP_VALUES];
+  private int topValues;
 
   long total;
   long terms;
-  long dissent;
+  long conflictingMentions;
   long unrelated;
 
-  ValueCountsDelta(ComparisonCache memo) {
-    this.memo = memo;
+  ValueCountsDelta(ComparisonCache cache) {
+    this.cache = cache;
   }
 
   /** The slot's score if the other's values were added (sign 1) or taken away (sign -1). */
-  long score(SingleValuedFactor slot, SingleValuedFactor other, int sign) {
-    noise = slot.noise;
-    total = slot.mentions() + sign * other.mentions();
-    long needed = ValueCounts.needed(total);
-    count(slot, other, sign, slot.contenders(needed));
+  long score(SingleValuedFactor factor, SingleValuedFactor other, int sign) {
+    disagreementCosts = factor.disagreementCosts;
+    total = factor.mentions() + sign * other.mentions();
+    long needed = ValueCounts.minTopCount(total);
+    count(factor, other, sign, factor.contenders(needed));
     rank(needed);
     int unchanged = 0;
-    while (unchanged < Math.min(leaders, slot.leaders()) && ranked[unchanged] == unchanged) {
+    while (unchanged < Math.min(topValues, factor.topValues()) && ranked[unchanged] == unchanged) {
       unchanged++;
     }
-    boolean anew = unchanged != leaders || leaders != slot.leaders();
-    if (anew && copied < slot.distinct()) {
-      count(slot, other, sign, slot.distinct());
+    boolean anew = unchanged != topValues || topValues != factor.topValues();
+    if (anew && copied < factor.distinct()) {
+      count(factor, other, sign, factor.distinct());
       rank(needed);
     }
     long rivalry = 0;
-    for (int rank = 0; rank < leaders; rank++) {
+    for (int rank = 0; rank < topValues; rank++) {
       int row = ranked[rank];
-      leads[row] = true;
-      links[row] =
-          rank < unchanged ? links[row] : rank == 0 ? ValueComparison.NONE : explain(row, rank);
-      rivalry += noise.rivalry(links[row], after[row], total);
+      isTop[row] = true;
+      comparisons[row] =
+          rank < unchanged
+              ? comparisons[row]
+              : rank == 0 ? ValueComparison.NONE : bestComparison(row, rank);
+      rivalry += disagreementCosts.competingValueCost(comparisons[row], after[row], total);
     }
-    addUp(slot, anew);
-    return terms - rivalry - noise.discord(unrelated);
+    addUp(factor, anew);
+    return terms - rivalry - disagreementCosts.unrelatedValueCost(unrelated);
   }
 
-  private void count(SingleValuedFactor slot, SingleValuedFactor other, int sign, int first) {
+  private void count(SingleValuedFactor factor, SingleValuedFactor other, int sign, int first) {
     reserve(first + other.distinct());
     rows = 0;
     for (copied = 0; copied < first; copied++) {
-      addRow(slot.value(copied), slot.count(copied), slot.link(copied));
+      addRow(factor.value(copied), factor.count(copied), factor.comparison(copied));
     }
     for (int i = 0; i < other.distinct(); i++) {
-      int row = slot.find(other.value(i));
+      int row = factor.find(other.value(i));
       if (row < 0) {
         row = addRow(other.value(i), 0, ValueComparison.NONE);
       } else if (row >= copied) {
-        row = addRow(other.value(i), slot.count(row), slot.link(row));
+        row = addRow(other.value(i), factor.count(row), factor.comparison(row));
       }
       after[row] += sign * other.count(i);
     }
   }
 
   private void rank(long needed) {
-    leaders = 0;
+    topValues = 0;
     for (int row = 0; row < rows; row++) {
-      if (after[row] > needed && (leaders < MOST_LEADERS || outranks(row, ranked[leaders - 1]))) {
-        int at = leaders < MOST_LEADERS ? leaders++ : leaders - 1;
+      if (after[row] > needed
+          && (topValues < MAX_TOP_VALUES || outranks(row, ranked[topValues - 1]))) {
+        int at = topValues < MAX_TOP_VALUES ? topValues++ : topValues - 1;
         for (; at > 0 && outranks(row, ranked[at - 1]); at--) {
           ranked[at] = ranked[at - 1];
         }
@@ -102,31 +105,32 @@ final class ValueCountsDelta {
     return ValueCounts.compareRanks(values[row], after[row], values[other], after[other]) < 0;
   }
 
-  private void addUp(SingleValuedFactor slot, boolean anew) {
-    terms = anew ? 0 : slot.terms();
-    dissent = anew ? 0 : slot.dissent();
-    unrelated = anew ? 0 : slot.unrelated();
+  private void addUp(SingleValuedFactor factor, boolean anew) {
+    terms = anew ? 0 : factor.terms();
+    conflictingMentions = anew ? 0 : factor.conflictingMentions();
+    unrelated = anew ? 0 : factor.unrelated();
     for (int row = 0; row < rows; row++) {
       long counted = anew ? 0 : before[row];
       if (after[row] != counted) {
-        if (counted == 0 && !leads[row]) {
-          links[row] = explain(row, leaders);
+        if (counted == 0 && !isTop[row]) {
+          comparisons[row] = bestComparison(row, topValues);
         }
-        terms += noise.term(values[row], links[row], after[row]);
-        terms -= noise.term(values[row], links[row], counted);
-        dissent += ValueComparison.dissents(links[row]) ? after[row] - counted : 0;
-        unrelated += ValueComparison.isUnrelated(links[row]) ? after[row] - counted : 0;
+        terms += disagreementCosts.term(values[row], comparisons[row], after[row]);
+        terms -= disagreementCosts.term(values[row], comparisons[row], counted);
+        conflictingMentions +=
+            ValueComparison.conflictsWithTopValue(comparisons[row]) ? after[row] - counted : 0;
+        unrelated += ValueComparison.isUnrelated(comparisons[row]) ? after[row] - counted : 0;
       }
     }
   }
 
   /** A row's best link to one of the first few leaders. */
-  private int explain(int row, int few) {
+  private int bestComparison(int row, int few) {
     for (int rank = 0; rank < few; rank++) {
-      int link = memo.compare(values[row], values[ranked[rank]], noise);
-      if (ValueComparison.relation(link) == ComparisonLevel.PART
+      int link = cache.compare(values[row], values[ranked[rank]], disagreementCosts);
+      if (ValueComparison.level(link) == ComparisonLevel.PART
           && ValueComparison.evidence(link) >= values[row].weight
-          && !ValueComparison.dissents(links[ranked[rank]])) {
+          && !ValueComparison.conflictsWithTopValue(comparisons[ranked[rank]])) {
         return link; // None can do better.
       }
       options[rank] = link;
@@ -134,11 +138,10 @@ final class ValueCountsDelta {
     int best = ValueComparison.CONFLICT;
     long most = Long.MIN_VALUE;
     for (int rank = 0; rank < few; rank++) {
-      int link = ValueComparison.after(options[rank], links[ranked[rank]]);
-      long score = noise.score(link);
+      int link = ValueComparison.after(options[rank], comparisons[ranked[rank]]);
+      long score = disagreementCosts.score(link);
       if (score > most
-          && !(ValueComparison.relation(link) == ComparisonLevel.REFINEMENT
-              && isTaken(rank, few))) {
+          && !(ValueComparison.level(link) == ComparisonLevel.REFINEMENT && isTaken(rank, few))) {
         best = link;
         most = score;
       }
@@ -149,9 +152,9 @@ final class ValueCountsDelta {
   /** Whether a rival fits a vague leader too: "J. Smith" may be John or Jane, but not both. */
   private boolean isTaken(int vague, int few) {
     for (int rank = 0; rank < few; rank++) {
-      if (ValueComparison.relation(options[rank]).isRivalry()) {
-        int link = memo.compare(values[ranked[rank]], values[ranked[vague]], noise);
-        if (!ValueComparison.relation(link).isNoise()) {
+      if (ValueComparison.level(options[rank]).isTypicalOfRelatives()) {
+        int link = cache.compare(values[ranked[rank]], values[ranked[vague]], disagreementCosts);
+        if (!ValueComparison.level(link).isNoise()) {
           return true;
         }
       }
@@ -160,43 +163,44 @@ final class ValueCountsDelta {
   }
 
   /** Makes the change that was last worked out, in the ballot of that slot. */
-  void commit(ValueCounts ballot) {
-    long bar = ValueCounts.needed(total) / 2;
-    ballot.bar = copied == ballot.distinct ? bar : Math.max(bar, ballot.bar);
+  void commit(ValueCounts valueCounts) {
+    long bar = ValueCounts.minTopCount(total) / 2;
+    valueCounts.threshold =
+        copied == valueCounts.distinct ? bar : Math.max(bar, valueCounts.threshold);
     for (int row = copied; row < rows; row++) {
-      ballot.bring(values[row], row);
+      valueCounts.swapIn(values[row], row);
     }
     int position = 0;
-    for (int rank = 0; rank < leaders; rank++) {
-      put(ranked[rank], ballot, position++);
+    for (int rank = 0; rank < topValues; rank++) {
+      put(ranked[rank], valueCounts, position++);
     }
-    ballot.leaders = leaders;
+    valueCounts.topValues = topValues;
     for (int row = 0; row < rows; row++) {
-      if (!leads[row] && after[row] > ballot.bar) {
-        put(row, ballot, position++);
+      if (!isTop[row] && after[row] > valueCounts.threshold) {
+        put(row, valueCounts, position++);
       }
     }
-    ballot.contenders = position;
+    valueCounts.contenders = position;
     for (int row = 0; row < rows; row++) {
       if (after[row] == 0) {
-        ballot.forget(values[row]);
-      } else if (after[row] <= ballot.bar) {
-        put(row, ballot, position++);
+        valueCounts.unindex(values[row]);
+      } else if (after[row] <= valueCounts.threshold) {
+        put(row, valueCounts, position++);
       }
     }
-    ballot.closeGap(position, rows);
+    valueCounts.closeGap(position, rows);
   }
 
-  private void put(int row, ValueCounts ballot, int position) {
-    ballot.set(position, values[row], after[row], links[row]);
+  private void put(int row, ValueCounts valueCounts, int position) {
+    valueCounts.set(position, values[row], after[row], comparisons[row]);
   }
 
   private int addRow(WeightedValue value, long count, int link) {
     values[rows] = value;
     before[rows] = count;
     after[rows] = count;
-    links[rows] = link;
-    leads[rows] = false;
+    comparisons[rows] = link;
+    isTop[rows] = false;
     return rows++;
   }
 
@@ -206,8 +210,8 @@ final class ValueCountsDelta {
       values = new WeightedValue[2 * size];
       before = new long[2 * size];
       after = new long[2 * size];
-      links = new int[2 * size];
-      leads = new boolean[2 * size];
+      comparisons = new int[2 * size];
+      isTop = new boolean[2 * size];
     }
   }
 }

@@ -14,7 +14,7 @@ import java.util.List;
 /** Weighs a mention's name, birth date and identifier. All reckoning here is in nats. */
 public final class ValueWeighting {
   /** However rare, a name leaves this much doubt: about one in fifty has a namesake. */
-  public static final double SUREST = 4;
+  public static final double MAX_NAME_CERTAINTY = 4;
 
   /** The share of their rarity that a long name's further words add to that. */
   private static final double FURTHER_WORDS = 0.15;
@@ -23,7 +23,7 @@ public final class ValueWeighting {
   public static final double INITIAL = 3;
 
   /** Keeps a word that every entity has from dividing by zero. */
-  private static final double LEAST = 0.01;
+  private static final double MIN_IDF = 0.01;
 
   /** There are only so many years in a lifetime, and months and days in a year. */
   private static final double[] DATE_PARTS = {
@@ -33,9 +33,9 @@ public final class ValueWeighting {
   private ValueWeighting() {}
 
   /** The mention's value for a trait, or null. */
-  public static WeightedValue of(SingleValuedField trait, Features features, Weights weights) {
+  public static WeightedValue of(SingleValuedField field, Features features, Weights weights) {
     ParsedName name = features.name();
-    return switch (trait) {
+    return switch (field) {
       case NAME -> name(features, weights);
       case BIRTH_DATE -> features.birthDate() == null ? null : date(features.birthDate(), weights);
       case IDENTIFIER ->
@@ -47,40 +47,40 @@ public final class ValueWeighting {
   }
 
   /** The rarity of a {@linkplain IdfKeys#wholeName whole name}, as far as its words tell. */
-  public static double byWords(List<String> words, Weights weights) {
+  public static double idfFromWords(List<String> words, Weights weights) {
     double sum = 0;
     for (int i = 0; i < words.size(); i++) {
       boolean middleName = weights.person() && i > 0 && i < words.size() - 1;
       sum += middleName ? 0 : word(words.get(i), weights);
     }
     // Founders avoid names that are taken.
-    double beyond = Math.max(0, sum - weights.unique());
+    double beyond = Math.max(0, sum - weights.uniqueIdf());
     return weights.person()
-        ? sum - foretold(words, weights)
-        : sum + SUREST - (1 - FURTHER_WORDS) * beyond;
+        ? sum - originCorrection(words, weights)
+        : sum + MAX_NAME_CERTAINTY - (1 - FURTHER_WORDS) * beyond;
   }
 
-  private static double foretold(List<String> words, Weights weights) {
+  private static double originCorrection(List<String> words, Weights weights) {
     return words.size() == 1
         ? 0
-        : Math.min(weights.rarities().get(IdfKeys.ORIGIN, 0), word(words.get(0), weights) / 3);
+        : Math.min(weights.idfTable().get(IdfKeys.ORIGIN, 0), word(words.get(0), weights) / 3);
   }
 
   public static double word(String word, Weights weights) {
     return weights.person() && word.length() == 1
-        ? weights.rarities().get(TokenizedField.token(IdfKeys.INITIAL, word), INITIAL)
-        : rarity(IdfKeys.WORD, word, weights);
+        ? weights.idfTable().get(TokenizedField.token(IdfKeys.INITIAL, word), INITIAL)
+        : idf(IdfKeys.WORD, word, weights);
   }
 
   private static WeightedValue name(Features features, Weights weights) {
     ValueWords alias = null;
     for (ParsedName other : features.otherNames()) {
-      alias = wording(other, alias, weights);
+      alias = words(other, alias, weights);
     }
-    return WeightedValue.of(wording(features.name(), alias, weights));
+    return WeightedValue.of(words(features.name(), alias, weights));
   }
 
-  private static ValueWords wording(ParsedName name, ValueWords alias, Weights weights) {
+  private static ValueWords words(ParsedName name, ValueWords alias, Weights weights) {
     return weights.person()
         ? personName(name.words(), alias, weights)
         : companyName(name, alias, weights);
@@ -90,26 +90,29 @@ public final class ValueWeighting {
    * Words are not independent, so where the first and last are listed together, they share that.
    */
   private static ValueWords personName(List<String> words, ValueWords alias, Weights weights) {
-    double[] nats = rarities(words, weights);
+    double[] nats = idfs(words, weights);
     int last = nats.length - 1;
     if (last > 0) {
       double ends = nats[0] + nats[last];
       double scale =
-          weights.rarities().get(IdfKeys.wholeName(words, true), ends - foretold(words, weights))
+          weights
+                  .idfTable()
+                  .get(IdfKeys.wholeName(words, true), ends - originCorrection(words, weights))
               / ends;
       nats[0] *= scale;
       nats[last] *= scale;
     }
-    return name(words, nats, weights.unique() + SUREST + 1, NameForm.PLAIN, alias);
+    return name(words, nats, weights.uniqueIdf() + MAX_NAME_CERTAINTY + 1, NameForm.PLAIN, alias);
   }
 
   /** The words share the whole's rarity, most of it going to the rarest. */
   private static ValueWords companyName(ParsedName name, ValueWords alias, Weights weights) {
     List<String> words = name.words();
-    double whole = weights.rarities().get(IdfKeys.wholeName(words, false), byWords(words, weights));
-    double[] nats = rarities(words, weights);
+    double whole =
+        weights.idfTable().get(IdfKeys.wholeName(words, false), idfFromWords(words, weights));
+    double[] nats = idfs(words, weights);
     if (name.shape() == NameForm.DESCRIPTIVE
-        || (name.mayBeDescriptive() && weights.rarities().has(IdfKeys.DESCRIPTIONS))) {
+        || (name.mayBeDescriptive() && weights.idfTable().has(IdfKeys.DESCRIPTIONS))) {
       // Its rarest words are its least steady ones, so each keeps its own.
       return name(words, nats, whole, NameForm.DESCRIPTIVE, alias);
     }
@@ -123,10 +126,10 @@ public final class ValueWeighting {
     return name(words, nats, whole, name.shape(), alias);
   }
 
-  private static double[] rarities(List<String> words, Weights weights) {
+  private static double[] idfs(List<String> words, Weights weights) {
     double[] nats = new double[words.size()];
     for (int i = 0; i < nats.length; i++) {
-      nats[i] = Math.max(LEAST, word(words.get(i), weights));
+      nats[i] = Math.max(MIN_IDF, word(words.get(i), weights));
     }
     return nats;
   }
@@ -149,26 +152,27 @@ public final class ValueWeighting {
 
   /** Null for a placeholder. The year and the day of the year are independent. */
   private static WeightedValue date(String digits, Weights weights) {
-    IdfTable rarities = weights.rarities();
-    if (rarities.has(IdfKeys.placeholder(digits))) {
+    IdfTable idfTable = weights.idfTable();
+    if (idfTable.has(IdfKeys.placeholder(digits))) {
       return null;
     }
-    double nats = datePart(digits, 4, rarities);
+    double nats = datePart(digits, 4, idfTable);
     return code(
-        digits, nats + (digits.length() == 4 ? 0 : datePart(digits, digits.length(), rarities)), 0);
+        digits, nats + (digits.length() == 4 ? 0 : datePart(digits, digits.length(), idfTable)), 0);
   }
 
-  private static double datePart(String digits, int length, IdfTable rarities) {
+  private static double datePart(String digits, int length, IdfTable idfTable) {
     double evenly = DATE_PARTS[length / 2 - 2];
-    return Math.min(evenly, rarities.get(IdfKeys.date(IdfKeys.datePart(digits, length)), evenly));
+    return Math.min(evenly, idfTable.get(IdfKeys.date(IdfKeys.datePart(digits, length)), evenly));
   }
 
   private static WeightedValue identifier(String code, Weights weights) {
-    double unlisted = weights.unique() + 2 * SUREST;
-    IdfTable rarities = weights.rarities();
-    double whole = rarities.get(TokenizedField.token(IdfKeys.IDENTIFIER, code), unlisted);
-    double crowd = rarities.get(IdfKeys.series(code), rarities.get(IdfKeys.ANY_SERIES, 0));
-    double near = Math.max(0, whole - 1.5 * SUREST) * (1 - crowd / IdfKeys.CROWDED);
+    double unlisted = weights.uniqueIdf() + 2 * MAX_NAME_CERTAINTY;
+    IdfTable idfTable = weights.idfTable();
+    double whole = idfTable.get(TokenizedField.token(IdfKeys.IDENTIFIER, code), unlisted);
+    double crowd = idfTable.get(IdfKeys.series(code), idfTable.get(IdfKeys.ANY_SERIES, 0));
+    double near =
+        Math.max(0, whole - 1.5 * MAX_NAME_CERTAINTY) * (1 - crowd / IdfKeys.DENSE_SERIES);
     return code(code, whole, near);
   }
 
@@ -177,7 +181,7 @@ public final class ValueWeighting {
         new ValueWords(code, WeightedValue.units(whole), WeightedValue.units(near)));
   }
 
-  private static double rarity(String key, String text, Weights weights) {
-    return weights.rarities().get(TokenizedField.token(key, text), weights.field(key).unlisted());
+  private static double idf(String key, String text, Weights weights) {
+    return weights.idfTable().get(TokenizedField.token(key, text), weights.field(key).unlisted());
   }
 }

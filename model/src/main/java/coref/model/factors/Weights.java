@@ -18,27 +18,27 @@ import java.util.TreeMap;
 /**
  * All that was learned about one type of mention.
  *
- * @param strangers the log of the number of entities, as a score
- * @param against the odds against two mentions being one entity, as a score
- * @param noise by {@link SingleValuedField}
- * @param rarities minus the log of the share of entities that have a value
+ * @param logEntities the log of the number of entities, as a score
+ * @param priorOdds the odds against two mentions being one entity, as a score
+ * @param disagreementCosts by {@link SingleValuedField}
+ * @param idfTable minus the log of the share of entities that have a value
  */
 public record Weights(
     boolean person,
-    long strangers,
-    long against,
-    List<DisagreementCosts> noise,
-    IdfTable rarities,
+    long logEntities,
+    long priorOdds,
+    List<DisagreementCosts> disagreementCosts,
+    IdfTable idfTable,
     Map<String, FieldWeights> fields) {
 
   /** The {@link #ambiguity} of a name that many entities have. */
   static final int FULLY_AMBIGUOUS = 16;
 
-  /** In nats beyond {@link #unique}: a name as rare as this seldom has a namesake. */
-  private static final double SAFE = 1.5;
+  /** In nats beyond {@link #uniqueIdf}: a name as rare as this seldom has a namesake. */
+  private static final double UNAMBIGUOUS_MARGIN = 1.5;
 
   /** The bonus of the {@link #prior}, as a multiple of the log odds of having an entity to join. */
-  private static final double BIG = 2;
+  private static final double PRIOR_BONUS = 2;
 
   /**
    * The prior's term for an entity of so many mentions: the odds against each but the first.
@@ -48,26 +48,26 @@ public record Weights(
    * So an entity earns a bonus as it grows to a few mentions, and a merge of two forfeits one.
    */
   public long prior(long mentions) {
-    double bonus = BIG * Math.max(0, strangers - against);
-    return -(mentions - 1) * against + (long) (bonus * (mentions - 1) / (mentions + 4));
+    double bonus = PRIOR_BONUS * Math.max(0, logEntities - priorOdds);
+    return -(mentions - 1) * priorOdds + (long) (bonus * (mentions - 1) / (mentions + 4));
   }
 
   /** From 0, for a name that is surely one entity's, to {@link #FULLY_AMBIGUOUS}. */
   public int ambiguity(WeightedValue name) {
-    double share = (unique() + SAFE - name.nats()) / 2;
+    double share = (uniqueIdf() + UNAMBIGUOUS_MARGIN - name.nats()) / 2;
     return (int) (FULLY_AMBIGUOUS * Math.max(0, Math.min(1, share)));
   }
 
   /** In nats: the rarity of a value that one entity alone has. */
-  public double unique() {
-    return (double) strangers / FixedPoint.NAT;
+  public double uniqueIdf() {
+    return (double) logEntities / FixedPoint.NAT;
   }
 
   /** Whether two identifiers mean two entities, as they do not where each filing has its own. */
-  public boolean identifiersAreSteady() {
-    return noise.get(SingleValuedField.IDENTIFIER.ordinal())
+  public boolean identifiersAreStable() {
+    return disagreementCosts.get(SingleValuedField.IDENTIFIER.ordinal())
             .first()[ComparisonLevel.CONFLICT.ordinal()]
-        > strangers / 2;
+        > logEntities / 2;
   }
 
   /** In nats: the rarity of a name's word that is not listed. */
@@ -78,7 +78,7 @@ public record Weights(
   public Weights withUnlistedWord(double nats) {
     Map<String, FieldWeights> changed = new HashMap<>(fields);
     changed.put(IdfKeys.WORD, field(IdfKeys.WORD).withUnlisted(nats));
-    return new Weights(person, strangers, against, noise, rarities, changed);
+    return new Weights(person, logEntities, priorOdds, disagreementCosts, idfTable, changed);
   }
 
   /** A key that the fit never saw is evidence, but never enough by itself. */
@@ -86,7 +86,7 @@ public record Weights(
     FieldWeights field = fields.get(key);
     return field != null
         ? field
-        : new FieldWeights(0, 0, unique() / 2, unique() / 2, 1, 0, 1, new double[0]);
+        : new FieldWeights(0, 0, uniqueIdf() / 2, uniqueIdf() / 2, 1, 0, 1, new double[0]);
   }
 
   /** Gives each key one token in all these sources, for as long as the tokens last. */
@@ -102,10 +102,10 @@ public record Weights(
   }
 
   public void writeTo(ByteWriter out) {
-    out.varint(strangers).signed(against);
-    noise.get(0).vocabulary().writeTo(out);
-    noise.forEach(costs -> costs.writeTo(out));
-    rarities.writeTo(out);
+    out.varint(logEntities).signed(priorOdds);
+    disagreementCosts.get(0).vocabulary().writeTo(out);
+    disagreementCosts.forEach(costs -> costs.writeTo(out));
+    idfTable.writeTo(out);
     out.varint(fields.size());
     new TreeMap<>(fields).forEach((key, field) -> field.writeTo(out.string(key)));
   }
@@ -116,12 +116,12 @@ public record Weights(
     NameVocabulary vocabulary = NameVocabulary.read(in, person);
     List<DisagreementCosts> noise = new ArrayList<>();
     SingleValuedField.ALL.forEach(
-        trait -> noise.add(DisagreementCosts.read(trait, vocabulary, in)));
-    IdfTable rarities = IdfTable.read(in);
+        field -> noise.add(DisagreementCosts.read(field, vocabulary, in)));
+    IdfTable idfTable = IdfTable.read(in);
     Map<String, FieldWeights> fields = new HashMap<>();
     for (int left = in.count(); left > 0; left--) {
       fields.put(in.string(), FieldWeights.read(in));
     }
-    return new Weights(person, strangers, against, noise, rarities, fields);
+    return new Weights(person, strangers, against, noise, idfTable, fields);
   }
 }

@@ -48,7 +48,7 @@ final class ContextFactExtractor {
   /** As {@link DateParser#digits}, or null. */
   static String birthDate(String text, ParsedName name) {
     for (Matcher date : after(BIRTH_CUES, DATE, text)) {
-      if (!namesAnother(before(date, text), name, true)) {
+      if (!namesOtherParty(before(date, text), name, true)) {
         return DateParser.digits(date.group(1));
       }
     }
@@ -61,7 +61,7 @@ final class ContextFactExtractor {
       String before = before(code, text);
       boolean ofACompany =
           person && (ParsedName.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find());
-      if (code.group(1).length() >= 6 && !ofACompany && !namesAnother(before, name, person)) {
+      if (code.group(1).length() >= 6 && !ofACompany && !namesOtherParty(before, name, person)) {
         return code.group(1);
       }
     }
@@ -73,7 +73,7 @@ final class ContextFactExtractor {
   }
 
   /** Whether the last one that a text names is not the bearer of this name. Reads it backwards. */
-  private static boolean namesAnother(String text, ParsedName name, boolean person) {
+  private static boolean namesOtherParty(String text, ParsedName name, boolean person) {
     String[] words = text.split(" ");
     for (int end = words.length; end > 0; ) {
       int start = startOfName(words, end);

@@ -50,7 +50,7 @@ final class DateParser {
     String month = null;
     Matcher parts =
         NUMBER_OR_WORD.matcher(
-            String.join(" ", WordNormalizer.of(text, WordNormalizer.MOST_JOINED)));
+            String.join(" ", WordNormalizer.of(text, WordNormalizer.MAX_JOINED)));
     while (numbers.size() < (month == null ? 3 : 2) && parts.find()) {
       String part = parts.group();
       if (!WordNormalizer.isDigit(part.charAt(0))) {

@@ -24,7 +24,7 @@ public record Features(
     String gender,
     List<TokenizedField> fields,
     String document) {
-  private static final int MOST_FIELDS = 48;
+  private static final int MAX_FIELDS = 48;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
@@ -46,8 +46,7 @@ public record Features(
     String birthDate = null;
     String identifier = null;
     String gender = name.gender();
-    List<TokenizedField> fields =
-        new ArrayList<>(Math.min(MOST_FIELDS, mention.attrs().size()) + 1);
+    List<TokenizedField> fields = new ArrayList<>(Math.min(MAX_FIELDS, mention.attrs().size()) + 1);
     FieldTokenizer reader = new FieldTokenizer();
     for (Map.Entry<String, String> attribute : mention.attrs().entrySet()) {
       String key = AttributeKeys.canonical(attribute.getKey());
@@ -61,7 +60,7 @@ public record Features(
         identifier = identifier(value);
       } else if (person && key.equals("gender")) {
         gender = GENDERS.getOrDefault(WordNormalizer.joined(value), gender);
-      } else if (withFields && fields.size() < MOST_FIELDS) {
+      } else if (withFields && fields.size() < MAX_FIELDS) {
         addIfAny(reader.attribute(key, value), fields);
       }
     }
@@ -112,7 +111,7 @@ public record Features(
   }
 
   /** Whether it has a birth date or an identifier, which can tell two of one name apart. */
-  public boolean hasCode() {
+  public boolean hasDateOrIdentifier() {
     return birthDate != null || identifier != null;
   }
 
@@ -123,14 +122,14 @@ public record Features(
     while (start < code.length() && code.charAt(start) == '0') {
       start++;
     }
-    return start == code.length() || isStandIn(code) ? null : code.substring(start);
+    return start == code.length() || isPlaceholder(code) ? null : code.substring(start);
   }
 
   /**
    * 99999999 or 123456789. The fit finds other stand-ins, but in a corpus of billions only those
    * that a hundred thousand entities have.
    */
-  private static boolean isStandIn(String code) {
+  private static boolean isPlaceholder(String code) {
     return code.length() >= 8
         && ("1234567890".startsWith(code) || code.regionMatches(0, code, 1, code.length() - 1));
   }

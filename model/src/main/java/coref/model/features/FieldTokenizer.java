@@ -9,8 +9,8 @@ import java.util.List;
 
 /** Turns the attributes and the context of one mention into {@link TokenizedField}s. */
 final class FieldTokenizer {
-  private static final int MOST_PARTS = 8;
-  private static final int MOST_ITEMS = 32;
+  private static final int MAX_PARTS = 8;
+  private static final int MAX_ITEMS = 32;
   private static final int PHONE_DIGITS = 7;
 
   /** Added to a hash, so that a value's halves are neither each other nor words. */
@@ -41,7 +41,7 @@ final class FieldTokenizer {
     for (int i = 0; i < own.length; i++) {
       own[i] = WordBuffer.hash(name.words().get(i));
     }
-    words.read(text, WordNormalizer.MOST_IN_TEXT);
+    words.read(text, WordNormalizer.MAX_IN_TEXT);
     for (int i = 0; i < words.count(); i++) {
       long hash = words.hash(i);
       if (addPostcodeAt(i)) {
@@ -66,17 +66,17 @@ final class FieldTokenizer {
       case "org" -> addOrganization(ParsedName.ofCompany(value).words());
       default -> addWholeAndWords(value);
     }
-    return finish(key, count > ParsedName.MOST_WORDS + 1 ? Kind.TEXT : Kind.VALUE);
+    return finish(key, count > ParsedName.MAX_WORDS + 1 ? Kind.TEXT : Kind.VALUE);
   }
 
   private void addItems(String list, boolean names) {
     for (int from = 0, to;
-        from < list.length() && count < WordNormalizer.MOST_IN_TEXT;
+        from < list.length() && count < WordNormalizer.MAX_IN_TEXT;
         from = to + 1) {
       to = list.indexOf(';', from);
       to = to < 0 ? list.length() : to;
       String item = list.substring(from, to);
-      int last = words.read(item, MOST_PARTS).count() - 1;
+      int last = words.read(item, MAX_PARTS).count() - 1;
       if (names && last > 0 && LEGAL_FORMS.contains(words.hash(last))) {
         addCompany(ParsedName.ofCompany(item).words());
       } else if (!names || last < 2 || !addPerson(ParsedName.ofPerson(item).words())) {
@@ -153,7 +153,7 @@ final class FieldTokenizer {
   }
 
   private void addWholeAndWords(String value) {
-    words.read(value, WordNormalizer.MOST_IN_TEXT);
+    words.read(value, WordNormalizer.MAX_IN_TEXT);
     for (int i = 0; i < words.count(); i++) {
       addPart(words.hash(i));
     }
@@ -169,14 +169,14 @@ final class FieldTokenizer {
 
   /** The words that name the street or the town, and each number with the word after it. */
   private void addAddress(String value) {
-    words.read(value, 2 * MOST_PARTS);
+    words.read(value, 2 * MAX_PARTS);
     boolean afterNumber = false;
     for (int i = 0; i < words.count(); i++) {
       long hash = words.hash(i);
       if (STREET_WORDS.contains(hash)) {
         continue;
       }
-      if (i > 1 && count < MOST_PARTS && addPostcodeAt(i)) {
+      if (i > 1 && count < MAX_PARTS && addPostcodeAt(i)) {
         i++;
         afterNumber = false;
         continue;
@@ -185,7 +185,7 @@ final class FieldTokenizer {
         long beginning = words.hash(words.start(i), words.start(i) + Math.min(4, words.length(i)));
         parts[count - 1] = Hashes.of(parts[count - 1], beginning) | 1;
       }
-      if (count == MOST_PARTS) {
+      if (count == MAX_PARTS) {
         return;
       }
       addPart(hash);
@@ -203,7 +203,7 @@ final class FieldTokenizer {
 
   /** The last characters. A phone's do not depend on how the country and the area are written. */
   private void addEnd(String value, int characters) {
-    int length = words.read(value, WordNormalizer.MOST_JOINED).length();
+    int length = words.read(value, WordNormalizer.MAX_JOINED).length();
     if (length > 0) {
       long hash = words.hash(Math.max(0, length - characters), length);
       // One word is the same token as it would be in an address or a text.
@@ -235,10 +235,10 @@ final class FieldTokenizer {
       }
     }
     count = 0;
-    if (shape == Kind.LIST && distinct > MOST_ITEMS) {
+    if (shape == Kind.LIST && distinct > MAX_ITEMS) {
       // The lowest hashes: two long lists keep the same ones of the items that they share.
       Arrays.sort(parts, 0, distinct);
-      distinct = MOST_ITEMS;
+      distinct = MAX_ITEMS;
     }
     return new TokenizedField(key, shape, Arrays.copyOf(parts, distinct));
   }

@@ -33,7 +33,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
   }
 
   /** More words than this are ignored. */
-  public static final int MOST_WORDS = 24;
+  public static final int MAX_WORDS = 24;
 
   /** Fewer words are a name, perhaps with its town after it. */
   private static final int MIN_DESCRIPTION = 5;
@@ -69,7 +69,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
   }
 
   /** The word that relatives, or the companies of a group, have in common. */
-  public String clan(boolean person) {
+  public String surname(boolean person) {
     return words.get(person ? words.size() - 1 : 0);
   }
 
@@ -94,7 +94,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
       } else if ((i > 0 || text.indexOf(',') >= 0) && GENERATIONS.containsKey(word)) {
         generation = GENERATIONS.get(word);
       } else if (last || words.isEmpty() || !PARTICLES.containsKey(word)) {
-        addSplittingAbd(word, 2 * all.size() <= MOST_WORDS, words);
+        addSplittingAbd(word, 2 * all.size() <= MAX_WORDS, words);
       }
     }
     return new ParsedName(orElse(words, text), generation, gender, NameForm.PLAIN);
@@ -125,10 +125,10 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
     // "Smith, John" is turned round; "John Smith, 2nd Earl of Kent" is not.
     List<String> turned = comma < 0 ? null : WordNormalizer.of(text.substring(comma + 1), 5);
     if (turned != null && turned.size() < 5 && !WordNormalizer.hasDigit(text)) {
-      turned.addAll(WordNormalizer.of(text.substring(0, comma), MOST_WORDS - turned.size()));
+      turned.addAll(WordNormalizer.of(text.substring(0, comma), MAX_WORDS - turned.size()));
       return turned;
     }
-    List<String> words = WordNormalizer.of(text, MOST_WORDS);
+    List<String> words = WordNormalizer.of(text, MAX_WORDS);
     // So are "SMITH John", "GARCIA LOPEZ Ana" and "Smith J.".
     if (words.size() > 1 && words.get(0).length() > 1 && !TITLES.containsKey(words.get(0))) {
       int family = inCapitals(text);
@@ -144,7 +144,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
       return 0;
     }
     Matcher capitals = CAPITALS_FIRST.matcher(text);
-    return capitals.lookingAt() ? WordNormalizer.of(capitals.group(), MOST_WORDS).size() : 0;
+    return capitals.lookingAt() ? WordNormalizer.of(capitals.group(), MAX_WORDS).size() : 0;
   }
 
   static ParsedName ofCompany(String text) {
@@ -177,7 +177,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
   }
 
   private static ParsedName ofCompanyWords(String text) {
-    List<String> all = joinLetters(WordNormalizer.of(text, MOST_WORDS));
+    List<String> all = joinLetters(WordNormalizer.of(text, MAX_WORDS));
     List<String> words = new ArrayList<>();
     String form = null;
     int beforeForm = 0;
@@ -188,7 +188,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
         word = String.join("_", phrase);
         i += phrase.size() - 1;
       }
-      word = i > 0 && i == all.size() - 1 ? mendForm(word) : word;
+      word = i > 0 && i == all.size() - 1 ? correctLegalForm(word) : word;
       if (phrase != null || isForm(word, i == 0, i == all.size() - 1)) {
         form = FORMS.get(word);
         beforeForm = words.size();
@@ -224,7 +224,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
 
   /** How many legal forms a text has, and so how many companies it names. */
   static long companiesIn(String text) {
-    List<String> words = joinLetters(WordNormalizer.of(text, WordNormalizer.MOST_IN_TEXT));
+    List<String> words = joinLetters(WordNormalizer.of(text, WordNormalizer.MAX_IN_TEXT));
     // "Pvt Ltd" and "GmbH & Co. KG" are one.
     words.removeIf(FILLERS::containsKey);
     return IntStream.range(0, words.size())
@@ -236,7 +236,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
   }
 
   /** A last word that is one slip from a usual legal form is that form. */
-  private static String mendForm(String word) {
+  private static String correctLegalForm(String word) {
     if (!FORMS.containsKey(word)) {
       for (String form : USUAL_FORMS) {
         if (word.length() >= 3 && EditDistance.between(word, form, 1) == 1) {

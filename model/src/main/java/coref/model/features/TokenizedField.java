@@ -32,7 +32,7 @@ public record TokenizedField(String key, Kind shape, long[] tokens) {
   }
 
   /** What a token stands for, under whatever key: one source's employer is another's prose. */
-  public long anywhere(long token) {
+  public long keyIndependent(long token) {
     return token ^ salt(key);
   }
 

@@ -23,7 +23,7 @@ final class Transliteration {
   private static final String[] ACCENTED = new String[FIRST_MARK];
 
   /** As in Unicode's stream-safe format: no language puts more marks on one letter. */
-  private static final int MOST_MARKS = 30;
+  private static final int MAX_MARKS = 30;
 
   private Transliteration() {}
 
@@ -55,7 +55,7 @@ final class Transliteration {
   }
 
   private static String normalizeAndSpell(String text) {
-    String normal = Normalizer2.getNFKCCasefoldInstance().normalize(withoutPiles(text));
+    String normal = Normalizer2.getNFKCCasefoldInstance().normalize(withoutExcessMarks(text));
     StringBuilder latin = new StringBuilder();
     for (int i = 0, c; i < normal.length(); i += Character.charCount(c)) {
       c = normal.codePointAt(i);
@@ -69,13 +69,13 @@ final class Transliteration {
   }
 
   /** Normalizing sorts the marks of each letter, which takes minutes for a megabyte of them. */
-  static CharSequence withoutPiles(String text) {
+  static CharSequence withoutExcessMarks(String text) {
     Normalizer2 rules = Normalizer2.getNFKCCasefoldInstance();
     StringBuilder kept = new StringBuilder(text.length());
     for (int i = 0, marks = 0, c; i < text.length(); i += Character.charCount(c)) {
       c = text.codePointAt(i);
       marks = rules.hasBoundaryBefore(c) ? 0 : marks + 1;
-      if (marks <= MOST_MARKS) {
+      if (marks <= MAX_MARKS) {
         kept.appendCodePoint(c);
       }
     }

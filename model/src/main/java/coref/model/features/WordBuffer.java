@@ -9,7 +9,7 @@ import java.util.Arrays;
  * only hashed, and never become strings.
  */
 final class WordBuffer {
-  private static final int LONGEST = 40;
+  private static final int MAX_WORD_LENGTH = 40;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** By ASCII character: itself in lower case if words are made of it, or else 0. */
@@ -69,7 +69,7 @@ final class WordBuffer {
     if (++count == starts.length) {
       starts = Arrays.copyOf(starts, 4 * count);
     }
-    starts[count] = Math.min(end, start + LONGEST);
+    starts[count] = Math.min(end, start + MAX_WORD_LENGTH);
     return starts[count];
   }
 

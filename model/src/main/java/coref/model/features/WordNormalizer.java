@@ -6,13 +6,13 @@ import java.util.List;
 /** Words of lower-case Latin letters and digits, which is all that the model ever compares. */
 public final class WordNormalizer {
   /** A short text has no more words than this. */
-  static final int MOST_JOINED = 12;
+  static final int MAX_JOINED = 12;
 
   /** Further words of a text are ignored. */
-  static final int MOST_IN_TEXT = 400;
+  static final int MAX_IN_TEXT = 400;
 
   /** For a to z: letters that transliterations and clerks confuse share a sound. 0 is silent. */
-  private static final String SOUNDS = "0bkt0fk00kklmn0bkrst0f0s0s";
+  private static final String PHONETIC_CLASSES = "0bkt0fk00kklmn0bkrst0f0s0s";
 
   private WordNormalizer() {}
 
@@ -28,19 +28,19 @@ public final class WordNormalizer {
 
   /** The letters and digits of a short text, run together. */
   static String joined(String text) {
-    return new WordBuffer().read(text, MOST_JOINED).joined();
+    return new WordBuffer().read(text, MAX_JOINED).joined();
   }
 
   /**
    * A code for a word's consonants, alike for Muhammad, Mohammed and the Arabic "mhmd". Unlike
    * Soundex it keeps digits and a long word's end, so it still divides billions of names.
    */
-  public static long sound(String word) {
+  public static long phoneticCode(String word) {
     long code = 0;
     char last = '0';
     for (int i = 0; i < word.length(); i++) {
       char c = word.charAt(i);
-      char sound = isDigit(c) ? (char) (c - '0' + 'A') : SOUNDS.charAt(c - 'a');
+      char sound = isDigit(c) ? (char) (c - '0' + 'A') : PHONETIC_CLASSES.charAt(c - 'a');
       if (c == 'x' && i > 0 && last != 'k') {
         code = code * 131 + 'k';
       } else if (c == 'p' && word.startsWith("h", i + 1)) {

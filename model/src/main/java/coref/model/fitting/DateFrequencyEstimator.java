@@ -20,14 +20,14 @@ final class DateFrequencyEstimator {
 
   private DateFrequencyEstimator() {}
 
-  static void list(List<SampledMention> sample, IdfTable rarities) {
+  static void list(List<SampledMention> sample, IdfTable idfTable) {
     Map<String, Set<String>> families = new HashMap<>();
     for (SampledMention observation : sample) {
       Features features = observation.features();
       if (observation.uniform() && features.birthDate() != null) {
         families
             .computeIfAbsent(features.birthDate(), date -> new HashSet<>())
-            .add(features.name().clan(true));
+            .add(features.name().surname(true));
       }
     }
     Map<String, Integer> parts = new HashMap<>();
@@ -35,7 +35,7 @@ final class DateFrequencyEstimator {
     families.forEach(
         (date, holders) -> {
           if (holders.size() > PLACEHOLDER * mostBeside(date, families)) {
-            rarities.put(IdfKeys.placeholder(date), 1);
+            idfTable.put(IdfKeys.placeholder(date), 1);
             return;
           }
           for (int length = 4; length <= date.length(); length += 2) {
@@ -47,8 +47,8 @@ final class DateFrequencyEstimator {
       for (int length = 4; length <= date.length(); length += 2) {
         String part = IdfKeys.datePart(date, length);
         int count = parts.getOrDefault(part, 0);
-        if (count >= FrequencyEstimator.LISTED) {
-          rarities.put(IdfKeys.date(part), StrictMath.log(totals[length / 2 - 2] / (count - 1)));
+        if (count >= FrequencyEstimator.MIN_LISTED_COUNT) {
+          idfTable.put(IdfKeys.date(part), StrictMath.log(totals[length / 2 - 2] / (count - 1)));
         }
       }
     }

@@ -21,22 +21,22 @@ final class DisagreementCostEstimator {
   private static final double CHANCE_SHARE = 0.8;
 
   /** Where there are no relatives, errors are often copied: a repeat costs only this share. */
-  private static final double COPIED = 0.4;
+  private static final double COPIED_ERROR_COST = 0.4;
 
   /** What each step in the root of a rival's count costs, in repeats of a conflict. */
-  private static final double RIVALRY = 2;
+  private static final double COMPETING_VALUE_COST = 2;
 
   /**
    * For a difference that tells little: a lookalike, a family name where the given name agrees, or
    * a legal form, which companies change and clerks guess.
    */
-  private static final double MINOR = 0.22;
+  private static final double MINOR_DIFFERENCE_COST = 0.22;
 
   private static final int MENTIONS_TO_WEIGH = 2000;
 
   private final Weights weights;
   private final NameVocabulary vocabulary;
-  private final HouseholdEstimate lookalikes;
+  private final HouseholdEstimate household;
 
   /** In nats: what a mention can earn from a relative, and from any large entity. */
   private final double fromRelatives;
@@ -53,7 +53,7 @@ final class DisagreementCostEstimator {
       List<SampledMention> sample, NameVocabulary vocabulary, Weights weights) {
     this.vocabulary = vocabulary;
     this.weights = weights;
-    lookalikes = HouseholdEstimate.of(sample, weights);
+    household = HouseholdEstimate.of(sample, weights);
     List<Features> some =
         sample.stream().limit(MENTIONS_TO_WEIGH).map(SampledMention::features).toList();
     double all = 0;
@@ -66,16 +66,16 @@ final class DisagreementCostEstimator {
           TokenWeighting.weight(
               fields.stream().filter(field -> field.shape() != TokenizedField.Kind.VALUE).toList(),
               weights);
-      coded += features.hasCode() ? 1 : 0;
+      coded += features.hasDateOrIdentifier() ? 1 : 0;
     }
     int count = some.size() + 1;
     // A relative has all of a mention's circumstances, and the prior alone may not outweigh them.
-    double surplus = all / count - (double) weights.against() / FixedPoint.NAT;
-    fromRelatives = lookalikes.strictness() * Math.max(weights.unique() / 2, surplus);
+    double surplus = all / count - (double) weights.priorOdds() / FixedPoint.NAT;
+    fromRelatives = household.relativeShare() * Math.max(weights.uniqueIdf() / 2, surplus);
     byChance = CHANCE_SHARE * listsAndText / count;
     boolean identified = sample.stream().anyMatch(one -> one.features().identifier() != null);
-    identifying = identified ? lookalikes.identifying() : 0;
-    unproven = WeightEstimator.lack(coded / count);
+    identifying = identified ? household.identifying() : 0;
+    unproven = WeightEstimator.identifierScarcity(coded / count);
   }
 
   /**
@@ -83,60 +83,64 @@ final class DisagreementCostEstimator {
    * @param nameConflict as a score: each repeat of an unrelated name, which an identifier can pay
    *     for
    */
-  DisagreementCosts of(SingleValuedField trait, double[] rates, long nameConflict) {
+  DisagreementCosts of(SingleValuedField field, double[] rates, long nameConflict) {
     long[] first = new long[rates.length];
     long[] again = new long[rates.length];
     long[] rivalry = new long[rates.length];
-    double importance = importance(trait);
-    for (ComparisonLevel relation :
+    double importance = importance(field);
+    for (ComparisonLevel level :
         ComparisonLevel.ALL.stream().filter(ComparisonLevel::isNoise).toList()) {
-      int r = relation.ordinal();
-      double cost = importance * (-StrictMath.log(rates[r]) + surcharge(relation));
-      double repeat = cost * (COPIED + (1 - COPIED) * lookalikes.strictness());
+      int r = level.ordinal();
+      double cost = importance * (-StrictMath.log(rates[r]) + surcharge(level));
+      double repeat =
+          cost * (COPIED_ERROR_COST + (1 - COPIED_ERROR_COST) * household.relativeShare());
       first[r] = WeightEstimator.score(cost);
       double conflict = Math.max(repeat, importance * byChance);
       // Where no code tells two people of similar names apart, what they share by chance must not
       // join them. That grows with their mentions, however large the entity is.
-      double similar = weights.person() && !relation.isRivalry() ? COPIED * unproven * byChance : 0;
+      double similar =
+          weights.person() && !level.isTypicalOfRelatives()
+              ? COPIED_ERROR_COST * unproven * byChance
+              : 0;
       again[r] =
           WeightEstimator.score(
-              switch (relation) {
+              switch (level) {
                 case CONFLICT -> conflict;
                 case RENAMING, LOOKALIKE -> unproven * conflict;
                 default -> similar;
               });
-      boolean free = relation == ComparisonLevel.SPELLING || relation == ComparisonLevel.CONFLICT;
-      rivalry[r] = WeightEstimator.score(free ? 0 : RIVALRY * repeat);
+      boolean free = level == ComparisonLevel.SPELLING || level == ComparisonLevel.CONFLICT;
+      rivalry[r] = WeightEstimator.score(free ? 0 : COMPETING_VALUE_COST * repeat);
     }
-    long proof = trait == SingleValuedField.IDENTIFIER ? Math.round(identifying * nameConflict) : 0;
+    long proof = field == SingleValuedField.IDENTIFIER ? Math.round(identifying * nameConflict) : 0;
     long discord =
-        trait == SingleValuedField.NAME
+        field == SingleValuedField.NAME
             ? Math.round(2 * identifying * again[ComparisonLevel.CONFLICT.ordinal()])
             : 0;
     return new DisagreementCosts(
-        trait,
+        field,
         vocabulary,
         first,
         again,
         rivalry,
-        WeightEstimator.score(1 - lookalikes.strictness()),
+        WeightEstimator.score(1 - household.relativeShare()),
         proof,
         discord,
-        weights.strangers());
+        weights.logEntities());
   }
 
-  private double importance(SingleValuedField trait) {
-    if (trait == SingleValuedField.IDENTIFIER) {
-      return lookalikes.identifying();
+  private double importance(SingleValuedField field) {
+    if (field == SingleValuedField.IDENTIFIER) {
+      return household.identifying();
     }
-    return trait == SingleValuedField.QUALIFIER && !weights.person() ? MINOR : 1;
+    return field == SingleValuedField.QUALIFIER && !weights.person() ? MINOR_DIFFERENCE_COST : 1;
   }
 
-  private double surcharge(ComparisonLevel relation) {
+  private double surcharge(ComparisonLevel level) {
     boolean minor =
-        relation == ComparisonLevel.LOOKALIKE
-            || (relation == ComparisonLevel.RENAMING && weights.person());
-    double share = minor ? MINOR : 1;
-    return relation.isRivalry() ? share * Math.max(fromRelatives, byChance) : 0;
+        level == ComparisonLevel.LOOKALIKE
+            || (level == ComparisonLevel.RENAMING && weights.person());
+    double share = minor ? MINOR_DIFFERENCE_COST : 1;
+    return level.isTypicalOfRelatives() ? share * Math.max(fromRelatives, byChance) : 0;
   }
 }

@@ -40,20 +40,22 @@ final class DocumentWeightEstimator {
         together += 2 * (sizes.merge(one.document(), 1, Integer::sum) - 1);
       }
       int name = DocumentFactor.signature(one.name());
-      Integer other = lastName.put(List.of(one.document(), one.name().clan(true)), name);
+      Integer other = lastName.put(List.of(one.document(), one.name().surname(true)), name);
       if (other != null) {
         pairs++;
         alike +=
             DocumentFactor.isFormOf(name, other) || DocumentFactor.isFormOf(other, name) ? 1 : 0;
       }
     }
-    if (pairs < FrequencyEstimator.LISTED || together / population.drawn() > MAX_DOCUMENT * drawn) {
+    if (pairs < FrequencyEstimator.MIN_LISTED_COUNT
+        || together / population.samplingRate() > MAX_DOCUMENT * drawn) {
       return;
     }
-    double rarity = Math.min(weights.unique(), StrictMath.log(drawn * drawn / (together + 1)));
+    double rarity = Math.min(weights.uniqueIdf(), StrictMath.log(drawn * drawn / (together + 1)));
     double relatives = (pairs - alike) * RELATIVES_ALIKE / (1 - RELATIVES_ALIKE);
-    double onePerson = Math.max(0, alike - relatives) / (alike + FrequencyEstimator.LISTED);
-    weights.rarities().put(IdfKeys.OTHER_IN_DOCUMENT, rarity);
-    weights.rarities().put(IdfKeys.SAME_IN_DOCUMENT, rarity * onePerson);
+    double onePerson =
+        Math.max(0, alike - relatives) / (alike + FrequencyEstimator.MIN_LISTED_COUNT);
+    weights.idfTable().put(IdfKeys.OTHER_IN_DOCUMENT, rarity);
+    weights.idfTable().put(IdfKeys.SAME_IN_DOCUMENT, rarity * onePerson);
   }
 }

@@ -13,7 +13,7 @@ import java.util.List;
 /** Learns how often each trait is written in each wrong way. */
 final class ErrorRateEstimator {
   /** Imagined mentions, with the rates that are assumed without data. */
-  private static final double IMAGINED = 50;
+  private static final double PSEUDO_COUNT = 50;
 
   private ErrorRateEstimator() {}
 
@@ -25,49 +25,49 @@ final class ErrorRateEstimator {
       Weights weights) {
     DisagreementCostEstimator costs = new DisagreementCostEstimator(sample, vocabulary, weights);
     DisagreementCosts name = estimate(SingleValuedField.NAME, examples, costs, 0, weights);
-    long conflict = name.again()[ComparisonLevel.CONFLICT.ordinal()];
+    long conflict = name.repeat()[ComparisonLevel.CONFLICT.ordinal()];
     return SingleValuedField.ALL.stream()
         .map(
-            trait ->
-                trait == SingleValuedField.NAME
+            field ->
+                field == SingleValuedField.NAME
                     ? name
-                    : estimate(trait, examples, costs, conflict, weights))
+                    : estimate(field, examples, costs, conflict, weights))
         .toList();
   }
 
   private static DisagreementCosts estimate(
-      SingleValuedField trait,
+      SingleValuedField field,
       List<List<SampledMention>> examples,
       DisagreementCostEstimator costs,
       long nameConflict,
       Weights weights) {
     double[] rates =
         ComparisonLevel.ALL.stream().mapToDouble(ErrorRateEstimator::assumedRate).toArray();
-    DisagreementCosts assumed = costs.of(trait, rates, nameConflict);
+    DisagreementCosts assumed = costs.of(field, rates, nameConflict);
     double trials = 0;
     double[] seen = new double[rates.length];
     for (List<SampledMention> entity : examples) {
-      SingleValuedFactor slot = new SingleValuedFactor(assumed);
+      SingleValuedFactor factor = new SingleValuedFactor(assumed);
       for (SampledMention observation : entity.size() > 1 ? entity : List.<SampledMention>of()) {
-        WeightedValue value = ValueWeighting.of(trait, observation.features(), weights);
+        WeightedValue value = ValueWeighting.of(field, observation.features(), weights);
         if (value != null) {
-          slot.add(new SingleValuedFactor(assumed, value), 1);
+          factor.add(new SingleValuedFactor(assumed, value), 1);
         }
       }
-      if (slot.mentions() > 1) {
-        double vote = WeightEstimator.vote(slot.mentions());
-        trials += vote * (slot.mentions() - 1);
-        slot.forEachRelation(relation -> seen[relation.ordinal()] += vote);
+      if (factor.mentions() > 1) {
+        double vote = WeightEstimator.mentionWeight(factor.mentions());
+        trials += vote * (factor.mentions() - 1);
+        factor.forEachLevel(level -> seen[level.ordinal()] += vote);
       }
     }
     for (int r = 0; r < rates.length; r++) {
-      rates[r] = (seen[r] + IMAGINED * rates[r]) / (trials + IMAGINED);
+      rates[r] = (seen[r] + PSEUDO_COUNT * rates[r]) / (trials + PSEUDO_COUNT);
     }
-    return costs.of(trait, rates, nameConflict);
+    return costs.of(field, rates, nameConflict);
   }
 
-  private static double assumedRate(ComparisonLevel relation) {
-    return switch (relation) {
+  private static double assumedRate(ComparisonLevel level) {
+    return switch (level) {
       case SPELLING, TYPO, VARIANT -> 0.05;
       default -> 0.01;
     };

@@ -14,10 +14,10 @@ import java.util.Map;
 /** Learns how steady each field is within an entity, and which fields come together. */
 final class FieldWeightEstimator {
   /** Imagined trials, at the rate that is assumed without data. */
-  private static final double IMAGINED = 10;
+  private static final double PSEUDO_COUNT = 10;
 
   /** A field that is found to be less steady than this counts for less. */
-  private static final double STEADY = 0.5;
+  private static final double MIN_STABILITY = 0.5;
 
   /** A miss costs only this share of what its rate says, as rates come from what was merged. */
   private static final double MISS = 0.85;
@@ -25,7 +25,7 @@ final class FieldWeightEstimator {
   /** A mention's name as a hash, and its fields, each with its number and its rarest token. */
   private record MentionFields(int name, TokenizedField[] fields, int[] numbers, long[] rarest) {}
 
-  private final FrequencyEstimator census;
+  private final FrequencyEstimator frequencies;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final double[] trials;
   private final double[] hits;
@@ -35,9 +35,9 @@ final class FieldWeightEstimator {
 
   private final double[][] agreeing;
 
-  private FieldWeightEstimator(FrequencyEstimator census) {
-    this.census = census;
-    census.unlisted().keySet().forEach(key -> numbers.put(key, numbers.size() + 1));
+  private FieldWeightEstimator(FrequencyEstimator frequencies) {
+    this.frequencies = frequencies;
+    frequencies.unlisted().keySet().forEach(key -> numbers.put(key, numbers.size() + 1));
     int size = numbers.size() + 1;
     trials = new double[size];
     hits = new double[size];
@@ -46,11 +46,11 @@ final class FieldWeightEstimator {
   }
 
   static Map<String, FieldWeights> estimate(
-      FrequencyEstimator census,
+      FrequencyEstimator frequencies,
       List<List<SampledMention>> entities,
       List<List<SampledMention>> examples,
       PopulationEstimate population) {
-    FieldWeightEstimator fit = new FieldWeightEstimator(census);
+    FieldWeightEstimator fit = new FieldWeightEstimator(frequencies);
     examples.forEach(fit::countHits);
     fit.countAgreements(entities);
     Map<String, FieldWeights> fields = new HashMap<>();
@@ -59,20 +59,20 @@ final class FieldWeightEstimator {
   }
 
   private FieldWeights weights(String key, int number, PopulationEstimate population) {
-    double steady = (hits[number] + IMAGINED * STEADY) / (trials[number] + IMAGINED);
+    double steady = (hits[number] + PSEUDO_COUNT * MIN_STABILITY) / (trials[number] + PSEUDO_COUNT);
     double[] given = new double[numbers.size() + 1];
     for (int other = 0; other < given.length; other++) {
       given[other] = -StrictMath.log((agreeing[number][other] + 0.01) / (pairs[number][other] + 2));
     }
-    double whole = census.unlisted().get(key).whole();
+    double whole = frequencies.unlisted().get(key).whole();
     return new FieldWeights(
         number,
         number,
-        census.unlisted().get(key).part(),
+        frequencies.unlisted().get(key).part(),
         key.equals(IdfKeys.ANYWHERE) ? whole : inCorpus(whole, population),
         -StrictMath.log(steady),
         -MISS * StrictMath.log(1 - steady),
-        Math.min(1, steady / STEADY),
+        Math.min(1, steady / MIN_STABILITY),
         given);
   }
 
@@ -82,7 +82,7 @@ final class FieldWeightEstimator {
    * than the corpus. Households and colleagues share even those, so this goes a third of the way.
    */
   private static double inCorpus(double bySample, PopulationEstimate population) {
-    double typical = bySample - StrictMath.log(population.drawn()) / 3;
+    double typical = bySample - StrictMath.log(population.samplingRate()) / 3;
     return Math.max(bySample, Math.min(StrictMath.log(population.entities()), typical));
   }
 
@@ -108,11 +108,11 @@ final class FieldWeightEstimator {
           double all = 0.001;
           double found = 0;
           for (long token : field.tokens()) {
-            double rarity = census.rarity(field.key(), token);
+            double rarity = frequencies.idf(field.key(), token);
             all += rarity;
             found += holders.get(token) > 1 ? rarity : 0;
           }
-          double vote = WeightEstimator.vote(present[number]);
+          double vote = WeightEstimator.mentionWeight(present[number]);
           trials[number] += vote;
           hits[number] += vote * found / all;
         }
@@ -124,7 +124,7 @@ final class FieldWeightEstimator {
   private void countAgreements(List<List<SampledMention>> entities) {
     Long2ObjectMap<MentionFields> lastHolder = new Long2ObjectOpenHashMap<>();
     for (List<SampledMention> entity : entities) {
-      MentionFields one = holder(entity.get(0).features());
+      MentionFields one = mentionFields(entity.get(0).features());
       for (int f = 0; f < one.fields.length; f++) {
         if (one.fields[f].shape() != TokenizedField.Kind.TEXT) {
           MentionFields other = lastHolder.put(one.rarest[f], one);
@@ -136,7 +136,7 @@ final class FieldWeightEstimator {
     }
   }
 
-  private MentionFields holder(Features features) {
+  private MentionFields mentionFields(Features features) {
     TokenizedField[] fields = features.fields().toArray(new TokenizedField[0]);
     int[] numbered = new int[fields.length];
     long[] rarest = new long[fields.length];
@@ -166,7 +166,7 @@ final class FieldWeightEstimator {
     long rarest = 0;
     double highest = -1;
     for (long token : field.tokens()) {
-      double rarity = census.rarity(field.key(), token);
+      double rarity = frequencies.idf(field.key(), token);
       rarest = rarity > highest || (rarity == highest && token < rarest) ? token : rarest;
       highest = Math.max(highest, rarity);
     }

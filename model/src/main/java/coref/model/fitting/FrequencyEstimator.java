@@ -20,12 +20,12 @@ import java.util.stream.LongStream;
  */
 final class FrequencyEstimator {
   /** Rarer values are not listed: one estimate for them all is more accurate than their counts. */
-  static final int LISTED = 3;
+  static final int MIN_LISTED_COUNT = 3;
 
   /** A field's number is a bit of a long. */
-  private static final int MOST_KEYS = 50;
+  private static final int MAX_KEYS = 50;
 
-  private static final int MOST_LISTED_PER_KEY = 10_000;
+  private static final int MAX_LISTED_PER_KEY = 10_000;
   static final int MAX_LISTED_ANYWHERE = 50_000;
 
   /**
@@ -41,7 +41,7 @@ final class FrequencyEstimator {
     final String key;
 
     /** By token: the entities that have it in the high half, the last of them in the low. */
-    final Long2LongOpenHashMap holders = new Long2LongOpenHashMap();
+    final Long2LongOpenHashMap entityCounts = new Long2LongOpenHashMap();
 
     int entities;
     int lastEntity;
@@ -53,15 +53,15 @@ final class FrequencyEstimator {
     void count(long token, int entity) {
       entities += entity == lastEntity ? 0 : 1;
       lastEntity = entity;
-      long before = holders.get(token);
+      long before = entityCounts.get(token);
       if ((int) before != entity) {
-        holders.put(token, ((before >> 32) + 1) << 32 | entity);
+        entityCounts.put(token, ((before >> 32) + 1) << 32 | entity);
       }
     }
   }
 
   private final Map<String, FieldCounts> columns = new HashMap<>();
-  private final IdfTable rarities = new IdfTable();
+  private final IdfTable idfTable = new IdfTable();
   private final Map<String, UnlistedIdf> unlisted = new LinkedHashMap<>();
 
   FrequencyEstimator(List<List<SampledMention>> entities, boolean person) {
@@ -74,17 +74,17 @@ final class FrequencyEstimator {
     }
     columns.values().stream()
         .sorted(Comparator.<FieldCounts>comparingInt(c -> -c.entities).thenComparing(c -> c.key))
-        .limit(MOST_KEYS)
+        .limit(MAX_KEYS)
         .forEach(this::list);
   }
 
-  IdfTable rarities() {
-    return rarities;
+  IdfTable idfTable() {
+    return idfTable;
   }
 
-  double rarity(String key, long token) {
+  double idf(String key, long token) {
     UnlistedIdf rest = unlisted.getOrDefault(key, UnlistedIdf.UNKNOWN);
-    return rarities.get(token, TokenizedField.isWhole(token) ? rest.whole : rest.part);
+    return idfTable.get(token, TokenizedField.isWhole(token) ? rest.whole : rest.part);
   }
 
   /** By key, the commonest first. */
@@ -107,7 +107,7 @@ final class FrequencyEstimator {
       FieldCounts column = columns.computeIfAbsent(field.key(), FieldCounts::new);
       for (long token : field.tokens()) {
         column.count(token, entity);
-        anywhere.count(field.anywhere(token), entity);
+        anywhere.count(field.keyIndependent(token), entity);
       }
     }
   }
@@ -117,18 +117,20 @@ final class FrequencyEstimator {
   }
 
   /** The count that a value needs, so that at most so many are listed. */
-  static long leastListed(LongStream all, int most) {
+  static long minListedCount(LongStream all, int most) {
     long[] counts = all.sorted().toArray();
-    return counts.length <= most ? LISTED : Math.max(LISTED, counts[counts.length - most] + 1);
+    return counts.length <= most
+        ? MIN_LISTED_COUNT
+        : Math.max(MIN_LISTED_COUNT, counts[counts.length - most] + 1);
   }
 
   private void list(FieldCounts column) {
-    int most = column.key.equals(IdfKeys.ANYWHERE) ? MAX_LISTED_ANYWHERE : MOST_LISTED_PER_KEY;
-    long least = leastListed(column.holders.values().longStream().map(h -> h >> 32), most);
-    column.holders.forEach(
+    int most = column.key.equals(IdfKeys.ANYWHERE) ? MAX_LISTED_ANYWHERE : MAX_LISTED_PER_KEY;
+    long least = minListedCount(column.entityCounts.values().longStream().map(h -> h >> 32), most);
+    column.entityCounts.forEach(
         (token, holders) -> {
           if (holders >> 32 >= least) {
-            rarities.put(token, StrictMath.log(column.entities / ((holders >> 32) - 1.0)));
+            idfTable.put(token, StrictMath.log(column.entities / ((holders >> 32) - 1.0)));
           }
         });
     unlisted.put(
@@ -139,7 +141,7 @@ final class FrequencyEstimator {
   private static double unlisted(FieldCounts column, long least, boolean whole) {
     double others = 1;
     double held = 2;
-    for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(column.holders)) {
+    for (Long2LongMap.Entry entry : Long2LongMaps.fastIterable(column.entityCounts)) {
       long count =
           TokenizedField.isWhole(entry.getLongKey()) == whole ? entry.getLongValue() >> 32 : 0;
       held += count < least ? count : 0;

@@ -42,7 +42,7 @@ public final class GroupReservoir {
     }
 
     /** A full group takes the same room whichever items it ends up with. */
-    int room() {
+    int size() {
       return limit == null ? weight : perGroup;
     }
   }
@@ -73,7 +73,7 @@ public final class GroupReservoir {
   }
 
   /** Whether no group was turned away. */
-  public boolean isWhole() {
+  public boolean isComplete() {
     return limit == Long.MAX_VALUE;
   }
 
@@ -82,9 +82,9 @@ public final class GroupReservoir {
       return;
     }
     ItemGroup kept = groups.computeIfAbsent(group, g -> new ItemGroup());
-    size -= kept.room();
+    size -= kept.size();
     kept.offer(new Item(rank, bytes));
-    size += kept.room();
+    size += kept.size();
     while (size > capacity) {
       lowerLimit(groups.lastKey());
     }
@@ -93,7 +93,7 @@ public final class GroupReservoir {
   private void lowerLimit(long group) {
     limit = Math.min(limit, group);
     while (!groups.isEmpty() && groups.lastKey() >= limit) {
-      size -= groups.pollLastEntry().getValue().room();
+      size -= groups.pollLastEntry().getValue().size();
     }
   }
 

@@ -20,15 +20,15 @@ import java.util.function.Predicate;
  * name or a date, and relatives differ in both, so the sample can tell which. It takes no
  * partition, so a search that has merged the households cannot hide them.
  *
- * @param strictness the share of such conflicts of names that mark a relative, and are no mere
+ * @param relativeShare the share of such conflicts of names that mark a relative, and are no mere
  *     noise
  * @param identifying from 0, if identifiers differ from filing to filing, to 1
  */
-record HouseholdEstimate(double strictness, double identifying) {
+record HouseholdEstimate(double relativeShare, double identifying) {
   /** At this share of conflicts between mentions of one name, identifiers count half. */
-  private static final double UNSTEADY = 0.4;
+  private static final double UNSTABLE_IDENTIFIER_RATE = 0.4;
 
-  private static final double IMAGINED = 20;
+  private static final double PSEUDO_COUNT = 20;
 
   /** How often something held, among pairs. */
   private static final class Rate {
@@ -41,7 +41,7 @@ record HouseholdEstimate(double strictness, double identifying) {
     }
 
     double value(double assumed) {
-      return (held + IMAGINED * assumed) / (pairs + IMAGINED);
+      return (held + PSEUDO_COUNT * assumed) / (pairs + PSEUDO_COUNT);
     }
   }
 
@@ -66,7 +66,7 @@ record HouseholdEstimate(double strictness, double identifying) {
           if (differ(SingleValuedField.NAME, one, other, weights)) {
             relatives.count(conflict);
           } else if (ValueWeighting.of(SingleValuedField.NAME, one, weights).nats()
-              > weights.unique()) {
+              > weights.uniqueIdf()) {
             identifiers.count(conflict);
           }
         });
@@ -75,7 +75,7 @@ record HouseholdEstimate(double strictness, double identifying) {
         sample.stream().filter(one -> one.features().name().qualifier() != null).count()
             / (sample.size() + 1.0);
     double assumed = (1 + (weights.person() ? 0 : 3 * formal * formal)) / 4;
-    double unsteady = identifiers.value(0) / UNSTEADY;
+    double unsteady = identifiers.value(0) / UNSTABLE_IDENTIFIER_RATE;
     return new HouseholdEstimate(relatives.value(assumed), fading(unsteady * unsteady));
   }
 
@@ -96,10 +96,10 @@ record HouseholdEstimate(double strictness, double identifying) {
     Long2ObjectMap<Features> lastHolder = new Long2ObjectOpenHashMap<>();
     for (SampledMention observation : sample) {
       Features one = observation.features();
-      if (!observation.withClan() || !eligible.test(one)) {
+      if (!observation.inSurnameBlock() || !eligible.test(one)) {
         continue;
       }
-      long clan = Hashes.of(one.name().clan(weights.person()));
+      long clan = Hashes.of(one.name().surname(weights.person()));
       Features other = null;
       boolean byWhole = false;
       for (TokenizedField field : one.fields()) {
@@ -120,15 +120,15 @@ record HouseholdEstimate(double strictness, double identifying) {
   }
 
   static boolean isRare(long token, Weights weights) {
-    return !weights.rarities().has(token);
+    return !weights.idfTable().has(token);
   }
 
   private static boolean differ(
-      SingleValuedField trait, Features one, Features other, Weights weights) {
-    WeightedValue mine = ValueWeighting.of(trait, one, weights);
-    WeightedValue theirs = ValueWeighting.of(trait, other, weights);
+      SingleValuedField field, Features one, Features other, Weights weights) {
+    WeightedValue mine = ValueWeighting.of(field, one, weights);
+    WeightedValue theirs = ValueWeighting.of(field, other, weights);
     return mine != null
         && theirs != null
-        && trait.areRivals(mine, theirs, NameVocabulary.empty(weights.person()));
+        && field.differLikeRelatives(mine, theirs, NameVocabulary.empty(weights.person()));
   }
 }

@@ -21,7 +21,7 @@ final class IdentifierDensityEstimator {
   private static final int SPAN = 6;
 
   /** How many texts are one slip from an identifier, for each of its characters. */
-  private static final int SLIPS = 10;
+  private static final int EDITS_PER_CHARACTER = 10;
 
   private static final int LISTED = 8;
 
@@ -38,7 +38,7 @@ final class IdentifierDensityEstimator {
   private IdentifierDensityEstimator() {}
 
   /** Lists, for each series and for all, how many others are a slip from one of its identifiers. */
-  static void list(List<SampledMention> sample, PopulationEstimate population, IdfTable rarities) {
+  static void list(List<SampledMention> sample, PopulationEstimate population, IdfTable idfTable) {
     TreeSet<String> distinct =
         new TreeSet<>(Comparator.comparingInt(String::length).thenComparing(code -> code));
     int given = 0;
@@ -50,20 +50,23 @@ final class IdentifierDensityEstimator {
     }
     double coded = given / (1.0 + sample.stream().filter(SampledMention::uniform).count());
     double thinness =
-        Math.max(1, Math.min(1 / population.drawn(), coded * population.entities() / (given + 1)));
+        Math.max(
+            1,
+            Math.min(1 / population.samplingRate(), coded * population.entities() / (given + 1)));
     List<String> codes = new ArrayList<>(distinct);
     Map<Long, Mean> crowds = new HashMap<>();
     for (int i = 0; i + SPAN < codes.size(); i++) {
       String code = codes.get(i);
       double taken = Math.min(1, thinness * SPAN / gap(code, codes.get(i + SPAN)));
-      double neighbours = Math.min(IdfKeys.CROWDED, taken * SLIPS * code.length());
+      double neighbours =
+          Math.min(IdfKeys.DENSE_SERIES, taken * EDITS_PER_CHARACTER * code.length());
       crowds.computeIfAbsent(IdfKeys.series(code), series -> new Mean()).add(neighbours);
       crowds.computeIfAbsent(IdfKeys.ANY_SERIES, series -> new Mean()).add(neighbours);
     }
     crowds.forEach(
         (series, crowd) -> {
           if (crowd.count >= LISTED) {
-            rarities.put(series, crowd.sum / crowd.count);
+            idfTable.put(series, crowd.sum / crowd.count);
           }
         });
   }

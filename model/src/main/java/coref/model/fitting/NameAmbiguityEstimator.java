@@ -26,8 +26,8 @@ final class NameAmbiguityEstimator {
   private final double distinct;
   private final double entities;
 
-  /** The {@link #doubt} of a name whose words are its own. */
-  private final double leastDoubt;
+  /** The {@link #ambiguity} of a name whose words are its own. */
+  private final double minAmbiguity;
 
   NameAmbiguityEstimator(List<SampledMention> sample, long corpusSize) {
     List<Features> drawn =
@@ -46,21 +46,21 @@ final class NameAmbiguityEstimator {
     double described =
         drawn.stream().filter(NameAmbiguityEstimator::isDescribed).count()
             / Math.max(1.0, drawn.size());
-    leastDoubt = Math.max(described, StrictMath.pow(recurring, 4));
+    minAmbiguity = Math.max(described, StrictMath.pow(recurring, 4));
   }
 
   private static boolean isDescribed(Features features) {
-    return features.hasCode()
+    return features.hasDateOrIdentifier()
         || features.fields().stream().anyMatch(field -> WELL_KNOWN.contains(field.key()));
   }
 
   /** From 0, if a person's name is one person's however frequent it is, to 1. */
-  double doubt(List<String> words) {
+  double ambiguity(List<String> words) {
     if (words.size() == 1 || words.get(0).length() == 1) {
       return 1;
     }
     double namesakes = entities * share(words.get(0)) * share(words.get(words.size() - 1));
-    return Math.min(1, leastDoubt + namesakes);
+    return Math.min(1, minAmbiguity + namesakes);
   }
 
   /** Of the other names; a half stands for those that the sample lacks. */

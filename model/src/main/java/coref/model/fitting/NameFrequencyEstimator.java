@@ -15,10 +15,10 @@ import java.util.Map;
  * thousand people may share two rare words, and one company may own two common ones.
  */
 final class NameFrequencyEstimator {
-  private static final int LISTED = 3;
+  private static final int MIN_LISTED_COUNT = 3;
 
   /** With this many mentions, what was found weighs as much as what the words suggest. */
-  private static final double DOUBT = 8;
+  private static final double PSEUDO_COUNT = 8;
 
   /** The share of the first guess at a name's people that stays unless codes refute it. */
   private static final double FLOOR = 0.4;
@@ -37,10 +37,10 @@ final class NameFrequencyEstimator {
     double coded;
 
     /** As {@link NameAmbiguityEstimator} has it. */
-    final double doubt;
+    final double ambiguity;
 
-    NameCounts(double byWords, double doubt) {
-      this.doubt = doubt;
+    NameCounts(double byWords, double ambiguity) {
+      this.ambiguity = ambiguity;
       this.byWords = byWords;
     }
   }
@@ -48,32 +48,34 @@ final class NameFrequencyEstimator {
   private NameFrequencyEstimator() {}
 
   static void list(
-      NameAmbiguityEstimator nameWords,
+      NameAmbiguityEstimator nameAmbiguity,
       List<List<SampledMention>> entities,
       PopulationEstimate population,
       Weights weights) {
     if (weights.person()) {
-      weights.rarities().put(IdfKeys.ORIGIN, foretelling(entities, weights));
+      weights.idfTable().put(IdfKeys.ORIGIN, originAssociation(entities, weights));
     }
     Map<Long, NameCounts> tallies = new HashMap<>();
     for (List<SampledMention> entity : entities) {
       Map<NameCounts, Integer> own = new HashMap<>();
       for (SampledMention observation : entity) {
-        if (observation.uniform() && isTelling(observation.features(), weights)) {
-          count(observation.features(), own, tallies, weights, nameWords);
+        if (observation.uniform() && isInformative(observation.features(), weights)) {
+          count(observation.features(), own, tallies, weights, nameAmbiguity);
         }
       }
       own.forEach(
-          (tally, count) -> {
-            tally.mentions += count;
-            tally.logSizes +=
-                count == 1 ? 0 : count * StrictMath.log(1 + (count - 1) / population.drawn());
+          (counts, count) -> {
+            counts.mentions += count;
+            counts.logSizes +=
+                count == 1
+                    ? 0
+                    : count * StrictMath.log(1 + (count - 1) / population.samplingRate());
           });
     }
     tallies.forEach(
-        (name, tally) -> {
-          if (tally.mentions >= LISTED) {
-            weights.rarities().put(name, rarity(tally, population, weights));
+        (name, counts) -> {
+          if (counts.mentions >= MIN_LISTED_COUNT) {
+            weights.idfTable().put(name, idf(counts, population, weights));
           }
         });
   }
@@ -82,10 +84,10 @@ final class NameFrequencyEstimator {
    * The log of how much more often two people of one family name have one given name than any two
    * people do. Only those born in different years count, as they surely are two.
    */
-  private static double foretelling(List<List<SampledMention>> entities, Weights weights) {
+  private static double originAssociation(List<List<SampledMention>> entities, Weights weights) {
     Map<String, List<Features>> families = new HashMap<>();
-    double found = LISTED;
-    double expected = LISTED;
+    double found = MIN_LISTED_COUNT;
+    double expected = MIN_LISTED_COUNT;
     for (List<SampledMention> entity : entities) {
       Features one = entity.get(0).features();
       String given = one.name().words().get(0);
@@ -93,7 +95,7 @@ final class NameFrequencyEstimator {
         continue;
       }
       List<Features> family =
-          families.computeIfAbsent(one.name().clan(true), clan -> new ArrayList<>());
+          families.computeIfAbsent(one.name().surname(true), clan -> new ArrayList<>());
       if (family.size() < PER_FAMILY) {
         for (Features other : family) {
           if (!one.birthDate().regionMatches(0, other.birthDate(), 0, 4)) {
@@ -108,10 +110,10 @@ final class NameFrequencyEstimator {
   }
 
   /** A bare mention stands alone for lack of evidence, and is no sign of a namesake. */
-  private static boolean isTelling(Features features, Weights weights) {
-    return features.hasCode()
+  private static boolean isInformative(Features features, Weights weights) {
+    return features.hasDateOrIdentifier()
         || features.words() > TokenWeighting.MAX_TOKENS
-        || TokenWeighting.weight(features.fields(), weights) > weights.unique() / 2;
+        || TokenWeighting.weight(features.fields(), weights) > weights.uniqueIdf() / 2;
   }
 
   /** Counts a mention for its name, and for the same with a first initial. */
@@ -120,19 +122,21 @@ final class NameFrequencyEstimator {
       Map<NameCounts, Integer> own,
       Map<Long, NameCounts> tallies,
       Weights weights,
-      NameAmbiguityEstimator nameWords) {
+      NameAmbiguityEstimator nameAmbiguity) {
     List<String> words = features.name().words();
     List<List<String>> forms =
         weights.person() && words.size() > 1 && words.get(0).length() > 1
             ? List.of(words, List.of(words.get(0).substring(0, 1), words.get(words.size() - 1)))
             : List.of(words);
     for (List<String> form : forms) {
-      NameCounts tally =
+      NameCounts counts =
           tallies.computeIfAbsent(
               IdfKeys.wholeName(form, weights.person()),
-              name -> new NameCounts(ValueWeighting.byWords(form, weights), nameWords.doubt(form)));
-      tally.coded += features.hasCode() ? 1 : 0;
-      own.merge(tally, 1, Integer::sum);
+              name ->
+                  new NameCounts(
+                      ValueWeighting.idfFromWords(form, weights), nameAmbiguity.ambiguity(form)));
+      counts.coded += features.hasDateOrIdentifier() ? 1 : 0;
+      own.merge(counts, 1, Integer::sum);
     }
   }
 
@@ -140,23 +144,25 @@ final class NameFrequencyEstimator {
    * A name's entities are its mentions over their typical size. The geometric mean lets neither a
    * giant hide its namesakes, nor its stray mentions pass for as many people.
    */
-  private static double rarity(NameCounts tally, PopulationEstimate population, Weights weights) {
-    double drawn = population.drawn();
+  private static double idf(NameCounts counts, PopulationEstimate population, Weights weights) {
+    double drawn = population.samplingRate();
     // A thin sample hides the sizes, and the corpus's mean stands in.
     double size =
         Math.max(
-            StrictMath.exp(tally.logSizes / tally.mentions), (1 - drawn) * population.meanSize());
+            StrictMath.exp(counts.logSizes / counts.mentions), (1 - drawn) * population.meanSize());
     // Without codes to tell people apart, a search that merged them all would prove itself right.
-    double unvouched = weights.person() ? WeightEstimator.lack(tally.coded / tally.mentions) : 0;
+    double unvouched =
+        weights.person() ? WeightEstimator.identifierScarcity(counts.coded / counts.mentions) : 0;
     double found =
         Math.max(
-            unvouched * tally.doubt * FLOOR * (Math.sqrt(tally.mentions) - 1),
-            tally.mentions / drawn / size - 1);
-    double expected = population.entities() * StrictMath.exp(-tally.byWords);
-    double namesakes = (tally.mentions * found + DOUBT * expected) / (tally.mentions + DOUBT);
-    double unique = weights.unique();
+            unvouched * counts.ambiguity * FLOOR * (Math.sqrt(counts.mentions) - 1),
+            counts.mentions / drawn / size - 1);
+    double expected = population.entities() * StrictMath.exp(-counts.byWords);
+    double namesakes =
+        (counts.mentions * found + PSEUDO_COUNT * expected) / (counts.mentions + PSEUDO_COUNT);
+    double unique = weights.uniqueIdf();
     return Math.min(
         unique - StrictMath.log(namesakes),
-        Math.max(tally.byWords, unique + ValueWeighting.SUREST));
+        Math.max(counts.byWords, unique + ValueWeighting.MAX_NAME_CERTAINTY));
   }
 }

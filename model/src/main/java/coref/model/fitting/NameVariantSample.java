@@ -44,7 +44,8 @@ public final class NameVariantSample {
               String canonical = value.length() < MIN_CODE ? "" : AttributeKeys.canonical(key);
               boolean born = canonical.equals("birth_date");
               if (born || canonical.equals("identifier")) {
-                long person = Hashes.of(Hashes.of(value), born ? WordNormalizer.sound(family) : 0);
+                long person =
+                    Hashes.of(Hashes.of(value), born ? WordNormalizer.phoneticCode(family) : 0);
                 if (reservoir.wants(person)) {
                   byte[] name = (given + " " + family).getBytes(UTF_8);
                   reservoir.offer(person, Hashes.of(mention.id()), name);

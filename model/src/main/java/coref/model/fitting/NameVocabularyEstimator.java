@@ -19,7 +19,7 @@ import java.util.Map;
 /** Learns the {@link NameVocabulary} of names. */
 final class NameVocabularyEstimator {
   /** In nats: how unlikely by chance the count of two words must be, for them to be aliases. */
-  private static final double SURPRISE = 3;
+  private static final double MIN_SURPRISAL = 3;
 
   private NameVocabularyEstimator() {}
 
@@ -27,9 +27,9 @@ final class NameVocabularyEstimator {
       List<List<SampledMention>> entities, List<List<String[]>> variants, Weights weights) {
     IdfTable table = new IdfTable();
     listWords(entities, table);
-    table.put(NameVocabulary.OTHER_WORDS, weights.unique());
+    table.put(NameVocabulary.OTHER_WORDS, weights.uniqueIdf());
     if (areDescriptions(entities)) {
-      weights.rarities().put(IdfKeys.DESCRIPTIONS, 1);
+      weights.idfTable().put(IdfKeys.DESCRIPTIONS, 1);
     }
     if (weights.person()) {
       listAliases(substitutions(entities, weights), weights, table);
@@ -157,7 +157,7 @@ final class NameVocabularyEstimator {
           // Minus the log of the chance of so many more than the first, by Poisson's law.
           double surprise =
               count < 2 ? 0 : (count - 1) * (StrictMath.log((count - 1) / expected) - 1) + expected;
-          if (count > expected && surprise > SURPRISE) {
+          if (count > expected && surprise > MIN_SURPRISAL) {
             table.put(NameVocabulary.pair(one, other), 1);
           }
         });
@@ -173,7 +173,7 @@ final class NameVocabularyEstimator {
     }
     holders.forEach(
         (word, count) -> {
-          if (count >= FrequencyEstimator.LISTED) {
+          if (count >= FrequencyEstimator.MIN_LISTED_COUNT) {
             table.put(NameVocabulary.word(word), StrictMath.log((double) entities.size() / count));
           }
         });

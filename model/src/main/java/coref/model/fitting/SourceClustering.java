@@ -46,14 +46,14 @@ public final class SourceClustering {
   private final SourceProfile whole;
 
   /** For each name of several of the whole's mentions, their layouts. */
-  private final List<long[]> namesakes;
+  private final List<long[]> layoutsByName;
 
   /** The larger side first, and the gain in the log likelihood of the layouts. */
   private record LayoutSplit(SourceProfile one, SourceProfile other, double explained) {}
 
   private SourceClustering(SourceProfile whole, List<LongList> names) {
     this.whole = whole;
-    namesakes =
+    layoutsByName =
         names.stream()
             .map(name -> name.longStream().filter(whole.layouts()::containsKey).toArray())
             .filter(name -> name.length > 1)
@@ -167,7 +167,7 @@ public final class SourceClustering {
   private double separation(SourceProfile side) {
     double share = (double) side.mentions() / whole.mentions();
     double separation = 0;
-    for (long[] name : namesakes) {
+    for (long[] name : layoutsByName) {
       double inside = count(name, side);
       separation += MAX_MIXING * 2 * share * (1 - share) * name.length;
       separation -= 2 * inside * (name.length - inside) / (name.length - 1);
@@ -181,7 +181,7 @@ public final class SourceClustering {
    */
   private LayoutSplit refine(LayoutSplit split) {
     Long2DoubleOpenHashMap votes = new Long2DoubleOpenHashMap();
-    for (long[] name : namesakes) {
+    for (long[] name : layoutsByName) {
       int inside = count(name, split.other);
       for (long layout : name) {
         double others = inside - (split.other.layouts().containsKey(layout) ? 1 : 0);

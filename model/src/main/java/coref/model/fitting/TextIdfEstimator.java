@@ -21,7 +21,7 @@ final class TextIdfEstimator {
   /** In distinct words: the mean length of the text that a word stands in. A title has fewer. */
   private static final double MIN_LENGTH = 24;
 
-  private final Long2DoubleOpenHashMap rarities = new Long2DoubleOpenHashMap();
+  private final Long2DoubleOpenHashMap idfTable = new Long2DoubleOpenHashMap();
 
   TextIdfEstimator(List<SampledMention> sample) {
     List<Features> texts =
@@ -44,7 +44,7 @@ final class TextIdfEstimator {
     Long2DoubleOpenHashMap votes = new Long2DoubleOpenHashMap();
     double all = 0;
     for (Features text : texts) {
-      double vote = WeightEstimator.vote(names.get(text.name().words()));
+      double vote = WeightEstimator.mentionWeight(names.get(text.name().words()));
       all += vote;
       for (TokenizedField field : text.fields()) {
         for (long token : field.tokens()) {
@@ -54,19 +54,19 @@ final class TextIdfEstimator {
       }
     }
     long least =
-        FrequencyEstimator.leastListed(
+        FrequencyEstimator.minListedCount(
             counts.values().intStream().asLongStream(), FrequencyEstimator.MAX_LISTED_ANYWHERE);
     for (long token : counts.keySet()) {
       int count = counts.get(token);
       if (count >= least) {
         // Without the text that asks: one of the count is its own.
-        rarities.put(token, StrictMath.log(all / votes.get(token) * count / (count - 1)));
+        idfTable.put(token, StrictMath.log(all / votes.get(token) * count / (count - 1)));
       }
     }
   }
 
   void list(IdfTable table) {
-    rarities.forEach(table::put);
-    table.put(IdfKeys.LONG_TEXTS, rarities.isEmpty() ? 0 : 1);
+    idfTable.forEach(table::put);
+    table.put(IdfKeys.LONG_TEXTS, idfTable.isEmpty() ? 0 : 1);
   }
 }

@@ -23,7 +23,7 @@ public final class WeightEstimator {
   private final boolean person;
   private final long corpusSize;
   private final List<SampledMention> observations;
-  private final NameAmbiguityEstimator nameWords;
+  private final NameAmbiguityEstimator nameAmbiguity;
   private final TextIdfEstimator texts;
   private final List<List<String[]>> variants;
 
@@ -36,7 +36,7 @@ public final class WeightEstimator {
     this.person = person;
     this.corpusSize = corpusSize;
     this.observations = observations;
-    nameWords = new NameAmbiguityEstimator(observations, corpusSize);
+    nameAmbiguity = new NameAmbiguityEstimator(observations, corpusSize);
     texts = new TextIdfEstimator(observations);
   }
 
@@ -48,7 +48,7 @@ public final class WeightEstimator {
    * Weights to start from, by a guess at how many entities {@linkplain InitialNameClusters bear}
    * each name.
    */
-  public Weights guess() {
+  public Weights initialWeights() {
     Map<Long, InitialNameClusters> names = new HashMap<>();
     long[] labels = new long[observations.size()];
     for (int i = 0; i < labels.length; i++) {
@@ -61,16 +61,16 @@ public final class WeightEstimator {
       int bearer =
           names
               .get(labels[i])
-              .which(features, person ? nameWords.doubt(features.name().words()) : 0);
+              .clusterOf(features, person ? nameAmbiguity.ambiguity(features.name().words()) : 0);
       labels[i] = Hashes.of(labels[i], bearer);
     }
     List<List<SampledMention>> entities = group(labels);
     // Guessed entities are mixtures, and would seem to have every value. One mention stands for
     // each.
-    FrequencyEstimator census =
+    FrequencyEstimator frequencies =
         new FrequencyEstimator(
             entities.stream().map(entity -> entity.subList(0, 1)).toList(), person);
-    return estimate(census, entities, List.of());
+    return estimate(frequencies, entities, List.of());
   }
 
   /** The weights under which a partition of {@link #observations} is likely. */
@@ -84,7 +84,7 @@ public final class WeightEstimator {
    * @param examples for learning how the mentions of an entity differ; none for a guess
    */
   private Weights estimate(
-      FrequencyEstimator census,
+      FrequencyEstimator frequencies,
       List<List<SampledMention>> entities,
       List<List<SampledMention>> examples) {
     PopulationEstimate population = PopulationEstimate.of(entities, corpusSize);
@@ -93,29 +93,30 @@ public final class WeightEstimator {
     double odds = examples.isEmpty() ? Math.min(1, population.odds()) : population.odds();
     long against = strangers - score(StrictMath.log(odds));
     Map<String, FieldWeights> fields =
-        FieldWeightEstimator.estimate(census, entities, examples, population);
+        FieldWeightEstimator.estimate(frequencies, entities, examples, population);
 
     // The rest is measured with the weights so far.
-    Weights soFar = new Weights(person, strangers, against, List.of(), census.rarities(), fields);
-    census.rarities().put(IdfKeys.MENTIONS, StrictMath.log1p((double) corpusSize));
-    texts.list(census.rarities());
-    DateFrequencyEstimator.list(observations, census.rarities());
-    IdentifierDensityEstimator.list(observations, population, census.rarities());
-    NameFrequencyEstimator.list(nameWords, entities, population, soFar);
+    Weights soFar =
+        new Weights(person, strangers, against, List.of(), frequencies.idfTable(), fields);
+    frequencies.idfTable().put(IdfKeys.MENTIONS, StrictMath.log1p((double) corpusSize));
+    texts.list(frequencies.idfTable());
+    DateFrequencyEstimator.list(observations, frequencies.idfTable());
+    IdentifierDensityEstimator.list(observations, population, frequencies.idfTable());
+    NameFrequencyEstimator.list(nameAmbiguity, entities, population, soFar);
     DocumentWeightEstimator.list(observations, population, soFar);
     NameVocabulary vocabulary = NameVocabularyEstimator.estimate(entities, variants, soFar);
     List<DisagreementCosts> noise =
         ErrorRateEstimator.estimate(observations, examples, vocabulary, soFar);
-    return new Weights(person, strangers, against, noise, census.rarities(), fields);
+    return new Weights(person, strangers, against, noise, frequencies.idfTable(), fields);
   }
 
   /** From 1, if no mention has a birth date or an identifier, to 0, if a quarter have. */
-  static double lack(double coded) {
+  static double identifierScarcity(double coded) {
     return Math.max(0, 1 - 4 * coded);
   }
 
   /** What each of an entity's mentions counts for in a rate, so that no giant decides alone. */
-  static double vote(long mentions) {
+  static double mentionWeight(long mentions) {
     return Math.min(1, 10.0 / mentions);
   }
 

@@ -54,7 +54,7 @@ public final class WordCounts {
     private static final int SATURATED = 24;
 
     /** About how many mentions an entity has for each way that its name is written. */
-    private static final int MENTIONS_A_NAME = 3;
+    private static final int MENTIONS_PER_NAME = 3;
 
     /** By word: its token, with the type in place of the lowest bit. */
     private final Long2LongOpenHashMap counts = new Long2LongOpenHashMap();
@@ -106,7 +106,7 @@ public final class WordCounts {
       int bits = Long.bitCount(count & NAMES);
       double names = -NAME_BITS * StrictMath.log(1 - (double) bits / NAME_BITS);
       long all = count >>> NAME_BITS;
-      return bits > SATURATED ? all : Math.min(all, Math.round(MENTIONS_A_NAME * names));
+      return bits > SATURATED ? all : Math.min(all, Math.round(MENTIONS_PER_NAME * names));
     }
   }
 
@@ -151,7 +151,8 @@ public final class WordCounts {
   public Weights refine(Weights weights, Mention.Type type, long fitted) {
     int t = type.ordinal();
     double among = (double) Math.min(fitted, mentions[t]);
-    DoubleUnaryOperator rarity = count -> Math.min(weights.unique(), StrictMath.log(among / count));
+    DoubleUnaryOperator rarity =
+        count -> Math.min(weights.uniqueIdf(), StrictMath.log(among / count));
     double bySample = weights.unlistedWord();
     double rest = rarity.applyAsDouble((unlistedSquares[t] + 1.0) / (unlisted[t] + 1));
     if (rest <= bySample) {
@@ -159,10 +160,10 @@ public final class WordCounts {
     }
     listed.forEach(
         (word, count) -> {
-          if ((word & 1) == t && weights.rarities().get(word, -1) < 0) {
+          if ((word & 1) == t && weights.idfTable().get(word, -1) < 0) {
             // Were it much commoner among these entities, their sample would have listed it.
             weights
-                .rarities()
+                .idfTable()
                 .put(word, Math.max(bySample - 1, rarity.applyAsDouble((double) count)));
           }
         });

@@ -59,7 +59,7 @@ final class Attributes extends AbstractMap<String, String> {
       ByteReader in = new ByteReader(packed);
       pairs = new String[2 * in.count()];
       for (int i = 0; i < pairs.length; i += 2) {
-        pairs[i] = in.usualString();
+        pairs[i] = in.internedString();
         pairs[i + 1] = in.string();
       }
       unpacked = pairs;

@@ -14,7 +14,7 @@ import java.util.stream.Stream;
  * MentionJson}'s full parser, which takes three times as long.
  */
 final class PlainJson {
-  private static final int MOST_ATTRIBUTES = 32;
+  private static final int MAX_ATTRIBUTES = 32;
   private static final long EACH_BYTE = 0x0101010101010101L;
 
   /** The fields that have strings for values, and then the one that has not. */
@@ -97,7 +97,7 @@ final class PlainJson {
       return false;
     }
     int start = at;
-    int[] spans = new int[SPAN * MOST_ATTRIBUTES];
+    int[] spans = new int[SPAN * MAX_ATTRIBUTES];
     int length = 0;
     do {
       // Beyond ASCII, keys do not always sort by their bytes as they do by their characters.

@@ -46,12 +46,12 @@ class SingleValuedFactorTest {
 
   /** The first few have counts of their own, so that fingerprints break no tie among leaders. */
   private static long score(List<ValueWords> codes, Function<ValueWords, WeightedValue> reader) {
-    SingleValuedFactor slot = new SingleValuedFactor(NOISE);
+    SingleValuedFactor factor = new SingleValuedFactor(NOISE);
     for (int i = 0; i < codes.size(); i++) {
       for (int mention = 0; mention < Math.max(1, 15 - i); mention++) {
-        slot.add(new SingleValuedFactor(NOISE, reader.apply(codes.get(i))), 1);
+        factor.add(new SingleValuedFactor(NOISE, reader.apply(codes.get(i))), 1);
       }
     }
-    return slot.score();
+    return factor.score();
   }
 }

@@ -21,7 +21,7 @@ class FeaturesTest {
   @Test
   void aPileOfMarksOnOneLetterIsCutShortAndTheTextAfterItIsRead() {
     String piled = "a" + "\u0301".repeat(1000) + "\u0316".repeat(1000) + " Lee";
-    assertThat(Transliteration.withoutPiles(piled)).hasSizeLessThan(40);
+    assertThat(Transliteration.withoutExcessMarks(piled)).hasSizeLessThan(40);
     assertThat(WordNormalizer.of(piled, 5)).containsExactly("a", "lee");
   }
 
@@ -38,7 +38,7 @@ class FeaturesTest {
   @Test
   void splittingWordsDoesNotMakeANameTooLong() {
     assertThat(ParsedName.ofPerson("Abdulrahman ".repeat(30)).words())
-        .hasSize(ParsedName.MOST_WORDS);
+        .hasSize(ParsedName.MAX_WORDS);
   }
 
   /** Unicode 15 made this letter lower case, so Java 17 and Java 25 disagree on it. */

@@ -19,7 +19,7 @@ public final class AttributeTerms {
   static final int BYTES = 5;
 
   /** A longer value has to match as it is written: transliteration is slow on long texts. */
-  private static final int LONGEST_FOLDED = 500;
+  private static final int MAX_FOLDED = 500;
 
   private static final int YEAR_DIGITS = 4;
 
@@ -67,7 +67,7 @@ public final class AttributeTerms {
 
   /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
   private static String folded(String value) {
-    String letters = value.length() > LONGEST_FOLDED ? "" : SearchTokenizer.joined(value);
+    String letters = value.length() > MAX_FOLDED ? "" : SearchTokenizer.joined(value);
     return letters.isEmpty() ? value.strip() : letters;
   }
 

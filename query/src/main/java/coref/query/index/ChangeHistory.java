@@ -52,7 +52,7 @@ public final class ChangeHistory {
   /** Writes every row again, as it is. */
   record RewriteHistoryStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       Map<Long, byte[]> rows = new LinkedHashMap<>();
       shard.scan(TABLE, (key, row) -> rows.put(key, row) == null);
       rows.forEach((key, row) -> shard.put(TABLE, key, row));
@@ -76,10 +76,11 @@ public final class ChangeHistory {
     }
 
     /** Tells the homes of the entities that they left. */
-    void send(Exchange mail) {
+    void send(Exchange exchange) {
       bySource.forEach(
           (from, targets) ->
-              targets.forEach((to, mentions) -> mail.post(FLOWS, from).key(to).varint(mentions)));
+              targets.forEach(
+                  (to, mentions) -> exchange.send(FLOWS, from).key(to).varint(mentions)));
     }
 
     private List<EntityChange.Destination> from(long entity) {
@@ -90,10 +91,10 @@ public final class ChangeHistory {
     }
   }
 
-  ChangeHistory(Shard shard, Exchange mail, long epoch) {
+  ChangeHistory(Shard shard, Exchange exchange, long epoch) {
     this.shard = shard;
     this.epoch = epoch;
-    mail.each(FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
+    exchange.forEach(FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
   }
 
   public static long keyOf(Sharding sharding, int shard, long epoch, Kind kind, int row) {
@@ -101,7 +102,7 @@ public final class ChangeHistory {
   }
 
   /** Takes each entity of this shard whose mentions changed, with how many it had and has. */
-  void note(long entity, long before, long now) {
+  void record(long entity, long before, long now) {
     if (before == 0) {
       add(new EntityChange(epoch, Kind.CREATED, entity, now, List.of()));
     } else if (flows.bySource.containsKey(entity)) {

@@ -23,44 +23,44 @@ import java.util.Map;
  * FuzzyNameIndex}.
  */
 record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) implements Stage {
-  static final int CONTRIBUTIONS = 32;
-  static final int POSTINGS = 33;
+  static final int PROFILE_DELTAS = 32;
+  static final int POSTING_DELTAS = 33;
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, resolution);
     ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
-    DeltaCombiner outbox = new DeltaCombiner(mail, shard.sharding());
+    DeltaCombiner combiner = new DeltaCombiner(exchange, shard.sharding());
     shard.scan(
         InferenceTables.CHANGES,
         (handle, row) -> {
-          report(lookup, handle, MentionChange.fromRow(row), flows, outbox);
+          emit(lookup, handle, MentionChange.fromRow(row), flows, combiner);
           return true;
         });
-    outbox.close();
+    combiner.close();
     if (pass == PassPosition.ONLY) {
-      flows.send(mail);
+      flows.send(exchange);
     }
   }
 
-  private static void report(
+  private static void emit(
       ShardLookup lookup,
       long handle,
       MentionChange change,
       ChangeHistory.MentionFlows flows,
-      DeltaCombiner outbox) {
+      DeltaCombiner combiner) {
     long entity = lookup.assignment(handle).entity();
     boolean sameText = change.before() != null && change.replaced() == null;
     if (sameText && change.before().entity() == entity) {
       return;
     }
-    Mention mention = lookup.evidence(handle);
+    Mention mention = lookup.effectiveMention(handle);
     if (change.before() != null) {
       Mention before = sameText ? mention : change.replaced();
-      outbox.add(change.before().entity(), ProfileDelta.leaving(before), false);
+      combiner.add(change.before().entity(), ProfileDelta.removing(before), false);
       flows.add(change.before().entity(), entity);
     }
-    outbox.add(entity, ProfileDelta.joining(mention), !sameText);
+    combiner.add(entity, ProfileDelta.adding(mention), !sameText);
   }
 
   /**
@@ -68,18 +68,18 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
    * gets a few messages from each shard, however many of its mentions change.
    */
   static final class DeltaCombiner {
-    private static final int SENT_ALONE = 8;
+    private static final int MAX_SENT_SINGLY = 8;
 
     private record Key(long entity, NameSpelling spelling) {}
 
-    private final Exchange mail;
+    private final Exchange exchange;
     private final Sharding sharding;
     private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
-    private final LongSet sentToLexicon = new LongOpenHashSet();
+    private final LongSet sentToFuzzyIndex = new LongOpenHashSet();
     private final Map<Key, ProfileDelta.Accumulator> sums = new LinkedHashMap<>();
 
-    DeltaCombiner(Exchange mail, Sharding sharding) {
-      this.mail = mail;
+    DeltaCombiner(Exchange exchange, Sharding sharding) {
+      this.exchange = exchange;
       this.sharding = sharding;
     }
 
@@ -87,15 +87,15 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
       NameSpelling spelling = mention.spelling();
       SearchName name = null;
       if (isNewText
-          && sentToLexicon.add(Hashes.of(spelling.text()) ^ TypeBit.of(spelling.type()))) {
+          && sentToFuzzyIndex.add(Hashes.of(spelling.text()) ^ TypeBit.of(spelling.type()))) {
         name = SearchName.of(spelling.text());
-        FuzzyNameIndex.send(name, spelling.type(), sharding, mail);
+        FuzzyNameIndex.send(name, spelling.type(), sharding, exchange);
       }
-      if (seen.addTo(entity, 1) < SENT_ALONE) {
+      if (seen.addTo(entity, 1) < MAX_SENT_SINGLY) {
         send(entity, mention, name == null ? SearchName.of(spelling.text()) : name);
       } else {
         sums.computeIfAbsent(
-                new Key(entity, spelling), key -> new ProfileDelta.Accumulator(mail.budget()))
+                new Key(entity, spelling), key -> new ProfileDelta.Accumulator(exchange.budget()))
             .add(mention);
       }
     }
@@ -107,9 +107,9 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
     }
 
     private void send(long entity, ProfileDelta mentions, SearchName name) {
-      mentions.writeTo(mail.post(CONTRIBUTIONS, entity));
+      mentions.writeTo(exchange.send(PROFILE_DELTAS, entity));
       long list = NamePostingList.keyOf(name, mentions.spelling().type());
-      NamePostingDelta.of(entity, mentions).writeTo(mail.post(POSTINGS, list));
+      NamePostingDelta.of(entity, mentions).writeTo(exchange.send(POSTING_DELTAS, list));
     }
   }
 }

@@ -41,15 +41,16 @@ public record EntityChange(
   public static final List<Kind> KINDS = List.of(Kind.values());
 
   void writeTo(ByteWriter out) {
-    out.varint(EntityIds.flip(entity)).varint(mentions);
-    into.forEach(share -> out.varint(EntityIds.flip(share.entity)).varint(share.mentions));
+    out.varint(EntityIds.reverseBits(entity)).varint(mentions);
+    into.forEach(share -> out.varint(EntityIds.reverseBits(share.entity)).varint(share.mentions));
   }
 
   public static EntityChange readFrom(long epoch, Kind kind, ByteReader in) {
     EntityChange change =
-        new EntityChange(epoch, kind, EntityIds.flip(in.varint()), in.varint(), new ArrayList<>(0));
+        new EntityChange(
+            epoch, kind, EntityIds.reverseBits(in.varint()), in.varint(), new ArrayList<>(0));
     for (long left = kind == Kind.CREATED ? 0 : change.mentions; left > 0; ) {
-      Destination share = new Destination(EntityIds.flip(in.varint()), in.varint());
+      Destination share = new Destination(EntityIds.reverseBits(in.varint()), in.varint());
       change.into.add(share);
       left -= share.mentions;
     }

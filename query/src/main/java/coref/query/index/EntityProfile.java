@@ -25,7 +25,7 @@ public final class EntityProfile {
 
   private final long entity;
   private final TermCounts terms;
-  private List<PreviewAttribute> highlights;
+  private List<PreviewAttribute> previewAttributes;
   private long size;
 
   /** Empty if all the mentions that had it have left, and none has joined since. */
@@ -37,14 +37,14 @@ public final class EntityProfile {
     this.terms = new TermCounts(rows, entity);
     byte[] row = rows.get(TABLE, entity);
     if (row == null) {
-      highlights = new ArrayList<>();
+      previewAttributes = new ArrayList<>();
       return;
     }
     ByteReader in = new ByteReader(row);
     long header = in.varint();
     size = header >>> 2;
     shown = new NameSpelling(TypeBit.in(header), in.string());
-    highlights = PreviewAttribute.read(in);
+    previewAttributes = PreviewAttribute.read(in);
     terms.readFrom(in, (header & OVERFLOWED) != 0);
   }
 
@@ -62,9 +62,10 @@ public final class EntityProfile {
   }
 
   /** The name may be empty: see {@link coref.query.EntityPageReader#withName}. */
-  public EntityPreview describe() {
+  public EntityPreview preview() {
     Map<String, String> attrs = new LinkedHashMap<>();
-    highlights.forEach(highlight -> attrs.put(highlight.key(), highlight.value()));
+    previewAttributes.forEach(
+        previewAttribute -> attrs.put(previewAttribute.key(), previewAttribute.value()));
     return new EntityPreview(EntityIds.format(entity), shown.type(), shown.text(), size, attrs);
   }
 
@@ -87,15 +88,18 @@ public final class EntityProfile {
 
   private void chooseShown(List<ProfileDelta> contributions, boolean anyLeft) {
     if (anyLeft && shown != null) {
-      highlights.removeIf(highlight -> terms.count(highlight.term()) == 0);
+      previewAttributes.removeIf(previewAttribute -> terms.count(previewAttribute.term()) == 0);
       shown = terms.count(shown.term()) == 0 ? new NameSpelling(shown.type(), "") : shown;
     }
     for (ProfileDelta mentions : contributions) {
       shown = isBetter(mentions.spelling()) ? mentions.spelling() : shown;
-      mentions.highlights().forEach(highlight -> highlight.compete(highlights, terms::count));
+      mentions
+          .previewAttributes()
+          .forEach(previewAttribute -> previewAttribute.offer(previewAttributes, terms::count));
     }
-    highlights.sort(PreviewAttribute.ORDER);
-    highlights = highlights.subList(0, Math.min(highlights.size(), PreviewAttribute.SHOWN));
+    previewAttributes.sort(PreviewAttribute.ORDER);
+    previewAttributes =
+        previewAttributes.subList(0, Math.min(previewAttributes.size(), PreviewAttribute.SHOWN));
   }
 
   /** Between spellings that are used equally often, the longer says more. */
@@ -116,7 +120,7 @@ public final class EntityProfile {
     ByteWriter row = new ByteWriter(256);
     if (size > 0) {
       row.varint(size << 2 | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
-      PreviewAttribute.write(highlights, row.string(shown.text()));
+      PreviewAttribute.write(previewAttributes, row.string(shown.text()));
     }
     terms.save(shard, row);
     if (size > 0) {

@@ -32,27 +32,28 @@ public final class FuzzyNameIndex {
 
   private FuzzyNameIndex() {}
 
-  static void send(SearchName name, Mention.Type type, Sharding sharding, Exchange mail) {
-    for (NameIndexKey anchor : NameIndexKey.of(name, sharding)) {
-      byte[] rest = anchor.rest(name).getBytes(UTF_8);
-      for (int place : anchor.places(name)) {
-        mail.post(NAMES, anchor.key(place, name.key(type))).bytes(rest);
+  static void send(SearchName name, Mention.Type type, Sharding sharding, Exchange exchange) {
+    for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
+      byte[] rest = indexKey.rest(name).getBytes(UTF_8);
+      for (int place : indexKey.prefixes(name)) {
+        exchange.send(NAMES, indexKey.key(place, name.key(type))).bytes(rest);
       }
     }
   }
 
-  static void receive(Shard shard, Exchange mail) {
-    mail.byKey(NAMES, ByteReader::bytes, (key, rests) -> shard.put(TABLE, key, rests.get(0)));
+  static void receive(Shard shard, Exchange exchange) {
+    exchange.forEachKey(
+        NAMES, ByteReader::bytes, (key, rests) -> shard.put(TABLE, key, rests.get(0)));
   }
 
   /** The names under the anchor that are like this one: the keys of their lists, with scores. */
-  public static Long2IntMap like(
-      RowReader rows, NameIndexKey anchor, SearchName name, Set<Mention.Type> types) {
+  public static Long2IntMap findSimilar(
+      RowReader rows, NameIndexKey indexKey, SearchName name, Set<Mention.Type> types) {
     SimilarNameFinder finder =
-        new SimilarNameFinder(rows, anchor, name, types, new Long2IntOpenHashMap());
-    anchor.rangesLike(name).forEach(finder::scan);
+        new SimilarNameFinder(rows, indexKey, name, types, new Long2IntOpenHashMap());
+    indexKey.rangesLike(name).forEach(finder::scan);
     // A typo may be anywhere in a word, so try the whole anchor. Most are short enough for that.
-    List<String> partners = anchor.partners(name);
+    List<String> partners = indexKey.otherWords(name);
     if (!partners.isEmpty() && !finder.scan(NameIndexKey.PrefixRange.everywhere(partners))) {
       partners.forEach(partner -> NameIndexKey.rangesOfTypos(partner).forEach(finder::scan));
     }
@@ -61,7 +62,7 @@ public final class FuzzyNameIndex {
 
   private record SimilarNameFinder(
       RowReader rows,
-      NameIndexKey anchor,
+      NameIndexKey indexKey,
       SearchName name,
       Set<Mention.Type> types,
       Long2IntMap scores) {
@@ -70,8 +71,8 @@ public final class FuzzyNameIndex {
       int[] seen = {0};
       rows.scan(
           TABLE,
-          anchor.key(range.first(), 0),
-          anchor.key(range.last(), -1),
+          indexKey.key(range.first(), 0),
+          indexKey.key(range.last(), -1),
           (key, row) -> {
             if (types.contains(TypeBit.in(key))) {
               score(key, new String(row, UTF_8), range);
@@ -83,7 +84,7 @@ public final class FuzzyNameIndex {
 
     private void score(long key, String rest, NameIndexKey.PrefixRange range) {
       if (range.accepts(rest)) {
-        SearchName other = anchor.name(rest);
+        SearchName other = indexKey.name(rest);
         int score = name.score(other);
         Mention.Type type = TypeBit.in(key);
         if (score != SearchName.NO_MATCH && NameIndexKey.isKeyOf(key, other.key(type))) {

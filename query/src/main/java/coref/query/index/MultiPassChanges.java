@@ -39,7 +39,7 @@ final class MultiPassChanges {
   /** Notes where the mentions were that this pass has changed. */
   record RecordOriginsStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           InferenceTables.CHANGES,
           (handle, row) -> {
@@ -54,7 +54,7 @@ final class MultiPassChanges {
   /** Tells each entity of the last snapshot where its mentions are now. */
   record SendMentionFlowsStage(ResolutionState resolution) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, resolution);
       ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
       shard.scan(
@@ -67,22 +67,22 @@ final class MultiPassChanges {
             return true;
           });
       shard.clear(ENTITIES);
-      flows.send(mail);
+      flows.send(exchange);
     }
   }
 
   /** Writes what all the passes came to. */
   record WriteHistoryStage(long epoch) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      ChangeHistory history = new ChangeHistory(shard, mail, epoch);
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      ChangeHistory history = new ChangeHistory(shard, exchange, epoch);
       shard.scan(
           SIZES,
           (entity, row) -> {
             long before = new ByteReader(row).varint();
             long now = new EntityProfile(shard, entity).size();
             if (before > 0 || now > 0) {
-              history.note(entity, before, now);
+              history.record(entity, before, now);
             }
             return true;
           });

@@ -27,18 +27,18 @@ import java.util.TreeSet;
  * @param part chosen by the whole name
  */
 public record NameIndexKey(String text, int part) {
-  static final int SHARDS_A_PART = 512;
+  static final int SHARDS_PER_PART = 512;
 
   private static final int LETTER_BITS = 5;
   private static final int LETTERS = 4;
   private static final int END_LETTERS = 3;
   private static final int NAME_BITS = 18;
   private static final int LAST_LETTER = (1 << LETTER_BITS) - 1;
-  private static final int LAST_PLACE = (1 << (LETTERS * LETTER_BITS)) - 1;
+  private static final int LAST_PREFIX = (1 << (LETTERS * LETTER_BITS)) - 1;
   private static final long NAME = (1L << NAME_BITS) - 1;
-  private static final long PLACES = (long) LAST_PLACE << NAME_BITS;
-  private static final int FILED_WORDS = 8;
-  private static final int SOUGHT_WORDS = 5;
+  private static final long PREFIX_MASK = (long) LAST_PREFIX << NAME_BITS;
+  private static final int MAX_INDEXED_WORDS = 8;
+  private static final int MAX_SEARCHED_WORDS = 5;
 
   /**
    * The places from {@code first} to {@code last}.
@@ -47,7 +47,7 @@ public record NameIndexKey(String text, int part) {
    */
   record PrefixRange(int first, int last, List<String> like) {
     static PrefixRange everywhere(List<String> like) {
-      return new PrefixRange(0, LAST_PLACE, like);
+      return new PrefixRange(0, LAST_PREFIX, like);
     }
 
     boolean accepts(String rest) {
@@ -61,8 +61,8 @@ public record NameIndexKey(String text, int part) {
   }
 
   /** Where a name is filed, whatever the order of its words. */
-  static List<NameIndexKey> of(SearchName name, Sharding sharding) {
-    List<String> words = longest(name, FILED_WORDS);
+  static List<NameIndexKey> keysToIndex(SearchName name, Sharding sharding) {
+    List<String> words = longest(name, MAX_INDEXED_WORDS);
     int part = partOf(name, sharding);
     List<NameIndexKey> anchors = new ArrayList<>(words.size());
     words.forEach(word -> add(word, part, anchors));
@@ -73,8 +73,8 @@ public record NameIndexKey(String text, int part) {
   }
 
   /** Where to look for a name and those like it. */
-  public static List<NameIndexKey> like(SearchName name, Sharding sharding) {
-    List<String> words = longest(name, SOUGHT_WORDS);
+  public static List<NameIndexKey> keysToSearch(SearchName name, Sharding sharding) {
+    List<String> words = longest(name, MAX_SEARCHED_WORDS);
     List<NameIndexKey> anchors = new ArrayList<>();
     for (int part = 0; part < parts(sharding); part++) {
       for (String word : words) {
@@ -93,7 +93,7 @@ public record NameIndexKey(String text, int part) {
   }
 
   private static int parts(Sharding sharding) {
-    return (sharding.shards() - 1) / SHARDS_A_PART + 1;
+    return (sharding.shards() - 1) / SHARDS_PER_PART + 1;
   }
 
   /** As long as suits a word of {@code length} letters. */
@@ -104,9 +104,9 @@ public record NameIndexKey(String text, int part) {
   }
 
   private static void add(String text, int part, List<NameIndexKey> anchors) {
-    NameIndexKey anchor = new NameIndexKey(text, part);
-    if (!anchors.contains(anchor)) {
-      anchors.add(anchor);
+    NameIndexKey indexKey = new NameIndexKey(text, part);
+    if (!anchors.contains(indexKey)) {
+      anchors.add(indexKey);
     }
   }
 
@@ -125,13 +125,13 @@ public record NameIndexKey(String text, int part) {
 
   /** The key of a name in a place, by its {@link SearchName#key}. */
   public long key(int place, long name) {
-    return (Sharding.key(Hashes.of(Hashes.of(text), part)) & ~(PLACES | NAME))
+    return (Sharding.key(Hashes.of(Hashes.of(text), part)) & ~(PREFIX_MASK | NAME))
         | (long) place << NAME_BITS
         | (name & NAME);
   }
 
   /** The places of a name that is spelt in this order. */
-  int[] places(SearchName name) {
+  int[] prefixes(SearchName name) {
     if (name.majorWords().size() == 1) {
       return new int[] {byHead(name.initial())};
     }
@@ -146,8 +146,8 @@ public record NameIndexKey(String text, int part) {
   }
 
   /** The words of a query that are sought under this anchor. */
-  List<String> partners(SearchName name) {
-    List<String> words = new ArrayList<>(longest(name, SOUGHT_WORDS));
+  List<String> otherWords(SearchName name) {
+    List<String> words = new ArrayList<>(longest(name, MAX_SEARCHED_WORDS));
     words.remove(text);
     return isWord() ? words : List.of();
   }
@@ -155,7 +155,7 @@ public record NameIndexKey(String text, int part) {
   /** Where the names that are like this one lie, unless a partner begins with a typo. */
   Set<PrefixRange> rangesLike(SearchName name) {
     Set<PrefixRange> ranges = new LinkedHashSet<>();
-    List<String> partners = partners(name);
+    List<String> partners = otherWords(name);
     for (String partner : partners) {
       ranges.add(range(byHead(partner), LETTERS - 1, List.of(partner)));
       ranges.add(range(byHead(partner.substring(0, 1)), LETTERS, List.of()));

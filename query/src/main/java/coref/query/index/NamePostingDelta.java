@@ -11,18 +11,16 @@ import java.util.Arrays;
  *     them, but the sender cannot know which names are
  */
 record NamePostingDelta(long entity, int mentions, int[] codes) {
-  static NamePostingDelta of(long entity, ProfileDelta contribution) {
-    int[] codes = new int[contribution.terms().length];
+  static NamePostingDelta of(long entity, ProfileDelta delta) {
+    int[] codes = new int[delta.terms().length];
     int added = 0;
     for (int i = 0; i < codes.length; i++) {
-      if (contribution.count(i) > 0) {
-        codes[added++] = TermIndex.code(contribution.terms()[i]);
+      if (delta.count(i) > 0) {
+        codes[added++] = TermIndex.code(delta.terms()[i]);
       }
     }
     return new NamePostingDelta(
-        entity,
-        contribution.mentions(),
-        added == codes.length ? codes : Arrays.copyOf(codes, added));
+        entity, delta.mentions(), added == codes.length ? codes : Arrays.copyOf(codes, added));
   }
 
   void writeTo(ByteWriter out) {

@@ -45,10 +45,10 @@ public final class NamePostingList {
    *
    * @param indexed whether it was chosen by the terms of the mentions with this name alone
    */
-  public record PostingRange(List<NamePosting> namesakes, long next, boolean indexed) {}
+  public record PostingRange(List<NamePosting> postings, long next, boolean indexed) {}
 
   /** The tails of two names may share their keys, and are then told apart by {@code tag}. */
-  private record TailEntry(int tag, NamePosting namesake) {}
+  private record TailEntry(int tag, NamePosting posting) {}
 
   private final RowReader rows;
   private final long key;
@@ -123,7 +123,7 @@ public final class NamePostingList {
       startOfTail().stream()
           .sorted(NamePosting.MOST_MENTIONS_FIRST)
           .limit(HEAD_SIZE)
-          .forEach(namesake -> apply(shard, namesake.entity(), 0));
+          .forEach(posting -> apply(shard, posting.entity(), 0));
     }
     save(shard);
   }
@@ -172,15 +172,13 @@ public final class NamePostingList {
   }
 
   /** Returns the one for which there is no room, or null. Among equals the one in it stays. */
-  private NamePosting offerToHead(NamePosting namesake) {
+  private NamePosting offerToHead(NamePosting posting) {
     if (head.size() < HEAD_SIZE) {
-      head.add(namesake);
+      head.add(posting);
       return null;
     }
     NamePosting least = Collections.max(head, NamePosting.MOST_MENTIONS_FIRST);
-    return namesake.mentions() > least.mentions()
-        ? head.set(head.indexOf(least), namesake)
-        : namesake;
+    return posting.mentions() > least.mentions() ? head.set(head.indexOf(least), posting) : posting;
   }
 
   private NamePosting counted(long entity, long mentions) {
@@ -198,7 +196,7 @@ public final class NamePostingList {
       return;
     }
     ByteWriter row = new ByteWriter(32).varint(tailSize << 1 | (indexed ? 1 : 0));
-    head.forEach(namesake -> namesake.writeTo(row));
+    head.forEach(posting -> posting.writeTo(row));
     shard.put(HEADS, key, row.toBytes());
   }
 
@@ -220,7 +218,7 @@ public final class NamePostingList {
   private void addOwn(byte[] row, List<NamePosting> found) {
     for (TailEntry entry : decode(row)) {
       if (entry.tag == tag()) {
-        found.add(entry.namesake);
+        found.add(entry.posting);
       }
     }
   }
@@ -228,8 +226,8 @@ public final class NamePostingList {
   /** Returns its count, or 0 if it is not in the row. */
   private long takeOut(long entity, List<TailEntry> row) {
     for (int i = 0; i < row.size(); i++) {
-      if (row.get(i).tag == tag() && row.get(i).namesake.entity() == entity) {
-        return row.remove(i).namesake.mentions();
+      if (row.get(i).tag == tag() && row.get(i).posting.entity() == entity) {
+        return row.remove(i).posting.mentions();
       }
     }
     return 0;
@@ -261,7 +259,7 @@ public final class NamePostingList {
       entries.add(new TailEntry(tag(), added));
     }
     ByteWriter row = new ByteWriter(32);
-    entries.forEach(entry -> entry.namesake.writeTo(row.fixed(entry.tag, Short.BYTES)));
+    entries.forEach(entry -> entry.posting.writeTo(row.fixed(entry.tag, Short.BYTES)));
     if (entries.isEmpty()) {
       shard.delete(TAILS, tailKey(position(entity)));
     } else {

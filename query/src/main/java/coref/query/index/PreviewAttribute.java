@@ -19,7 +19,7 @@ record PreviewAttribute(int rank, String key, String value) {
   private static final int MAX_LENGTH = 120;
 
   /** The keys that tell people most, in that order. Rows hold positions in this list. */
-  private static final List<String> TELLING =
+  private static final List<String> PREFERRED_KEYS =
       List.of(
           "birth_date",
           "city",
@@ -33,13 +33,13 @@ record PreviewAttribute(int rank, String key, String value) {
           "address");
 
   private static final Map<String, Integer> RANKS =
-      TELLING.stream().collect(Collectors.toMap(key -> key, TELLING::indexOf));
+      PREFERRED_KEYS.stream().collect(Collectors.toMap(key -> key, PREFERRED_KEYS::indexOf));
 
   static final Comparator<PreviewAttribute> ORDER =
       (a, b) -> a.rank == b.rank ? a.key.compareTo(b.key) : a.rank - b.rank;
 
   PreviewAttribute(String key, String value) {
-    this(RANKS.getOrDefault(key, TELLING.size()), key, value);
+    this(RANKS.getOrDefault(key, PREFERRED_KEYS.size()), key, value);
   }
 
   /** The most telling of a mention's attributes, under their canonical keys. */
@@ -73,7 +73,7 @@ record PreviewAttribute(int rank, String key, String value) {
   }
 
   /** Joins the candidates if there is room, or in place of a rarer value of the same attribute. */
-  void compete(List<PreviewAttribute> candidates, LongUnaryOperator countOfTerm) {
+  void offer(List<PreviewAttribute> candidates, LongUnaryOperator countOfTerm) {
     for (int i = 0; i < candidates.size(); i++) {
       PreviewAttribute rival = candidates.get(i);
       if (rival.key.equals(key)) {
@@ -96,13 +96,13 @@ record PreviewAttribute(int rank, String key, String value) {
 
   static void write(List<PreviewAttribute> highlights, ByteWriter out) {
     out.varint(highlights.size());
-    for (PreviewAttribute highlight : highlights) {
-      int rank = highlight.rank();
+    for (PreviewAttribute previewAttribute : highlights) {
+      int rank = previewAttribute.rank();
       out.varint(rank);
-      if (rank == TELLING.size()) {
-        out.string(highlight.key);
+      if (rank == PREFERRED_KEYS.size()) {
+        out.string(previewAttribute.key);
       }
-      out.string(highlight.value);
+      out.string(previewAttribute.value);
     }
   }
 
@@ -112,7 +112,9 @@ record PreviewAttribute(int rank, String key, String value) {
       int rank = in.count();
       highlights.add(
           new PreviewAttribute(
-              rank, rank < TELLING.size() ? TELLING.get(rank) : in.string(), in.string()));
+              rank,
+              rank < PREFERRED_KEYS.size() ? PREFERRED_KEYS.get(rank) : in.string(),
+              in.string()));
     }
     return highlights;
   }

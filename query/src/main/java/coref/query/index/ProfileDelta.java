@@ -20,8 +20,8 @@ record ProfileDelta(
     int mentions,
     long[] terms,
     int[] counts,
-    List<PreviewAttribute> highlights) {
-  static ProfileDelta joining(Mention mention) {
+    List<PreviewAttribute> previewAttributes) {
+  static ProfileDelta adding(Mention mention) {
     return new ProfileDelta(
         NameSpelling.of(mention),
         1,
@@ -30,7 +30,7 @@ record ProfileDelta(
         PreviewAttribute.of(mention.attrs()));
   }
 
-  static ProfileDelta leaving(Mention mention) {
+  static ProfileDelta removing(Mention mention) {
     return new ProfileDelta(
         NameSpelling.of(mention), -1, AttributeTerms.indexed(mention.attrs()), null, List.of());
   }
@@ -48,7 +48,7 @@ record ProfileDelta(
     for (int i = 0; counts != null && i < counts.length; i++) {
       out.signed(counts[i]);
     }
-    PreviewAttribute.write(highlights, out);
+    PreviewAttribute.write(previewAttributes, out);
   }
 
   static ProfileDelta readFrom(ByteReader in) {
@@ -71,7 +71,7 @@ record ProfileDelta(
 
     private final MemoryBudget budget;
     private final Long2IntMap counts = new Long2IntLinkedOpenHashMap();
-    private final List<PreviewAttribute> highlights = new ArrayList<>();
+    private final List<PreviewAttribute> previewAttributes = new ArrayList<>();
     private int mentions;
 
     Accumulator(MemoryBudget budget) {
@@ -85,13 +85,15 @@ record ProfileDelta(
       for (int i = 0; i < more.terms.length; i++) {
         counts.mergeInt(more.terms[i], more.count(i), Integer::sum);
       }
-      more.highlights.forEach(highlight -> highlight.compete(highlights, counts::get));
+      more.previewAttributes.forEach(
+          previewAttribute -> previewAttribute.offer(previewAttributes, counts::get));
       budget.reserve((long) HEAP_BYTES_PER_TERM * (counts.size() - before));
     }
 
     ProfileDelta total(NameSpelling spelling) {
       long[] terms = counts.keySet().toLongArray();
-      return new ProfileDelta(spelling, mentions, terms, counts.values().toIntArray(), highlights);
+      return new ProfileDelta(
+          spelling, mentions, terms, counts.values().toIntArray(), previewAttributes);
     }
   }
 }

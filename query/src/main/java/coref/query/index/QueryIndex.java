@@ -35,7 +35,7 @@ public final class QueryIndex {
 
   /** Reads the mention as {@link #update} would, to find out whether that throws. */
   public static void read(Mention mention) {
-    var unused = SearchName.of(ProfileDelta.joining(mention).spelling().text());
+    var unused = SearchName.of(ProfileDelta.adding(mention).spelling().text());
   }
 
   /**

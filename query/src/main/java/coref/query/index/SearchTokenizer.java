@@ -20,7 +20,7 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class SearchTokenizer {
   private static final int END_OF_LATIN = 0x250;
   private static final int CACHED_WORDS = 1 << 15;
-  private static final int LONGEST_CACHED = 32;
+  private static final int MAX_CACHED = 32;
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
 
   /** Each letter or digit in lower case, and 0 for the other characters. */
@@ -110,18 +110,18 @@ public final class SearchTokenizer {
   private static String latin(String word) {
     boolean han = word.chars().allMatch(c -> UScript.getScript(c) == UScript.HAN);
     if (!han && word.chars().anyMatch(c -> c >= END_OF_LATIN)) {
-      return remembered(word);
+      return cached(word);
     }
     StringBuilder latin = new StringBuilder();
     for (int i = 0; i < word.length(); i++) {
       // Three characters are a surname and a given name, which pinyin writes as "Deng Xiaolan".
       latin.append(han && !(word.length() == 3 && i == 2) ? " " : "");
-      latin.append(word.charAt(i) < 128 ? word.charAt(i) : remembered(word.substring(i, i + 1)));
+      latin.append(word.charAt(i) < 128 ? word.charAt(i) : cached(word.substring(i, i + 1)));
     }
     return latin.toString();
   }
 
-  private static String remembered(String word) {
+  private static String cached(String word) {
     String latin = LATIN.get(word);
     if (latin == null) {
       latin = withoutAccents(word);
@@ -131,7 +131,7 @@ public final class SearchTokenizer {
       if (LATIN.size() >= CACHED_WORDS) {
         LATIN.clear();
       }
-      if (word.length() <= LONGEST_CACHED) {
+      if (word.length() <= MAX_CACHED) {
         LATIN.put(word, latin);
       }
     }

@@ -138,7 +138,7 @@ final class TermCounts {
   }
 
   private long keyOf(long term) {
-    return Sharding.beside(entity, Hashes.of(entity, term));
+    return Sharding.colocatedKey(entity, Hashes.of(entity, term));
   }
 
   private long overflowCount(long key) {

@@ -80,7 +80,7 @@ final class TermIndex {
   }
 
   private static long firstKey(long list, int code) {
-    return Sharding.beside(list, Hashes.of(list, code) << POSITION_BITS);
+    return Sharding.colocatedKey(list, Hashes.of(list, code) << POSITION_BITS);
   }
 
   /** Collects a task's entries, and writes them in order. */

@@ -10,28 +10,28 @@ import coref.inference.dataflow.Stage;
  */
 record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    updateProfiles(shard, mail);
-    TermIndex.EntryWriter terms = new TermIndex.EntryWriter(mail.budget());
-    mail.byKey(
-        EmitIndexDeltasStage.POSTINGS,
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    updateProfiles(shard, exchange);
+    TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
+    exchange.forEachKey(
+        EmitIndexDeltasStage.POSTING_DELTAS,
         NamePostingDelta::readFrom,
         (key, postings) -> new NamePostingList(shard, key).update(shard, postings, terms));
     terms.save(shard);
-    FuzzyNameIndex.receive(shard, mail);
+    FuzzyNameIndex.receive(shard, exchange);
   }
 
-  private void updateProfiles(Shard shard, Exchange mail) {
-    ChangeHistory history = new ChangeHistory(shard, mail, epoch);
-    mail.byKey(
-        EmitIndexDeltasStage.CONTRIBUTIONS,
+  private void updateProfiles(Shard shard, Exchange exchange) {
+    ChangeHistory history = new ChangeHistory(shard, exchange, epoch);
+    exchange.forEachKey(
+        EmitIndexDeltasStage.PROFILE_DELTAS,
         ProfileDelta::readFrom,
         (entity, contributions) -> {
           EntityProfile profile = new EntityProfile(shard, entity);
           long oldSize = profile.size();
           profile.update(shard, contributions);
           if (pass == PassPosition.ONLY) {
-            history.note(entity, oldSize, profile.size());
+            history.record(entity, oldSize, profile.size());
           } else if (pass != PassPosition.REBUILD) {
             MultiPassChanges.noteSize(shard, entity, oldSize);
           }

@@ -5,9 +5,9 @@ import java.util.List;
 
 /** A mention, the id of its entity, and what analysts' decisions add to its summary. */
 public record ResolvedMention(
-    Mention mention, String entity, List<Long> ties, boolean quarantined) {
+    Mention mention, String entity, List<Long> constraints, boolean quarantined) {
   /** What the model has seen of it. */
-  public Mention evidence() {
+  public Mention effectiveMention() {
     return quarantined ? Mention.placeholder(mention.type()) : mention;
   }
 }

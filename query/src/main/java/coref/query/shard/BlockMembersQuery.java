@@ -9,7 +9,7 @@ import coref.model.codec.ByteWriter;
 public record BlockMembersQuery(long key) implements ShardQuery<BlockMembers> {
   @Override
   public Kind kind() {
-    return Kind.HOLDERS_OF;
+    return Kind.BLOCK_MEMBERS;
   }
 
   @Override
@@ -23,8 +23,8 @@ public record BlockMembersQuery(long key) implements ShardQuery<BlockMembers> {
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
-    BlockMembers holders = BlockMembers.of(key, shard);
-    out.varint(holders.count()).longs(holders.listed());
+    BlockMembers block = BlockMembers.of(key, shard);
+    out.varint(block.count()).longs(block.listed());
   }
 
   @Override

@@ -14,7 +14,7 @@ public record ChangeHistoryQuery(long key) implements ShardQuery<ChangeHistoryQu
 
   @Override
   public Kind kind() {
-    return Kind.HISTORY_ROW;
+    return Kind.CHANGE_HISTORY;
   }
 
   @Override

@@ -18,7 +18,7 @@ public record ConflictsQuery(long key, int limit, int bytes)
 
   @Override
   public Kind kind() {
-    return Kind.CONFLICTS_FROM;
+    return Kind.CONFLICTS;
   }
 
   @Override

@@ -16,12 +16,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /** Up to {@code limit} of the verdicts that are wanted, among the next few thousand from a key. */
-public record DecisionsQuery(long key, DecisionFilter wanted, int limit)
+public record DecisionsQuery(long key, DecisionFilter filter, int limit)
     implements ShardQuery<DecisionsQuery.Answer> {
-  private static final int MOST_READ = 2048;
+  private static final int MAX_READ = 2048;
 
   /** {@code next} is the key at which to go on, or {@link EntityIds#NONE}. */
-  public record Answer(List<DecisionState> verdicts, long next) {}
+  public record Answer(List<DecisionState> states, long next) {}
 
   /**
    * Which verdicts.
@@ -31,10 +31,10 @@ public record DecisionsQuery(long key, DecisionFilter wanted, int limit)
    * @param slice one of the decision's mentions has to be in it
    */
   public record DecisionFilter(List<String> mentions, Status status, HandleRange slice) {
-    boolean includes(DecisionState verdict) {
-      List<String> both = verdict.decision().mentions();
-      return verdict.wasMade()
-          && (status == null || status == verdict.status())
+    boolean includes(DecisionState state) {
+      List<String> both = state.decision().mentions();
+      return state.wasMade()
+          && (status == null || status == state.status())
           && both.containsAll(mentions)
           && both.stream().map(ShardLookup::keyOf).anyMatch(slice::contains);
     }
@@ -42,15 +42,15 @@ public record DecisionsQuery(long key, DecisionFilter wanted, int limit)
 
   @Override
   public Kind kind() {
-    return Kind.VERDICTS_FROM;
+    return Kind.DECISIONS;
   }
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(key).varint(limit).varint(wanted.mentions.size());
-    wanted.mentions.forEach(out::string);
-    out.string(wanted.status == null ? "" : wanted.status.name());
-    out.fixed64(wanted.slice.first()).fixed64(wanted.slice.last());
+    out.fixed64(key).varint(limit).varint(filter.mentions.size());
+    filter.mentions.forEach(out::string);
+    out.string(filter.status == null ? "" : filter.status.name());
+    out.fixed64(filter.slice.first()).fixed64(filter.slice.last());
   }
 
   static DecisionsQuery readFrom(ByteReader in) {
@@ -68,15 +68,15 @@ public record DecisionsQuery(long key, DecisionFilter wanted, int limit)
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
-    DecisionStore docket = new DecisionStore(shard.rows());
-    long[] keys = candidates(docket);
+    DecisionStore store = new DecisionStore(shard.rows());
+    long[] keys = candidates(store);
     int end = out.size() + ResultPage.BYTES;
     int read = 0;
     for (int listed = 0;
-        read < Math.min(keys.length, MOST_READ) && listed < limit && out.size() < end; ) {
-      DecisionState verdict = docket.verdict(keys[read++]);
-      if (wanted.includes(verdict)) {
-        out.varint(1).bytes(verdict.toRow());
+        read < Math.min(keys.length, MAX_READ) && listed < limit && out.size() < end; ) {
+      DecisionState state = store.state(keys[read++]);
+      if (filter.includes(state)) {
+        out.varint(1).bytes(state.toRow());
         listed++;
       }
     }
@@ -84,23 +84,23 @@ public record DecisionsQuery(long key, DecisionFilter wanted, int limit)
   }
 
   /** The keys to look at, from the narrowest list that there is. */
-  private long[] candidates(DecisionStore docket) {
-    if (!wanted.mentions.isEmpty()) {
-      long[] last = docket.keysOn(wanted.mentions.get(wanted.mentions.size() - 1));
-      return Arrays.stream(docket.keysOn(wanted.mentions.get(0)))
+  private long[] candidates(DecisionStore store) {
+    if (!filter.mentions.isEmpty()) {
+      long[] last = store.keysOn(filter.mentions.get(filter.mentions.size() - 1));
+      return Arrays.stream(store.keysOn(filter.mentions.get(0)))
           .filter(found -> found >= key && Arrays.binarySearch(last, found) >= 0)
           .toArray();
     }
     LongArrayList keys = new LongArrayList();
     Table table =
-        wanted.status == Status.CONTRADICTED ? DecisionStore.CONTRADICTED : DecisionStore.VERDICTS;
-    docket
+        filter.status == Status.CONTRADICTED ? DecisionStore.CONTRADICTED : DecisionStore.STATES;
+    store
         .rows()
         .scan(
             table,
             key,
-            DecisionStore.END,
-            (found, row) -> keys.add(found) && keys.size() <= MOST_READ);
+            DecisionStore.LAST_KEY,
+            (found, row) -> keys.add(found) && keys.size() <= MAX_READ);
     return keys.toLongArray();
   }
 

@@ -10,16 +10,16 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** The largest entities of a name or, with terms, a stretch of those that may have them all. */
-public record EntitiesByNameQuery(long key, long from, long[] terms, int most)
+public record EntitiesByNameQuery(long key, long from, long[] terms, int limit)
     implements ShardQuery<PostingRange> {
   @Override
   public Kind kind() {
-    return Kind.ENTITIES_NAMED;
+    return Kind.ENTITIES_BY_NAME;
   }
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.fixed64(key).varint(from).longs(terms).varint(most);
+    out.fixed64(key).varint(from).longs(terms).varint(limit);
   }
 
   static EntitiesByNameQuery readFrom(ByteReader in) {
@@ -29,13 +29,13 @@ public record EntitiesByNameQuery(long key, long from, long[] terms, int most)
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
     NamePostingList list = new NamePostingList(shard.rows(), key);
-    PostingRange stretch =
+    PostingRange range =
         terms.length == 0
-            ? new PostingRange(list.largest(most), NamePostingList.END, false)
-            : list.candidates(from, terms, most);
-    out.varint(stretch.namesakes().size());
-    stretch.namesakes().forEach(namesake -> namesake.writeTo(out));
-    out.varint(stretch.next()).varint(stretch.indexed() ? 1 : 0);
+            ? new PostingRange(list.largest(limit), NamePostingList.END, false)
+            : list.candidates(from, terms, limit);
+    out.varint(range.postings().size());
+    range.postings().forEach(posting -> posting.writeTo(out));
+    out.varint(range.next()).varint(range.indexed() ? 1 : 0);
   }
 
   @Override

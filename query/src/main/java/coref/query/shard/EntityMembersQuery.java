@@ -20,7 +20,7 @@ public record EntityMembersQuery(long key, long from, int limit)
 
   @Override
   public Kind kind() {
-    return Kind.MEMBERS_OF;
+    return Kind.ENTITY_MEMBERS;
   }
 
   @Override
@@ -39,7 +39,7 @@ public record EntityMembersQuery(long key, long from, int limit)
       out.varint(0).fixed64(shard.successor(key));
       return;
     }
-    new EntityProfile(shard.rows(), key).describe().writeTo(out.varint(1));
+    new EntityProfile(shard.rows(), key).preview().writeTo(out.varint(1));
     out.raw(slice, 0, slice.length);
   }
 

@@ -12,7 +12,7 @@ public record EntityPreviewQuery(long key, long[] terms)
     implements ShardQuery<Optional<EntityPreview>> {
   @Override
   public Kind kind() {
-    return Kind.DESCRIPTION_OF;
+    return Kind.ENTITY_PREVIEW;
   }
 
   @Override
@@ -28,7 +28,7 @@ public record EntityPreviewQuery(long key, long[] terms)
   public void answer(ShardLookup shard, ByteWriter out) {
     EntityProfile profile = new EntityProfile(shard.rows(), key);
     if (profile.hasAll(terms)) {
-      profile.describe().writeTo(out.varint(1));
+      profile.preview().writeTo(out.varint(1));
     } else {
       out.varint(0);
     }

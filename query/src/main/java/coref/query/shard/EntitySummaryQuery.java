@@ -16,7 +16,7 @@ public record EntitySummaryQuery(long key, int allowed)
 
   @Override
   public Kind kind() {
-    return Kind.SUM_OF;
+    return Kind.ENTITY_SUMMARY;
   }
 
   @Override
@@ -34,7 +34,7 @@ public record EntitySummaryQuery(long key, int allowed)
         shard.rows().parse(shard.tables().entities(), key, row -> StoredEntity.head(row, allowed));
     out.varint(head == null ? 0 : 1);
     if (head != null) {
-      new EntityProfile(shard.rows(), key).describe().writeTo(out);
+      new EntityProfile(shard.rows(), key).preview().writeTo(out);
       out.bytes(head);
     }
   }

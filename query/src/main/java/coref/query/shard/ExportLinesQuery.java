@@ -24,7 +24,7 @@ public record ExportLinesQuery(HandleRange slice, long shardEnd, ExportFile file
 
   @Override
   public Kind kind() {
-    return Kind.LINES_OF;
+    return Kind.EXPORT_LINES;
   }
 
   @Override

@@ -9,7 +9,7 @@ import java.util.Arrays;
 public record MemberPageQuery(long key, int from, int to) implements ShardQuery<long[]> {
   @Override
   public Kind kind() {
-    return Kind.HANDLES_ON;
+    return Kind.MEMBER_PAGE;
   }
 
   @Override

@@ -14,7 +14,7 @@ public record MentionByHandleQuery(long key, int allowed)
 
   @Override
   public Kind kind() {
-    return Kind.MENTION_AT;
+    return Kind.MENTION_BY_HANDLE;
   }
 
   @Override

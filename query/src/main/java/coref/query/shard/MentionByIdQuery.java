@@ -40,7 +40,7 @@ public record MentionByIdQuery(String id) implements ShardQuery<Optional<Resolve
     out.fixed64(assignment == null ? EntityIds.NONE : assignment.entity());
     if (assignment != null) {
       out.bytes(shard.rows().get(InferenceTables.MENTIONS, handle));
-      out.longs(MentionConstraints.now(shard.rows(), handle))
+      out.longs(MentionConstraints.current(shard.rows(), handle))
           .varint(shard.isQuarantined(handle) ? 1 : 0);
     }
   }

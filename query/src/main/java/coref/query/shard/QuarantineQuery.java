@@ -20,7 +20,7 @@ public record QuarantineQuery(long key, int limit) implements ShardQuery<Quarant
 
   @Override
   public Kind kind() {
-    return Kind.QUARANTINED_FROM;
+    return Kind.QUARANTINE;
   }
 
   @Override

@@ -10,15 +10,15 @@ import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
 /** Puts questions to the shards of one epoch. */
-public record ShardClient(long epoch, Sharding sharding, ShardTransport shards) {
-  public <A> CompletableFuture<A> ask(ShardQuery<A> question) {
-    return askAll(List.of(question)).thenApply(answers -> answers.get(0));
+public record ShardClient(long epoch, Sharding sharding, ShardTransport transport) {
+  public <A> CompletableFuture<A> query(ShardQuery<A> question) {
+    return queryAll(List.of(question)).thenApply(answers -> answers.get(0));
   }
 
   /** One request to each shard concerned, all at once. The answers are in the questions' order. */
   @SuppressWarnings("EnumOrdinal")
   public // Requests are never stored.
-  <A> CompletableFuture<List<A>> askAll(List<? extends ShardQuery<A>> questions) {
+  <A> CompletableFuture<List<A>> queryAll(List<? extends ShardQuery<A>> questions) {
     Int2ObjectMap<ByteWriter> requests = new Int2ObjectLinkedOpenHashMap<>();
     for (ShardQuery<A> question : questions) {
       ByteWriter out = requests.computeIfAbsent(shardOf(question), shard -> new ByteWriter());
@@ -28,7 +28,7 @@ public record ShardClient(long epoch, Sharding sharding, ShardTransport shards) 
     for (Int2ObjectMap.Entry<ByteWriter> request : requests.int2ObjectEntrySet()) {
       int shard = request.getIntKey();
       byte[] bytes = request.getValue().toBytes();
-      replies.put(shard, shards.ask(epoch, shard, bytes).thenApply(ByteReader::new));
+      replies.put(shard, transport.send(epoch, shard, bytes).thenApply(ByteReader::new));
     }
     return CompletableFuture.allOf(replies.values().toArray(CompletableFuture[]::new))
         .thenApply(

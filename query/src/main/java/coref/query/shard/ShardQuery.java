@@ -15,19 +15,19 @@ interface ShardQuery<A> {
   /** The kinds, in the order of their numbers on the wire. */
   enum Kind {
     MENTION_BY_ID(MentionByIdQuery::readFrom),
-    MENTION_AT(MentionByHandleQuery::readFrom),
-    MEMBERS_OF(EntityMembersQuery::readFrom),
-    HANDLES_ON(MemberPageQuery::readFrom),
-    ENTITIES_NAMED(EntitiesByNameQuery::readFrom),
-    NAMES_LIKE(SimilarNamesQuery::readFrom),
-    DESCRIPTION_OF(EntityPreviewQuery::readFrom),
-    CONFLICTS_FROM(ConflictsQuery::readFrom),
-    LINES_OF(ExportLinesQuery::readFrom),
-    VERDICTS_FROM(DecisionsQuery::readFrom),
-    HISTORY_ROW(ChangeHistoryQuery::readFrom),
-    HOLDERS_OF(BlockMembersQuery::readFrom),
-    SUM_OF(EntitySummaryQuery::readFrom),
-    QUARANTINED_FROM(QuarantineQuery::readFrom);
+    MENTION_BY_HANDLE(MentionByHandleQuery::readFrom),
+    ENTITY_MEMBERS(EntityMembersQuery::readFrom),
+    MEMBER_PAGE(MemberPageQuery::readFrom),
+    ENTITIES_BY_NAME(EntitiesByNameQuery::readFrom),
+    SIMILAR_NAMES(SimilarNamesQuery::readFrom),
+    ENTITY_PREVIEW(EntityPreviewQuery::readFrom),
+    CONFLICTS(ConflictsQuery::readFrom),
+    EXPORT_LINES(ExportLinesQuery::readFrom),
+    DECISIONS(DecisionsQuery::readFrom),
+    CHANGE_HISTORY(ChangeHistoryQuery::readFrom),
+    BLOCK_MEMBERS(BlockMembersQuery::readFrom),
+    ENTITY_SUMMARY(EntitySummaryQuery::readFrom),
+    QUARANTINE(QuarantineQuery::readFrom);
 
     @SuppressWarnings("ImmutableEnumChecker")
     final Function<ByteReader, ShardQuery<?>> reader;

@@ -8,5 +8,5 @@ import java.util.concurrent.CompletableFuture;
  */
 public interface ShardTransport {
   /** A request changes nothing and has one reply in an epoch, so it may be sent more than once. */
-  CompletableFuture<byte[]> ask(long epoch, int shard, byte[] request);
+  CompletableFuture<byte[]> send(long epoch, int shard, byte[] request);
 }

@@ -15,7 +15,7 @@ import java.util.List;
 import java.util.Set;
 
 /** The best of the names under one anchor that are like a name. */
-public record SimilarNamesQuery(NameIndexKey anchor, SearchName name, Set<Mention.Type> types)
+public record SimilarNamesQuery(NameIndexKey indexKey, SearchName name, Set<Mention.Type> types)
     implements ShardQuery<List<SimilarNamesQuery.NameMatch>> {
   public static final int MAX_NAMES = 128;
 
@@ -30,37 +30,37 @@ public record SimilarNamesQuery(NameIndexKey anchor, SearchName name, Set<Mentio
 
   @Override
   public Kind kind() {
-    return Kind.NAMES_LIKE;
+    return Kind.SIMILAR_NAMES;
   }
 
   @Override
   public long key() {
-    return anchor.key(0, 0);
+    return indexKey.key(0, 0);
   }
 
   @Override
   public void writeTo(ByteWriter out) {
-    out.string(anchor.text())
-        .varint(anchor.part())
+    out.string(indexKey.text())
+        .varint(indexKey.part())
         .string(String.join(" ", name.words()))
         .varint(types.size());
     types.forEach(type -> out.varint(TypeBit.of(type)));
   }
 
   static SimilarNamesQuery readFrom(ByteReader in) {
-    NameIndexKey anchor = new NameIndexKey(in.string(), in.count());
+    NameIndexKey indexKey = new NameIndexKey(in.string(), in.count());
     SearchName name = new SearchName(List.of(in.string().split(" ", -1)));
     Set<Mention.Type> types = EnumSet.noneOf(Mention.Type.class);
     for (int left = in.count(); left > 0; left--) {
       types.add(TypeBit.in(in.count()));
     }
-    return new SimilarNamesQuery(anchor, name, types);
+    return new SimilarNamesQuery(indexKey, name, types);
   }
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
     List<NameMatch> best =
-        FuzzyNameIndex.like(shard.rows(), anchor, name, types).long2IntEntrySet().stream()
+        FuzzyNameIndex.findSimilar(shard.rows(), indexKey, name, types).long2IntEntrySet().stream()
             .map(found -> new NameMatch(found.getLongKey(), found.getIntValue()))
             .sorted(NameMatch.BEST_FIRST)
             .limit(MAX_NAMES)

@@ -14,22 +14,22 @@ import org.junit.jupiter.api.Test;
 class EmitIndexDeltasStageTest {
   @Test
   void aGiantsHomeHearsOfItsDistinctValuesAndNotOfEachMention() {
-    Exchange mail = new Exchange(0, new Sharding(1), List.of());
-    EmitIndexDeltasStage.DeltaCombiner outbox =
-        new EmitIndexDeltasStage.DeltaCombiner(mail, new Sharding(1));
+    Exchange exchange = new Exchange(0, new Sharding(1), List.of());
+    EmitIndexDeltasStage.DeltaCombiner combiner =
+        new EmitIndexDeltasStage.DeltaCombiner(exchange, new Sharding(1));
     for (int i = 0; i < 100_000; i++) {
       Map<String, String> attrs = Map.of("city", "City " + i % 50);
       Mention mention = new Mention("m" + i, null, Mention.Type.COMPANY, "Acme", attrs, null);
-      outbox.add(7, ProfileDelta.joining(mention), true);
+      combiner.add(7, ProfileDelta.adding(mention), true);
     }
-    outbox.close();
-    List<Packet> sent = mail.close();
+    combiner.close();
+    List<Packet> sent = exchange.close();
 
     assertThat(sent.stream().mapToInt(packet -> packet.bytes().length).sum()).isLessThan(2000);
     List<ProfileDelta> received = new ArrayList<>();
     new Exchange(0, new Sharding(1), sent)
-        .byKey(
-            EmitIndexDeltasStage.CONTRIBUTIONS,
+        .forEachKey(
+            EmitIndexDeltasStage.PROFILE_DELTAS,
             ProfileDelta::readFrom,
             (entity, all) -> received.addAll(all));
     long city = AttributeTerms.of("city", "City 3");

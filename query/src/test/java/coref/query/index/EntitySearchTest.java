@@ -428,7 +428,7 @@ class EntitySearchTest {
 
   @Test
   void aLargeClusterSpreadsTheNamesThatShareAWord() {
-    try (ScriptedCorpus large = new ScriptedCorpus(4 * NameIndexKey.SHARDS_A_PART)) {
+    try (ScriptedCorpus large = new ScriptedCorpus(4 * NameIndexKey.SHARDS_PER_PART)) {
       for (int i = 0; i < 800; i++) {
         String name = "Acme" + i / 16 * 111 + " Services";
         large.put(new Mention("m" + i, null, COMPANY, name, Map.of("n", "" + i), null), entity(i));

@@ -47,14 +47,14 @@ class QueryIndexTest {
     long seed = System.nanoTime();
     System.out.println("seed " + seed);
     Random random = new Random(seed);
-    EpochResolver distributor =
+    EpochResolver resolver =
         new EpochResolver(new InMemoryModelStore(), InferenceSettings.STANDARD, null);
     ResolutionState resolution = ResolutionState.EMPTY;
     try (InMemoryWorkers workers = new InMemoryWorkers(SHARDS, 2)) {
       for (int epoch = 1; epoch <= 8 || !resolution.settled(); epoch++) {
-        MentionInput source = epoch <= 8 ? batch(random, epoch) : (part, parts, consumer) -> {};
+        MentionInput input = epoch <= 8 ? batch(random, epoch) : (part, parts, consumer) -> {};
         FusingWorkers pipeline = new FusingWorkers(workers);
-        resolution = distributor.advance(pipeline, resolution, source, epoch == 5).resolution();
+        resolution = resolver.runEpoch(pipeline, resolution, input, epoch == 5).resolution();
         QueryIndex.update(pipeline, resolution, epoch, PassPosition.ONLY);
         pipeline.flush();
         workers.endEpoch();

@@ -38,16 +38,16 @@ import java.util.function.LongSupplier;
  */
 public final class CorefClient {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final Duration CONNECT = Duration.ofSeconds(3);
-  private static final Duration SILENCE = Duration.ofSeconds(20);
+  private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
   /** A feed that is ahead of the epochs sends its bodies again and again, so it slows down. */
-  private static final int REFUSALS_A_STEP = 3;
+  private static final int REFUSALS_PER_BACKOFF_STEP = 3;
 
-  private static final int MOST_STEPS = 4;
+  private static final int MAX_BACKOFF_STEPS = 4;
 
   /** A URL that has never answered is more likely wrong than down. */
-  private static final Duration FIRST_CONTACT = Duration.ofSeconds(10);
+  private static final Duration FIRST_CONNECT_TIMEOUT = Duration.ofSeconds(10);
 
   /** Who acknowledged a request: the URL, and which run of the gateway behind it. */
   public record AcknowledgingGateway(URI url, String gateway) {}
@@ -61,25 +61,25 @@ public final class CorefClient {
   private final HttpClient http;
   private final GatewayBalancer gateways;
   private final String token;
-  private final Duration patience;
+  private final Duration retryTimeout;
   private volatile boolean reached;
 
-  public CorefClient(List<URI> urls, String token, Duration patience) {
+  public CorefClient(List<URI> urls, String token, Duration timeout) {
     this(
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
-            .connectTimeout(CONNECT)
+            .connectTimeout(CONNECT_TIMEOUT)
             .build(),
         urls,
         token,
-        patience);
+        timeout);
   }
 
-  private CorefClient(HttpClient http, List<URI> urls, String token, Duration patience) {
+  private CorefClient(HttpClient http, List<URI> urls, String token, Duration timeout) {
     this.http = http;
     this.gateways = new GatewayBalancer(urls.stream().map(CorefClient::checked).toList());
     this.token = token;
-    this.patience = patience;
+    this.retryTimeout = timeout;
   }
 
   private static URI checked(URI url) {
@@ -91,7 +91,7 @@ public final class CorefClient {
   }
 
   /** A client that asks this gateway alone, and does not wait for it. */
-  CorefClient onlyAt(URI url) {
+  CorefClient pinnedTo(URI url) {
     return new CorefClient(http, List.of(url), token, Duration.ZERO);
   }
 
@@ -184,7 +184,7 @@ public final class CorefClient {
         }
         failures = 0;
         pause = 1000 * response.headers().firstValueAsLong("Retry-After").orElse(1);
-        pause *= Math.min(1 + refusals++ / REFUSALS_A_STEP, MOST_STEPS);
+        pause *= Math.min(1 + refusals++ / REFUSALS_PER_BACKOFF_STEP, MAX_BACKOFF_STEPS);
       } catch (IOException e) {
         failingSince = failures++ == 0 ? System.nanoTime() : failingSince;
         if (isFinal(e) || hasWaitedEnough(Duration.ofNanos(System.nanoTime() - failingSince))) {
@@ -206,7 +206,8 @@ public final class CorefClient {
   }
 
   private boolean hasWaitedEnough(Duration waited) {
-    return waited.compareTo(patience) >= 0 || (!reached && waited.compareTo(FIRST_CONTACT) >= 0);
+    return waited.compareTo(retryTimeout) >= 0
+        || (!reached && waited.compareTo(FIRST_CONNECT_TIMEOUT) >= 0);
   }
 
   /** Returns a success or a 429. */
@@ -219,7 +220,7 @@ public final class CorefClient {
     try {
       response = await(exchange, receiver.progress);
     } catch (TimeoutException e) {
-      throw new IOException(gateway + " was silent for " + SILENCE.toSeconds() + " s.", e);
+      throw new IOException(gateway + " was silent for " + READ_TIMEOUT.toSeconds() + " s.", e);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof ConnectException
           ? new IOException(gateway + " cannot be reached; check the URL, and that it runs.", e)
@@ -239,7 +240,7 @@ public final class CorefClient {
     while (true) {
       long before = progress.getAsLong();
       try {
-        return exchange.get(SILENCE.toMillis(), MILLISECONDS);
+        return exchange.get(READ_TIMEOUT.toMillis(), MILLISECONDS);
       } catch (TimeoutException e) {
         if (progress.getAsLong() == before) {
           throw e;

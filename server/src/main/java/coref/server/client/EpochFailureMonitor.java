@@ -6,7 +6,7 @@ import java.time.Duration;
 
 /** Asks now and then whether epochs are failing, for a client that waits for one. */
 public final class EpochFailureMonitor {
-  private static final Duration POLL = Duration.ofSeconds(1);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   private final CorefClient client;
   private final Duration timeout;
@@ -41,7 +41,7 @@ public final class EpochFailureMonitor {
   /** Throws once the timeout has passed. */
   void check() throws IOException, InterruptedException {
     long now = System.nanoTime();
-    if (now - askedAt < POLL.toNanos()) {
+    if (now - askedAt < POLL_INTERVAL.toNanos()) {
       return;
     }
     askedAt = now;

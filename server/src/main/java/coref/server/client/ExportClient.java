@@ -33,9 +33,9 @@ public final class ExportClient {
               .collect(joining("|", "(snapshot\\.json|model|", ")(\\.partial)?")));
 
   /** A stream that breaks is fetched again, so none should be long. */
-  private static final long MENTIONS_A_FILE = 250_000;
+  private static final long MENTIONS_PER_FILE = 250_000;
 
-  private static final int STREAMS = 4;
+  private static final int MAX_CONCURRENT_STREAMS = 4;
 
   private final CorefClient client;
   private final Path folder;
@@ -59,7 +59,7 @@ public final class ExportClient {
     try {
       download(snapshot, part, parts);
       replaceEarlier();
-      new ExportFolder(folder).seal(snapshot.toString().getBytes(UTF_8), part, parts);
+      new ExportFolder(folder).complete(snapshot.toString().getBytes(UTF_8), part, parts);
     } finally {
       deleteAll(files(true));
     }
@@ -80,9 +80,9 @@ public final class ExportClient {
   private void download(JsonNode snapshot, int part, int parts)
       throws IOException, InterruptedException {
     String path = "/v1/snapshots/" + snapshot.path("epoch").asLong();
-    long wanted = 1 + snapshot.path("mentions").asLong() / parts / MENTIONS_A_FILE;
+    long wanted = 1 + snapshot.path("mentions").asLong() / parts / MENTIONS_PER_FILE;
     int pieces = (int) Math.min(wanted, Sharding.BUCKETS / parts);
-    try (ParallelTasks streams = new ParallelTasks(STREAMS)) {
+    try (ParallelTasks streams = new ParallelTasks(MAX_CONCURRENT_STREAMS)) {
       streams.start(() -> client.download(path + "/model", partial("model")));
       streams.start(() -> download(path, ExportFile.DECISIONS, part, parts));
       for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {

@@ -14,10 +14,10 @@ import java.util.Map;
  * holds up few, and not to one that has just failed.
  */
 final class GatewayBalancer {
-  private static final Duration SHUNNED = Duration.ofSeconds(10);
+  private static final Duration FAILURE_BACKOFF = Duration.ofSeconds(10);
 
   private final List<URI> leastRecentFirst;
-  private final Map<URI, Integer> underWay = new HashMap<>();
+  private final Map<URI, Integer> inFlight = new HashMap<>();
   private final Map<URI, Long> failedAt = new HashMap<>();
 
   GatewayBalancer(List<URI> urls) {
@@ -26,14 +26,14 @@ final class GatewayBalancer {
 
   synchronized URI choose() {
     long now = System.nanoTime();
-    failedAt.values().removeIf(failed -> now - failed > SHUNNED.toNanos());
+    failedAt.values().removeIf(failed -> now - failed > FAILURE_BACKOFF.toNanos());
     Comparator<URI> healthyFirst = Comparator.comparing(failedAt::containsKey);
     URI chosen =
         Collections.min(
-            leastRecentFirst, healthyFirst.thenComparing(url -> underWay.getOrDefault(url, 0)));
+            leastRecentFirst, healthyFirst.thenComparing(url -> inFlight.getOrDefault(url, 0)));
     leastRecentFirst.remove(chosen);
     leastRecentFirst.add(chosen);
-    underWay.merge(chosen, 1, Integer::sum);
+    inFlight.merge(chosen, 1, Integer::sum);
     return chosen;
   }
 
@@ -42,6 +42,6 @@ final class GatewayBalancer {
   }
 
   synchronized void done(URI gateway) {
-    underWay.merge(gateway, -1, Integer::sum);
+    inFlight.merge(gateway, -1, Integer::sum);
   }
 }

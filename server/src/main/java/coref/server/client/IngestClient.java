@@ -17,10 +17,10 @@ import java.util.function.Function;
 
 /** Sends files of mentions, and can then wait until a settled snapshot holds them. */
 public final class IngestClient {
-  private static final Duration POLL = Duration.ofMillis(100);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
   /** How long a settled system may stand still before it is asked for another epoch. */
-  private static final Duration STANDSTILL = Duration.ofMinutes(2);
+  private static final Duration STALL_TIMEOUT = Duration.ofMinutes(2);
 
   /** Reads a file as lines of NDJSON. */
   public interface LineFormat {
@@ -60,7 +60,7 @@ public final class IngestClient {
     requireReadable(files);
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
     List<Path> repeatable = files.stream().filter(Files::isRegularFile).toList();
-    forEachPortion(repeatable, format, threads, portion -> portion::check);
+    forEachBatch(repeatable, format, threads, batch -> batch::check);
   }
 
   /** Returns once every mention of these files of NDJSON is acknowledged. */
@@ -70,7 +70,7 @@ public final class IngestClient {
 
   public void send(List<Path> files, LineFormat format) throws IOException, InterruptedException {
     requireReadable(files);
-    forEachPortion(files, format, parallel, portion -> () -> send(portion));
+    forEachBatch(files, format, parallel, batch -> () -> send(batch));
   }
 
   /** How many mentions have been acknowledged so far. Any thread may ask. */
@@ -104,7 +104,7 @@ public final class IngestClient {
     }
   }
 
-  private static void forEachPortion(
+  private static void forEachBatch(
       List<Path> files,
       LineFormat format,
       int threads,
@@ -130,18 +130,18 @@ public final class IngestClient {
     }
   }
 
-  private void send(IngestBatch portion) throws IOException, InterruptedException {
+  private void send(IngestBatch batch) throws IOException, InterruptedException {
     try {
-      acknowledgers.add(client.ingest(portion.body()));
+      acknowledgers.add(client.ingest(batch.body()));
     } catch (ErrorResponseException e) {
       JsonNode error = e.problem().path("errors").path(0);
       if (error.isMissingNode()) {
         throw e;
       }
-      throw portion.badLine(error.path("line").asInt() - 1, error.path("detail").asText());
+      throw batch.badLine(error.path("line").asInt() - 1, error.path("detail").asText());
     }
-    repeat = portion.lines().get(0);
-    acknowledged.addAndGet(portion.lines().size());
+    repeat = batch.lines().get(0);
+    acknowledged.addAndGet(batch.lines().size());
   }
 
   /**
@@ -172,14 +172,14 @@ public final class IngestClient {
         if (coverage == Coverage.HELD) {
           return snapshot;
         }
-        boolean still = System.nanoTime() - seenAt > STANDSTILL.toNanos();
+        boolean still = System.nanoTime() - seenAt > STALL_TIMEOUT.toNanos();
         if (prompted != epoch && (coverage == Coverage.UNKNOWN || still)) {
           client.ingest(repeat);
           prompted = epoch;
         }
       }
       failures.check();
-      Thread.sleep(POLL.toMillis());
+      Thread.sleep(POLL_INTERVAL.toMillis());
       snapshot = client.latest();
       seenAt = epoch(snapshot) == epoch ? seenAt : System.nanoTime();
     }
@@ -189,7 +189,7 @@ public final class IngestClient {
     for (AcknowledgingGateway acknowledger : acknowledgers) {
       JsonNode backlog;
       try {
-        backlog = client.onlyAt(acknowledger.url()).get("/v1/backlog");
+        backlog = client.pinnedTo(acknowledger.url()).get("/v1/backlog");
       } catch (IOException gone) {
         return Coverage.UNKNOWN;
       }

@@ -14,20 +14,20 @@ public final class ParallelTasks implements AutoCloseable {
     void run() throws IOException, InterruptedException;
   }
 
-  private final int most;
+  private final int maxRunning;
   private final ExecutorService threads;
   private final CompletionService<Void> finished;
   private int running;
 
-  public ParallelTasks(int most) {
-    this.most = most;
-    threads = Executors.newFixedThreadPool(most);
+  public ParallelTasks(int maxRunning) {
+    this.maxRunning = maxRunning;
+    threads = Executors.newFixedThreadPool(maxRunning);
     finished = new ExecutorCompletionService<>(threads);
   }
 
   /** Waits until there is room. */
   public void start(Task task) throws IOException, InterruptedException {
-    if (running == most) {
+    if (running == maxRunning) {
       awaitOne();
     }
     running++;

@@ -29,7 +29,7 @@ import java.util.function.Consumer;
 public final class RestoreClient {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final String PATH = "/v1/restore";
-  private static final int UPLOADS = 4;
+  private static final int MAX_CONCURRENT_UPLOADS = 4;
   private static final long POLL_MILLIS = 500;
   private static final Duration FAILING_TIMEOUT = Duration.ofMinutes(10);
 
@@ -130,7 +130,7 @@ public final class RestoreClient {
   private boolean send(ExportFolder slice, long above) throws IOException, InterruptedException {
     ExportFolder.Header header = slice.header();
     List<StagedChunk> chunks = Collections.synchronizedList(new ArrayList<>());
-    try (ParallelTasks uploads = new ParallelTasks(UPLOADS)) {
+    try (ParallelTasks uploads = new ParallelTasks(MAX_CONCURRENT_UPLOADS)) {
       Uploader uploader = (kind, body) -> uploads.start(() -> chunks.add(upload(kind, body)));
       if (header.part() == 0 && header.claim().model() != null) {
         uploader.upload(StagedChunk.MODEL, Files.readAllBytes(slice.folder().resolve("model")));

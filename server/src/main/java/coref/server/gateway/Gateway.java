@@ -53,7 +53,7 @@ public final class Gateway implements AutoCloseable {
   private final IngestEndpoint ingest;
   private final QueryEndpoints queries;
   private final DecisionEndpoints decisions;
-  private final ScoringExecutor scorers;
+  private final ScoringExecutor scoringExecutor;
   private final RestoreEndpoints restores;
   private final List<Route> routes;
   private final GatewayLimits limits;
@@ -68,10 +68,10 @@ public final class Gateway implements AutoCloseable {
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new QueryEndpoints(deployment, epochs, metrics);
     decisions = new DecisionEndpoints(deployment, epochs, uploads, ingest, queries);
-    scorers = new ScoringExecutor(deployment.storage().blobs(), queries);
-    ExplanationEndpoint explanations = new ExplanationEndpoint(epochs, queries, scorers);
+    scoringExecutor = new ScoringExecutor(deployment.storage().blobs(), queries);
+    ExplanationEndpoint explanations = new ExplanationEndpoint(epochs, queries, scoringExecutor);
     ReconciliationEndpoint reconciliation =
-        new ReconciliationEndpoint(epochs, uploads, queries, scorers);
+        new ReconciliationEndpoint(epochs, uploads, queries, scoringExecutor);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(deployment, epochs, blocking);
     OperationsEndpoints operations =
         new OperationsEndpoints(deployment, epochs, ingest, metrics, blocking);
@@ -89,7 +89,7 @@ public final class Gateway implements AutoCloseable {
             Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
             Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
             Route.post("/v1/mentions", WRITE, ingest::mentions),
-            Route.post("/v1/decisions", WRITE, decisions::make),
+            Route.post("/v1/decisions", WRITE, decisions::create),
             Route.get("/v1/decisions", READ, decisions::list),
             Route.get("/v1/decisions/{id}", READ, decisions::get),
             Route.delete("/v1/decisions/{id}", WRITE, decisions::revoke),
@@ -157,7 +157,7 @@ public final class Gateway implements AutoCloseable {
             .setMaxInitialLineLength(MAX_URL_BYTES)
             .setMaxChunkSize(64 << 10)
             .setIdleTimeoutUnit(MILLISECONDS)
-            .setIdleTimeout((int) (limits.patience().toMillis() + 2 * SWEEP_MILLIS));
+            .setIdleTimeout((int) (limits.idleTimeout().toMillis() + 2 * SWEEP_MILLIS));
     if (listener.tls()) {
       options
           .setSsl(true)
@@ -196,7 +196,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     decisions.close();
-    scorers.close();
+    scoringExecutor.close();
     restores.close();
     ingest.close();
     epochs.close();

@@ -25,18 +25,18 @@ record LocalDeployment(Storage storage, SegmentCache segments, ShardServer serve
   }
 
   @Override
-  public Optional<String> obstacle() {
+  public Optional<String> notReadyReason() {
     return Optional.empty();
   }
 
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
-    return completedFuture(Math.min(bearable, roomForMentions()));
+    return completedFuture(Math.min(bearable, mentionCapacity()));
   }
 
   @Override
-  public long roomForMentions() {
-    return DiskReserve.mentionsThatFit(segments.room());
+  public long mentionCapacity() {
+    return DiskReserve.mentionsThatFit(segments.freeBytes());
   }
 
   @Override

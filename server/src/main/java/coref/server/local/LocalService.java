@@ -30,7 +30,7 @@ import java.util.stream.IntStream;
 /** A cluster's gateway, shard server and epochs in one process. It keeps one fsynced copy. */
 public final class LocalService implements AutoCloseable {
   /** What an epoch needs of the heap for each new mention, with room to spare. */
-  private static final long HEAP_A_MENTION = 8 << 10;
+  private static final long HEAP_BYTES_PER_MENTION = 8 << 10;
 
   /**
    * @param shards how many a new folder gets
@@ -72,19 +72,20 @@ public final class LocalService implements AutoCloseable {
     parts.register(segments::close);
     ShardServer server = new ShardServer(segments, storage.pointer());
     parts.register(server::close);
-    TaskEnvironment site = new TaskEnvironment(storage, segments);
-    ThreadPoolWorkers workers = new ThreadPoolWorkers(site, settings.threads);
+    TaskEnvironment environment = new TaskEnvironment(storage, segments);
+    ThreadPoolWorkers workers = new ThreadPoolWorkers(environment, settings.threads);
     parts.register(workers::close);
 
     List<Integer> shards =
         IntStream.range(0, storage.pointer().latest().sharding().shards()).boxed().toList();
     // Here all shards share one heap. It bounds an epoch's new mentions, and those of a refit too.
-    long fits = Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_A_MENTION / shards.size());
+    long fits =
+        Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MENTION / shards.size());
     GatewayLimits limits =
         settings.limits.withBacklogPerShard(Math.min(fits, settings.limits.backlogPerShard()));
     EpochLoop epochs =
         new EpochLoop(
-            site,
+            environment,
             workers,
             candidate -> load(server, candidate, shards),
             new EpochLoop.Settings(

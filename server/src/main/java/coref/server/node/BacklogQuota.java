@@ -16,9 +16,9 @@ import java.util.function.Function;
  */
 final class BacklogQuota {
   /** Asking every gateway would be all-to-all. */
-  private static final int GROUP = 32;
+  private static final int GROUP_SIZE = 32;
 
-  private static final Duration FRESH = Duration.ofMillis(250);
+  private static final Duration CACHE_TIME = Duration.ofMillis(250);
 
   private final String self;
   private final Function<String, CompletableFuture<Long>> backlogOf;
@@ -36,13 +36,13 @@ final class BacklogQuota {
     if (wanted < share || !gateways.contains(self)) {
       return completedFuture(share);
     }
-    int first = gateways.indexOf(self) / GROUP * GROUP;
-    List<String> group = gateways.subList(first, Math.min(first + GROUP, gateways.size()));
+    int first = gateways.indexOf(self) / GROUP_SIZE * GROUP_SIZE;
+    List<String> group = gateways.subList(first, Math.min(first + GROUP_SIZE, gateways.size()));
     return spare(group, share).thenApply(unused -> share + Math.max(unused, 0));
   }
 
   private synchronized CompletableFuture<Long> spare(List<String> group, long share) {
-    if (spare == null || System.nanoTime() - askedAt > FRESH.toNanos()) {
+    if (spare == null || System.nanoTime() - askedAt > CACHE_TIME.toNanos()) {
       askedAt = System.nanoTime();
       spare = completedFuture(0L);
       for (String other : group) {
@@ -59,6 +59,6 @@ final class BacklogQuota {
     return backlogOf
         .apply(gateway)
         .exceptionally(failure -> share)
-        .completeOnTimeout(share, FRESH.toMillis(), MILLISECONDS);
+        .completeOnTimeout(share, CACHE_TIME.toMillis(), MILLISECONDS);
   }
 }

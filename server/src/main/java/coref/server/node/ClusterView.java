@@ -43,24 +43,24 @@ final class ClusterView {
   }
 
   /** Whom to ask about a shard. */
-  List<String> holders(int shard) {
-    return placements.current().holders(shard);
+  List<String> servingNodes(int shard) {
+    return placements.current().servingNodes(shard);
   }
 
   /** Who fetches a shard whose holders are both down. All gateways choose the same node. */
-  List<String> standIn(int shard) {
+  List<String> fallbackNode(int shard) {
     List<String> others = new ArrayList<>(gateways());
-    others.removeAll(holders(shard));
+    others.removeAll(servingNodes(shard));
     return others.isEmpty() ? others : List.of(others.get(shard % others.size()));
   }
 
   /** The shards whose files this node keeps, or null while no placement is known. */
-  Set<Integer> kept() {
+  Set<Integer> storedShards() {
     ShardPlacement placement = placements.current();
-    return placement.shards() == 0 ? null : placement.keptBy(self);
+    return placement.shards() == 0 ? null : placement.shardsStoredOn(self);
   }
 
-  boolean isEveryShardHeld() {
+  boolean isEveryShardServed() {
     ShardPlacement placement = placements.current();
     return placement.shards() > 0
         && placement.copies().stream().noneMatch(copies -> copies.holders().isEmpty());
@@ -68,19 +68,20 @@ final class ClusterView {
 
   Map<String, Object> describe(StorageHealth storage) throws IOException {
     Map<String, Object> description = new LinkedHashMap<>();
-    description.put("copies", NodeConfig.COPIES);
-    description.put("storage", storage.plusShort(shardsShortOfCopies()));
+    description.put("copies", NodeConfig.REPLICATION_FACTOR);
+    description.put("storage", storage.plusUnderReplicated(underReplicatedShards()));
     description.put("nodes", members().all().stream().map(this::statusOf).toList());
     description.put("distributor", DistributorStatus.read(curator).orElse(null));
     return description;
   }
 
-  private long shardsShortOfCopies() {
+  private long underReplicatedShards() {
     Set<String> live = Set.copyOf(gateways());
     return placements.current().copies().stream()
         .filter(
             shard ->
-                shard.holders().stream().filter(live::contains).count() < ShardPlacement.HOLDERS)
+                shard.holders().stream().filter(live::contains).count()
+                    < ShardPlacement.SERVING_REPLICAS)
         .count();
   }
 
@@ -93,7 +94,7 @@ final class ClusterView {
         member.draining(),
         members().voters().contains(member.address()),
         IntStream.range(0, placement.shards())
-            .filter(shard -> placement.holders(shard).contains(member.id()))
+            .filter(shard -> placement.servingNodes(shard).contains(member.id()))
             .count());
   }
 }

@@ -17,16 +17,16 @@ final class EventLoopPriority {
   private final Consumer<ThreadPriority> thread;
 
   private long usedByThen;
-  private long lookedAt;
+  private long checkedAt;
   private ThreadPriority current;
 
   EventLoopPriority(Consumer<ThreadPriority> thread, long now, long cpuNanos) {
     this.thread = thread;
-    lookedAt = now;
+    checkedAt = now;
     usedByThen = cpuNanos;
   }
 
-  static void grant(EventLoop loop) {
+  static void start(EventLoop loop) {
     ThreadPriority.SERVER.applyToQuickCompilerAndCollector();
     ThreadMXBean threads = ManagementFactory.getThreadMXBean();
     loop.execute(
@@ -36,15 +36,17 @@ final class EventLoopPriority {
                   ThreadPriority::applyToThisThread,
                   System.nanoTime(),
                   threads.getCurrentThreadCpuTime());
-          Runnable look = () -> way.look(System.nanoTime(), threads.getCurrentThreadCpuTime());
+          Runnable look = () -> way.adjust(System.nanoTime(), threads.getCurrentThreadCpuTime());
           loop.vertx().setPeriodic(0, PERIOD_MILLIS, timer -> look.run());
         });
   }
 
-  void look(long now, long cpuNanos) {
+  void adjust(long now, long cpuNanos) {
     ThreadPriority due =
-        cpuNanos - usedByThen <= (now - lookedAt) / 2 ? ThreadPriority.SERVER : ThreadPriority.NONE;
-    lookedAt = now;
+        cpuNanos - usedByThen <= (now - checkedAt) / 2
+            ? ThreadPriority.SERVER
+            : ThreadPriority.NONE;
+    checkedAt = now;
     usedByThen = cpuNanos;
     if (due != current) {
       current = due;

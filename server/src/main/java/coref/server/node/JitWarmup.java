@@ -22,11 +22,11 @@ final class JitWarmup implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);
 
   /** A smaller corpus is a trial, and has no such load. */
-  private static final long LEAST_MENTIONS = 100_000;
+  private static final long MIN_MENTIONS = 100_000;
 
   private static final int QUERIES = 3_000;
   private static final long PAUSE_MILLIS = 20;
-  private static final int PATIENCE_MILLIS = 30_000;
+  private static final int TIMEOUT_MILLIS = 30_000;
 
   private final ObjectMapper json = new ObjectMapper();
   private final URI url;
@@ -48,11 +48,11 @@ final class JitWarmup implements Runnable {
   @Override
   public void run() {
     try {
-      while (mentions.getAsLong() < LEAST_MENTIONS) {
+      while (mentions.getAsLong() < MIN_MENTIONS) {
         Thread.sleep(1_000);
       }
       for (JsonNode mention : sample()) {
-        if (awaitLull()) {
+        if (awaitIdle()) {
           askAbout(mention);
         }
       }
@@ -64,7 +64,7 @@ final class JitWarmup implements Runnable {
   }
 
   /** Returns false once the server has had enough practice. */
-  private boolean awaitLull() throws InterruptedException {
+  private boolean awaitIdle() throws InterruptedException {
     for (long before; (before = queries.getAsLong()) < QUERIES; ) {
       Thread.sleep(PAUSE_MILLIS);
       if (queries.getAsLong() == before) {
@@ -96,7 +96,7 @@ final class JitWarmup implements Runnable {
 
   private InputStream open(String path) throws IOException {
     URLConnection connection = URI.create(url + "/v1/" + path).toURL().openConnection();
-    connection.setReadTimeout(PATIENCE_MILLIS);
+    connection.setReadTimeout(TIMEOUT_MILLIS);
     connection.setRequestProperty("Authorization", "Bearer " + token);
     return connection.getInputStream();
   }

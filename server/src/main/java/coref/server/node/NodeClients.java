@@ -23,11 +23,11 @@ import java.util.function.Supplier;
  * The server processes of the cluster's nodes, by id. The distributor reaches them this way too.
  */
 public final class NodeClients implements SegmentLoadClient {
-  private final RpcClient peers;
+  private final RpcClient rpcClient;
   private final Supplier<ClusterMembers> members;
 
   public NodeClients(EventLoop loop, ClusterSecret secret, Supplier<ClusterMembers> members) {
-    this.peers = new RpcClient(loop, secret);
+    this.rpcClient = new RpcClient(loop, secret);
     this.members = members;
   }
 
@@ -50,7 +50,7 @@ public final class NodeClients implements SegmentLoadClient {
       return failedFuture(new IOException(node + " is not a member of the cluster"));
     }
     var address = member.get().address();
-    return peers.call(
+    return rpcClient.call(
         new RpcClient.PeerAddress(address.host(), address.port(NodePort.SHARD_SERVER)),
         call,
         payload);

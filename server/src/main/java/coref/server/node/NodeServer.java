@@ -56,8 +56,8 @@ public final class NodeServer implements Deployment {
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int HEAP_MB = 384;
   private static final int YOUNG_MB = 64;
-  private static final int YIELDING_NICENESS = 6;
-  private static final Duration SUSPICION = Duration.ofSeconds(2);
+  private static final int LOW_PRIORITY_NICENESS = 6;
+  private static final Duration SLOW_NODE_BACKOFF = Duration.ofSeconds(2);
 
   private static final byte[] NOTHING = {};
 
@@ -67,10 +67,10 @@ public final class NodeServer implements Deployment {
   private final ShardServer server;
   private final EventLoop loop = new EventLoop();
   private final HedgedReads reads;
-  private final NodeClients neighbours;
+  private final NodeClients nodeClients;
   private final BacklogQuota backlog;
   private Gateway gateway;
-  private ShardPreloader keeper;
+  private ShardPreloader preloader;
 
   private NodeServer(NodeConfig node) throws IOException {
     this.node = node;
@@ -78,8 +78,8 @@ public final class NodeServer implements Deployment {
     storage = ClusterStorage.open(node, curator);
     cluster = new ClusterView(node.id(), curator);
     server = new ShardServer(new SegmentCache(node.segments(), storage.blobs()), storage.pointer());
-    reads = new HedgedReads(loop, node.id(), SUSPICION, System::nanoTime);
-    neighbours = new NodeClients(loop, node.secret(), cluster::members);
+    reads = new HedgedReads(loop, node.id(), SLOW_NODE_BACKOFF, System::nanoTime);
+    nodeClients = new NodeClients(loop, node.secret(), cluster::members);
     backlog = new BacklogQuota(node.id(), this::backlogOf);
   }
 
@@ -97,7 +97,7 @@ public final class NodeServer implements Deployment {
             "-XX:MetaspaceSize=128m",
             // The yielding pools give way to queries.
             "-XX:ThreadPriorityPolicy=1",
-            "-XX:JavaPriority1_To_OSPriority=" + YIELDING_NICENESS,
+            "-XX:JavaPriority1_To_OSPriority=" + LOW_PRIORITY_NICENESS,
             // Run as root, the JVM would also put its own threads before the node's voter.
             "-XX:JavaPriority8_To_OSPriority=0",
             "-XX:JavaPriority9_To_OSPriority=0",
@@ -136,9 +136,9 @@ public final class NodeServer implements Deployment {
   }
 
   private void serve() throws IOException {
-    EventLoopPriority.grant(loop);
+    EventLoopPriority.start(loop);
     gateway = new Gateway(this, limits(node));
-    keeper = new ShardPreloader(server, gateway::lastSeen, cluster::kept);
+    preloader = new ShardPreloader(server, gateway::lastSeen, cluster::storedShards);
     // On a loop of its own, so that the gateway goes on if this node's disk stands still.
     new RpcServer(new EventLoop(), node.secret(), this::answer)
         .listen(node.address().socket(NodePort.SHARD_SERVER));
@@ -155,7 +155,7 @@ public final class NodeServer implements Deployment {
   private long mentionsServed() {
     return gateway
         .lastSeen()
-        .filter(snapshot -> obstacle().isEmpty())
+        .filter(snapshot -> notReadyReason().isEmpty())
         .map(snapshot -> snapshot.resolution().mentions())
         .orElse(0L);
   }
@@ -163,14 +163,14 @@ public final class NodeServer implements Deployment {
   private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
     return switch (call) {
       case PING -> completedFuture(NOTHING);
-      case READ -> server.answerHereIfQuick(ShardReadRequest.fromBytes(payload));
+      case READ -> server.answerInlineIfFast(ShardReadRequest.fromBytes(payload));
       case LOAD -> server.load(Segment.read(new ByteReader(payload))).thenApply(loaded -> NOTHING);
       case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());
     };
   }
 
   private CompletableFuture<Long> backlogOf(String other) {
-    return neighbours
+    return nodeClients
         .call(other, RpcMethod.BACKLOG, NOTHING)
         .thenApply(n -> new ByteReader(n).varint());
   }
@@ -187,28 +187,28 @@ public final class NodeServer implements Deployment {
       if (read.stack() == SegmentStacks.EMPTY) {
         return server.answer(read);
       }
-      Timeouts patience = bulk ? Timeouts.BULK : Timeouts.QUERY;
+      Timeouts timeout = bulk ? Timeouts.BULK : Timeouts.QUERY;
       ReplicaRead attempt =
           holder ->
               holder.equals(node.id())
                   ? server.answer(read)
-                  : neighbours.call(holder, RpcMethod.READ, read.toBytes());
+                  : nodeClients.call(holder, RpcMethod.READ, read.toBytes());
       return reads
-          .read(cluster.holders(shard), patience, attempt)
+          .read(cluster.servingNodes(shard), timeout, attempt)
           .exceptionallyCompose(
               failure ->
                   failure instanceof HedgedReads.AllReplicasFailedException
-                      ? reads.read(cluster.standIn(shard), patience, attempt)
+                      ? reads.read(cluster.fallbackNode(shard), timeout, attempt)
                       : failedFuture(failure));
     };
   }
 
   @Override
-  public Optional<String> obstacle() {
-    if (!cluster.isEveryShardHeld()) {
+  public Optional<String> notReadyReason() {
+    if (!cluster.isEveryShardServed()) {
       return Optional.of("The distributor has not placed every shard yet.");
     }
-    return keeper.hasCaughtUp()
+    return preloader.hasCaughtUp()
         ? Optional.empty()
         : Optional.of("This node is still fetching its shards.");
   }
@@ -216,13 +216,13 @@ public final class NodeServer implements Deployment {
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
     List<String> gateways = cluster.gateways();
-    long fitting = Math.min(bearable, roomForMentions() * Math.max(1, gateways.size()));
+    long fitting = Math.min(bearable, mentionCapacity() * Math.max(1, gateways.size()));
     return backlog.allowed(gateways, fitting, wanted);
   }
 
   @Override
-  public long roomForMentions() {
-    return DiskReserve.mentionsThatFit(DiskReserve.room(node.segments()));
+  public long mentionCapacity() {
+    return DiskReserve.mentionsThatFit(DiskReserve.usableBytes(node.segments()));
   }
 
   /** It borrows nothing from other gateways, since that can double what they hold together. */
@@ -234,7 +234,8 @@ public final class NodeServer implements Deployment {
     }
     int gateways = Math.max(node.seeds().size(), cluster.gateways().size());
     long ownPart = fullEpoch / gateways;
-    long fitting = DiskReserve.bulkMentionsThatFit(DiskReserve.room(node.segments()), ownPart);
+    long fitting =
+        DiskReserve.bulkMentionsThatFit(DiskReserve.usableBytes(node.segments()), ownPart);
     return Math.max(0, Math.min(MAX_BULK_EPOCHS * ownPart, fitting) - inherited / gateways);
   }
 
@@ -243,7 +244,7 @@ public final class NodeServer implements Deployment {
   public void wake() {}
 
   @Override
-  public Optional<String> outage() throws IOException {
+  public Optional<String> outageReason() throws IOException {
     return storage.outage();
   }
 

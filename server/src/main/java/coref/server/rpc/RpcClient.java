@@ -49,7 +49,7 @@ public final class RpcClient {
   /** Completes on the event loop. */
   public CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod call, byte[] payload) {
     CompletableFuture<byte[]> reply = new CompletableFuture<>();
-    loop.soonest(
+    loop.runInlineOrSchedule(
         () -> {
           PeerSession connection = connections.computeIfAbsent(peer, PeerSession::new);
           connection.call(call, payload, reply);
@@ -87,12 +87,12 @@ public final class RpcClient {
     private void greet(NetSocket connected) {
       socket = connected;
       socket.closeHandler(closed -> fail("hung up"));
-      RpcConnection wire = new RpcConnection(loop, socket, secret);
-      wire.greet(
+      RpcConnection rpcConnection = new RpcConnection(loop, socket, secret);
+      rpcConnection.handshakeAsClient(
           () -> {
-            trusted = wire;
-            wire.receive(this::received);
-            unsent.forEach(wire::send);
+            trusted = rpcConnection;
+            rpcConnection.receive(this::received);
+            unsent.forEach(rpcConnection::send);
             unsent.clear();
           });
     }

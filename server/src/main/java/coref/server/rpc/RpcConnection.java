@@ -53,7 +53,7 @@ final class RpcConnection {
   }
 
   /** The caller's side of the handshake. */
-  void greet(Runnable trusted) {
+  void handshakeAsClient(Runnable trusted) {
     String ours = challenge();
     socket.write(GREETING + ours);
     expect(
@@ -66,7 +66,7 @@ final class RpcConnection {
   }
 
   /** The other side. A stranger is sent nothing that depends on the secret. */
-  void awaitGreeting(Runnable trusted) {
+  void handshakeAsServer(Runnable trusted) {
     expectExactly(GREETING, () -> expect(CHALLENGE_CHARS, theirs -> challenge(theirs, trusted)));
   }
 

@@ -49,27 +49,28 @@ public final class RpcServer {
 
   private void accept(NetSocket socket) {
     long timer = loop.vertx().setTimer(HANDSHAKE_MILLIS, late -> socket.close());
-    RpcConnection wire = new RpcConnection(loop, socket, secret);
-    wire.awaitGreeting(
+    RpcConnection rpcConnection = new RpcConnection(loop, socket, secret);
+    rpcConnection.handshakeAsServer(
         () -> {
           loop.vertx().cancelTimer(timer);
-          wire.receive(call -> answer(call, wire));
+          rpcConnection.receive(call -> answer(call, rpcConnection));
         });
   }
 
-  private void answer(Frame call, RpcConnection wire) {
+  private void answer(Frame call, RpcConnection rpcConnection) {
     try {
       RpcMethod kind = RpcMethod.of(call.code());
       if (kind == RpcMethod.PING) {
-        wire.send(reply(call, new byte[0], null));
+        rpcConnection.send(reply(call, new byte[0], null));
         return;
       }
       var unused =
           service
               .answer(kind, call.payload())
-              .whenComplete((payload, failure) -> wire.send(reply(call, payload, failure)));
+              .whenComplete(
+                  (payload, failure) -> rpcConnection.send(reply(call, payload, failure)));
     } catch (RuntimeException e) {
-      wire.send(reply(call, null, e));
+      rpcConnection.send(reply(call, null, e));
     }
   }
 

@@ -35,13 +35,13 @@ public final class HedgedReads {
   }
 
   /** A loser is forgiven if it answers within this part of the time that it would be suspect. */
-  private static final int FORGIVING_PART = 25;
+  private static final int RECOVERY_FRACTION = 25;
 
   /** One hedge is earned by so many reads. A read without one waits as many times as long. */
   private static final int READS_PER_HEDGE = 10;
 
   /** Enough for the reads that are under way at a node when it is lost. */
-  static final int HEDGES_SAVED = 100;
+  static final int MAX_HEDGE_BURST = 100;
 
   /** Every node was asked and has failed. None was merely late, or busy. */
   public static final class AllReplicasFailedException extends IOException {
@@ -59,26 +59,26 @@ public final class HedgedReads {
 
   private final EventLoop loop;
   private final String self;
-  private final Duration suspicion;
+  private final Duration slowNodeBackoff;
   private final LongSupplier clock;
-  private final Map<String, Long> lostAt = new HashMap<>();
+  private final Map<String, Long> slowSince = new HashMap<>();
 
   /** In reads. */
-  private int credit = HEDGES_SAVED * READS_PER_HEDGE;
+  private int hedgeBudget = MAX_HEDGE_BURST * READS_PER_HEDGE;
 
   /** A node that lost is asked last for as long as the suspicion lasts. */
-  public HedgedReads(EventLoop loop, String self, Duration suspicion, LongSupplier nanoClock) {
+  public HedgedReads(
+      EventLoop loop, String self, Duration slowNodeBackoff, LongSupplier nanoClock) {
     this.clock = nanoClock;
     this.self = self;
     this.loop = loop;
-    this.suspicion = suspicion;
+    this.slowNodeBackoff = slowNodeBackoff;
   }
 
   /** Asks the nodes that hold a shard. This node goes first, and then the others in this order. */
-  public CompletableFuture<byte[]> read(
-      List<String> nodes, Timeouts patience, ReplicaRead attempt) {
-    HedgedRead race = new HedgedRead(new ArrayList<>(nodes), patience, attempt);
-    loop.soonest(race::start);
+  public CompletableFuture<byte[]> read(List<String> nodes, Timeouts timeout, ReplicaRead attempt) {
+    HedgedRead race = new HedgedRead(new ArrayList<>(nodes), timeout, attempt);
+    loop.runInlineOrSchedule(race::start);
     return race.result;
   }
 
@@ -86,7 +86,7 @@ public final class HedgedReads {
   private final class HedgedRead {
     private final CompletableFuture<byte[]> result = new CompletableFuture<>();
     private final List<String> nodes;
-    private final Timeouts patience;
+    private final Timeouts timeouts;
     private final ReplicaRead attempt;
     private final long began = clock.getAsLong();
     private int asked;
@@ -94,17 +94,17 @@ public final class HedgedReads {
     private boolean busy;
     private long timer = -1;
 
-    HedgedRead(List<String> nodes, Timeouts patience, ReplicaRead attempt) {
+    HedgedRead(List<String> nodes, Timeouts timeout, ReplicaRead attempt) {
       this.nodes = nodes;
-      this.patience = patience;
+      this.timeouts = timeout;
       this.attempt = attempt;
     }
 
     void start() {
-      lostAt.values().removeIf(lost -> began - lost >= suspicion.toNanos());
-      credit = Math.min(credit + 1, HEDGES_SAVED * READS_PER_HEDGE);
+      slowSince.values().removeIf(lost -> began - lost >= slowNodeBackoff.toNanos());
+      hedgeBudget = Math.min(hedgeBudget + 1, MAX_HEDGE_BURST * READS_PER_HEDGE);
       nodes.sort(
-          Comparator.<String, Boolean>comparing(lostAt::containsKey)
+          Comparator.<String, Boolean>comparing(slowSince::containsKey)
               .thenComparing(node -> !node.equals(self)));
       if (nodes.isEmpty()) {
         giveUp("no node holds it yet");
@@ -118,35 +118,37 @@ public final class HedgedReads {
       loop.vertx().cancelTimer(timer);
       timer =
           asked < nodes.size()
-              ? loop.vertx().setTimer(patience.hedge.toMillis(), late -> hedge())
-              : loop.vertx().setTimer(patience.deadline.toMillis(), late -> giveUp("all are late"));
+              ? loop.vertx().setTimer(timeouts.hedge.toMillis(), late -> hedge())
+              : loop.vertx().setTimer(timeouts.deadline.toMillis(), late -> giveUp("all are late"));
       var unused =
           completedFuture(nodes.get(index))
               .thenCompose(attempt::at)
-              .whenCompleteAsync((reply, failure) -> ended(index, reply, failure), loop::soonest);
+              .whenCompleteAsync(
+                  (reply, failure) -> ended(index, reply, failure), loop::runInlineOrSchedule);
     }
 
     private void hedge() {
-      if (credit >= READS_PER_HEDGE) {
-        credit -= READS_PER_HEDGE;
+      if (hedgeBudget >= READS_PER_HEDGE) {
+        hedgeBudget -= READS_PER_HEDGE;
         askNext();
       } else {
         timer =
-            loop.vertx().setTimer(patience.hedge.toMillis() * READS_PER_HEDGE, late -> askNext());
+            loop.vertx().setTimer(timeouts.hedge.toMillis() * READS_PER_HEDGE, late -> askNext());
       }
     }
 
     private void ended(int index, byte[] reply, Throwable failure) {
       if (result.isDone()) {
-        if (failure == null && clock.getAsLong() - began < suspicion.toNanos() / FORGIVING_PART) {
-          lostAt.remove(nodes.get(index));
+        if (failure == null
+            && clock.getAsLong() - began < slowNodeBackoff.toNanos() / RECOVERY_FRACTION) {
+          slowSince.remove(nodes.get(index));
         }
         return;
       }
       busy |= failure != null && BusyException.is(failure);
       if (failure == null) {
         loop.vertx().cancelTimer(timer);
-        nodes.subList(0, index).forEach(loser -> lostAt.put(loser, clock.getAsLong()));
+        nodes.subList(0, index).forEach(loser -> slowSince.put(loser, clock.getAsLong()));
         result.complete(reply);
       } else if (++failed == nodes.size()) {
         giveUp(

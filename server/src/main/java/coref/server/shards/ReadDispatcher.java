@@ -37,10 +37,10 @@ final class ReadDispatcher {
   }
 
   /** Reads at once, unless that has taken too long of late. Always call it on the same thread. */
-  CompletableFuture<byte[]> hereIfQuick(Callable<byte[]> read) {
+  CompletableFuture<byte[]> runInlineIfFast(Callable<byte[]> read) {
     long began = clock.getAsLong();
     if (evenAt - began > WINDOW_NANOS) {
-      return elsewhere(read);
+      return runOnPool(read);
     }
     try {
       return completedFuture(read.call());
@@ -52,7 +52,7 @@ final class ReadDispatcher {
   }
 
   /** A read that has waited too long for a thread is refused, and not done. */
-  private CompletableFuture<byte[]> elsewhere(Callable<byte[]> read) {
+  private CompletableFuture<byte[]> runOnPool(Callable<byte[]> read) {
     long asked = clock.getAsLong();
     return pool.call(
         () -> {

@@ -35,10 +35,10 @@ public final class ShardPreloader implements AutoCloseable {
     this.server = server;
     this.newest = newest;
     this.shards = shards;
-    var unused = timer.scheduleWithFixedDelay(this::keep, 0, 1, SECONDS);
+    var unused = timer.scheduleWithFixedDelay(this::preload, 0, 1, SECONDS);
   }
 
-  private void keep() {
+  private void preload() {
     Collection<Integer> kept = shards.get();
     Optional<Manifest> snapshot = newest.get();
     if (kept != null && snapshot.isPresent()) {

@@ -29,17 +29,17 @@ import org.apache.curator.utils.ThreadUtils;
  * nobody has used for a while is closed, and the files that only it needed are deleted.
  */
 public final class ShardServer implements AutoCloseable {
-  private static final Duration LINGER = Duration.ofSeconds(20);
+  private static final Duration IDLE_VIEW_TIMEOUT = Duration.ofSeconds(20);
 
   private final SegmentCache folder;
   private final EpochPointer pointer;
   private final Map<Key, OpenView> views = new HashMap<>();
-  private final BoundedThreadPool loading = BoundedThreadPool.yielding("load", 8);
+  private final BoundedThreadPool loading = BoundedThreadPool.lowPriority("load", 8);
   private final BoundedThreadPool queries =
       new BoundedThreadPool("query", Math.max(BoundedThreadPool.CORES, 4));
-  private final ReadDispatcher readers = new ReadDispatcher(queries, System::nanoTime);
+  private final ReadDispatcher dispatcher = new ReadDispatcher(queries, System::nanoTime);
   private final BoundedThreadPool streams =
-      BoundedThreadPool.yielding("stream", Math.max(BoundedThreadPool.CORES / 2, 1));
+      BoundedThreadPool.lowPriority("stream", Math.max(BoundedThreadPool.CORES / 2, 1));
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
 
@@ -71,7 +71,7 @@ public final class ShardServer implements AutoCloseable {
   }
 
   /** For the one thread that serves other nodes. It may stand still with the disk: they hedge. */
-  public CompletableFuture<byte[]> answerHereIfQuick(ShardReadRequest read) {
+  public CompletableFuture<byte[]> answerInlineIfFast(ShardReadRequest read) {
     return answer(read, Thread.currentThread());
   }
 
@@ -86,7 +86,7 @@ public final class ShardServer implements AutoCloseable {
             return streams.call(work);
           }
           return Thread.currentThread() == mayBlock
-              ? readers.hereIfQuick(work)
+              ? dispatcher.runInlineIfFast(work)
               : queries.call(work);
         });
   }
@@ -152,7 +152,7 @@ public final class ShardServer implements AutoCloseable {
   }
 
   private void sweep() {
-    closeUnusedFor(LINGER);
+    closeUnusedFor(IDLE_VIEW_TIMEOUT);
     folder.deleteReleased();
   }
 

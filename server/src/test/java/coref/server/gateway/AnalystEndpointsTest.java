@@ -47,12 +47,12 @@ class AnalystEndpointsTest {
   private static final int MENTIONS = 3 * PEOPLE + 60;
 
   @TempDir Path folder;
-  private GatewayFixture rig;
+  private GatewayFixture fixture;
 
   @BeforeEach
   void start() throws Exception {
-    rig = new GatewayFixture(folder.resolve("service"), GatewayLimits.DEFAULT);
-    rig.resolve(
+    fixture = new GatewayFixture(folder.resolve("service"), GatewayLimits.DEFAULT);
+    fixture.resolve(
         IntStream.range(0, MENTIONS)
                 .mapToObj(i -> mention("m" + i, i < 3 * PEOPLE ? i % PEOPLE : 0, 0))
                 .collect(joining())
@@ -61,7 +61,7 @@ class AnalystEndpointsTest {
 
   @AfterEach
   void stop() {
-    rig.close();
+    fixture.close();
   }
 
   /** People 1 and 2 are namesakes. */
@@ -87,7 +87,8 @@ class AnalystEndpointsTest {
 
   private TestResponse decide(String body) throws Exception {
     return GatewayFixture.send(
-        rig.request("/v1/decisions", TOKENS.of(TokenRole.WRITE))
+        fixture
+            .request("/v1/decisions", TOKENS.of(TokenRole.WRITE))
             .POST(BodyPublishers.ofString(body)));
   }
 
@@ -99,18 +100,18 @@ class AnalystEndpointsTest {
 
   private TestResponse revoke(String id) throws Exception {
     return GatewayFixture.send(
-        rig.request("/v1/decisions/" + id + "?author=bo", TOKENS.of(TokenRole.WRITE)).DELETE());
+        fixture.request("/v1/decisions/" + id + "?author=bo", TOKENS.of(TokenRole.WRITE)).DELETE());
   }
 
   private JsonNode settled() throws Exception {
     GatewayFixture.await(
-        () -> rig.waiting() == 0 && rig.files.pointer().latest().resolution().settled());
-    return rig.get("/v1/snapshots/latest").json();
+        () -> fixture.waiting() == 0 && fixture.files.pointer().latest().resolution().settled());
+    return fixture.get("/v1/snapshots/latest").json();
   }
 
   private Map<String, String> assignments(Object epoch) throws Exception {
     Map<String, String> entities = new TreeMap<>();
-    String lines = rig.get("/v1/snapshots/" + epoch + "/assignments").response().body();
+    String lines = fixture.get("/v1/snapshots/" + epoch + "/assignments").response().body();
     lines.lines().map(line -> line.split("\t", 2)).forEach(pair -> entities.put(pair[0], pair[1]));
     return entities;
   }
@@ -119,7 +120,7 @@ class AnalystEndpointsTest {
   private List<JsonNode> all(String path, String field) throws Exception {
     List<JsonNode> items = new ArrayList<>();
     for (String cursor = ""; cursor != null; ) {
-      JsonNode page = rig.get(path + "&cursor=" + cursor).json();
+      JsonNode page = fixture.get(path + "&cursor=" + cursor).json();
       page.required(field).forEach(items::add);
       cursor = page.required("next").textValue();
     }
@@ -130,7 +131,7 @@ class AnalystEndpointsTest {
     List<Path> slices = new ArrayList<>();
     for (int part = 0; part < parts; part++) {
       slices.add(folder.resolve("export-" + part));
-      new ExportClient(rig.client(), slices.get(part)).write("latest", part, parts);
+      new ExportClient(fixture.client(), slices.get(part)).write("latest", part, parts);
     }
     return slices;
   }
@@ -158,8 +159,9 @@ class AnalystEndpointsTest {
           stands.put(id, false);
         }
       }
-      rig.client().requestRefit();
-      rig.resolve(mention("m" + 10 * random.nextInt(MENTIONS / 10), random.nextInt(PEOPLE), day));
+      fixture.client().requestRefit();
+      fixture.resolve(
+          mention("m" + 10 * random.nextInt(MENTIONS / 10), random.nextInt(PEOPLE), day));
       checkListing(stands, settled());
       assertThat(verify(export(day % 2 + 1))).isEqualTo(settled().path("score").asLong());
     }
@@ -237,7 +239,7 @@ class AnalystEndpointsTest {
 
   @Test
   void aRetryChangesNothingAndTheLaterRequestHoldsThoughNoEpochCameBetween() throws Exception {
-    rig.epochsHeld = true;
+    fixture.epochsHeld = true;
     JsonNode first = decide(Kind.SAME, "m3", "m4").json();
     String id = first.path("id").asText();
     assertThat(decide(Kind.SAME, "m4", "m3").json().path("id").asText()).isEqualTo(id);
@@ -246,13 +248,13 @@ class AnalystEndpointsTest {
     String redone = decide(Kind.DIFFERENT, "m6", "m46").json().path("id").asText();
     revoke(redone);
     decide(Kind.DIFFERENT, "m6", "m46");
-    rig.epochsHeld = false;
+    fixture.epochsHeld = false;
 
     assertThat(settled().path("decisions").asInt()).isEqualTo(2);
-    JsonNode held = rig.get("/v1/decisions/" + id).json();
+    JsonNode held = fixture.get("/v1/decisions/" + id).json();
     assertThat(held.path("author").asText()).isEqualTo("ana");
     assertThat(held.path("time")).isEqualTo(first.path("time"));
-    assertThat(rig.get("/v1/decisions/" + undone).json().at("/revoked/author").asText())
+    assertThat(fixture.get("/v1/decisions/" + undone).json().at("/revoked/author").asText())
         .isEqualTo("bo");
     assertThat(all("/v1/decisions?mention=m46", "decisions"))
         .map(decision -> decision.path("status").asText())
@@ -269,7 +271,7 @@ class AnalystEndpointsTest {
 
   @Test
   void whatCannotBeDecidedIsRefusedWithTheReasonAndNothingIsStored() throws Exception {
-    long stored = rig.stored();
+    long stored = fixture.stored();
     TestResponse unknown = decide(Kind.SAME, "m1", "ghost");
     assertThat(unknown.status()).isEqualTo(404);
     assertThat(unknown.json().path("detail").asText()).contains("\"ghost\"");
@@ -280,10 +282,10 @@ class AnalystEndpointsTest {
     }
     assertThat(revoke("nonsense").status()).isEqualTo(404);
     assertThat(revoke(new Decision(Kind.SAME, "m1", "ghost").id()).status()).isEqualTo(404);
-    assertThat(rig.get("/v1/changes?from=99").status()).isEqualTo(404);
-    rig.logBroken = true;
+    assertThat(fixture.get("/v1/changes?from=99").status()).isEqualTo(404);
+    fixture.logBroken = true;
     assertThat(decide(Kind.SAME, "m1", "m2").status()).isEqualTo(503);
-    assertThat(rig.stored()).isEqualTo(stored);
+    assertThat(fixture.stored()).isEqualTo(stored);
   }
 
   @Test
@@ -292,7 +294,7 @@ class AnalystEndpointsTest {
     settled();
     Model model = Model.fromBytes(Files.readAllBytes(export(1).get(0).resolve("model")));
     for (String id : List.of("m150", "m160", "m41")) { // Decided, sealed, and with a namesake.
-      JsonNode why = rig.get("/v1/mentions/" + id + "/explanation").json();
+      JsonNode why = fixture.get("/v1/mentions/" + id + "/explanation").json();
       long decided = id.equals("m150") ? ConstraintFactor.WEIGHT : 0;
       assertThat(why.path("gain").asLong())
           .isEqualTo(sumOfTerms(why))
@@ -303,10 +305,10 @@ class AnalystEndpointsTest {
             .isEqualTo(gain(id, other, model));
       }
     }
-    JsonNode namesake = rig.get("/v1/mentions/m41/explanation").json().at("/alternatives/0");
+    JsonNode namesake = fixture.get("/v1/mentions/m41/explanation").json().at("/alternatives/0");
     assertThat(namesake.path("mention").asText()).isIn("m2", "m42", "m82");
     assertThat(namesake.path("gain").asLong()).isNegative();
-    assertThat(rig.get("/v1/mentions/ghost/explanation").status()).isEqualTo(404);
+    assertThat(fixture.get("/v1/mentions/ghost/explanation").status()).isEqualTo(404);
   }
 
   /** What the mention gains by joining the other mentions of the entity. */
@@ -318,7 +320,7 @@ class AnalystEndpointsTest {
         others.add(summarize(mention, model));
       }
     }
-    return others.gain(summarize(rig.get("/v1/mentions/" + id).json().path("mention"), model));
+    return others.gain(summarize(fixture.get("/v1/mentions/" + id).json().path("mention"), model));
   }
 
   private static Summary summarize(JsonNode mention, Model model) {
@@ -341,7 +343,7 @@ class AnalystEndpointsTest {
             .formatted(nameOf(1));
     String path = "/v1/reconcile?queries=" + URLEncoder.encode(queries, UTF_8) + "&token=";
     JsonNode results =
-        GatewayFixture.send(rig.request(path + TOKENS.of(TokenRole.READ), null)).json();
+        GatewayFixture.send(fixture.request(path + TOKENS.of(TokenRole.READ), null)).json();
     Map<String, String> entities = assignments("latest");
     assertThat(results.at("/bare/result").findValuesAsText("id"))
         .contains(entities.get("m1"), entities.get("m2"));
@@ -351,10 +353,11 @@ class AnalystEndpointsTest {
     assertThat(results.at("/firm/result/0/id").asText()).isEqualTo(entities.get("firm"));
     assertThat(results.required("ship").required("result")).isEmpty();
 
-    assertThat(GatewayFixture.send(rig.request(path + TOKENS.of(TokenRole.WRITE), null)).status())
+    assertThat(
+            GatewayFixture.send(fixture.request(path + TOKENS.of(TokenRole.WRITE), null)).status())
         .isEqualTo(403);
-    assertThat(GatewayFixture.send(rig.request(path + "guess", null)).status()).isEqualTo(401);
+    assertThat(GatewayFixture.send(fixture.request(path + "guess", null)).status()).isEqualTo(401);
     String other = "/v1/status?token=" + TOKENS.of(TokenRole.READ);
-    assertThat(GatewayFixture.send(rig.request(other, null)).status()).isEqualTo(401);
+    assertThat(GatewayFixture.send(fixture.request(other, null)).status()).isEqualTo(401);
   }
 }

@@ -29,18 +29,18 @@ import org.junit.jupiter.api.io.TempDir;
 /** The client against a gateway in trouble. */
 class ClientTest {
   @TempDir Path folder;
-  private GatewayFixture rig;
+  private GatewayFixture fixture;
 
   @BeforeEach
   void start() throws IOException {
-    rig =
+    fixture =
         new GatewayFixture(
             folder.resolve("service"), GatewayLimits.DEFAULT.withBacklogPerShard(10));
   }
 
   @AfterEach
   void stop() {
-    rig.close();
+    fixture.close();
   }
 
   private List<Path> file(String lines) throws IOException {
@@ -49,66 +49,69 @@ class ClientTest {
 
   @Test
   void aFeedGoesOnPastADeadGatewayAndThroughOverload() throws Exception {
-    List<URI> urls = List.of(URI.create("http://127.0.0.1:1"), rig.url);
-    IngestClient feed =
+    List<URI> urls = List.of(URI.create("http://127.0.0.1:1"), fixture.url);
+    IngestClient ingestClient =
         new IngestClient(
             new CorefClient(urls, TOKENS.of(TokenRole.WRITE), Duration.ofMinutes(1)), 2);
-    rig.epochsHeld = true;
-    feed.send(file(GatewayFixture.mentions(0, 50)));
+    fixture.epochsHeld = true;
+    ingestClient.send(file(GatewayFixture.mentions(0, 50)));
     FutureTask<JsonNode> rest =
         new FutureTask<>(
             () -> {
-              feed.send(file(GatewayFixture.mentions(50, 50)));
-              return feed.awaitSettled();
+              ingestClient.send(file(GatewayFixture.mentions(50, 50)));
+              return ingestClient.awaitSettled();
             });
     new Thread(rest).start();
-    GatewayFixture.await(() -> rig.get("/metrics").response().body().contains("status=\"429\""));
-    rig.epochsHeld = false;
+    GatewayFixture.await(
+        () -> fixture.get("/metrics").response().body().contains("status=\"429\""));
+    fixture.epochsHeld = false;
     assertThat(rest.get(2, MINUTES).path("mentions").asLong()).isEqualTo(100);
   }
 
   @Test
   void waitingIsNotFooledByASettledSnapshotWithTheRightCount() throws Exception {
-    long before = rig.resolve(GatewayFixture.mention("m", "Ada King"));
-    rig.epochsHeld = true;
-    IngestClient feed = new IngestClient(rig.client(), 1);
-    feed.send(file(GatewayFixture.mention("m", "Ada Lovelace").replace("}", ",\"revision\":1}")));
-    FutureTask<JsonNode> waiting = new FutureTask<>(feed::awaitSettled);
+    long before = fixture.resolve(GatewayFixture.mention("m", "Ada King"));
+    fixture.epochsHeld = true;
+    IngestClient ingestClient = new IngestClient(fixture.client(), 1);
+    ingestClient.send(
+        file(GatewayFixture.mention("m", "Ada Lovelace").replace("}", ",\"revision\":1}")));
+    FutureTask<JsonNode> waiting = new FutureTask<>(ingestClient::awaitSettled);
     new Thread(waiting).start();
-    GatewayFixture.await(() -> rig.get("/metrics").response().body().contains("/v1/backlog"));
-    rig.epochsHeld = false;
+    GatewayFixture.await(() -> fixture.get("/metrics").response().body().contains("/v1/backlog"));
+    fixture.epochsHeld = false;
     assertThat(waiting.get(2, MINUTES).path("epoch").asLong()).isGreaterThan(before);
-    assertThat(rig.get("/v1/mentions/m").json().at("/mention/name").asText())
+    assertThat(fixture.get("/v1/mentions/m").json().at("/mention/name").asText())
         .isEqualTo("Ada Lovelace");
-    assertThat(rig.stored()).as("no epoch had to be prompted").isEqualTo(2);
+    assertThat(fixture.stored()).as("no epoch had to be prompted").isEqualTo(2);
   }
 
   @Test
   void waitingEndsThoughTheGatewayHasRestartedAndNothingElseComes() throws Exception {
-    IngestClient feed = new IngestClient(rig.client(), 1);
-    feed.send(file(GatewayFixture.mentions(0, 5)));
-    GatewayFixture.await(() -> rig.waiting() == 0);
-    rig.restartGateway();
-    assertThat(feed.awaitSettled().path("mentions").asLong()).isEqualTo(5);
+    IngestClient ingestClient = new IngestClient(fixture.client(), 1);
+    ingestClient.send(file(GatewayFixture.mentions(0, 5)));
+    GatewayFixture.await(() -> fixture.waiting() == 0);
+    fixture.restartGateway();
+    assertThat(ingestClient.awaitSettled().path("mentions").asLong()).isEqualTo(5);
   }
 
   @Test
   void whileEpochsFailTheStatusTheMetricsAndAWaitingFeedSayWhy() throws Exception {
-    rig.resolve(GatewayFixture.mentions(0, 5));
-    rig.epochsBroken = true;
-    IngestClient feed = new IngestClient(rig.client(), 1);
-    feed.send(file(GatewayFixture.mentions(5, 5)));
+    fixture.resolve(GatewayFixture.mentions(0, 5));
+    fixture.epochsBroken = true;
+    IngestClient ingestClient = new IngestClient(fixture.client(), 1);
+    ingestClient.send(file(GatewayFixture.mentions(5, 5)));
     assertThatThrownBy(
-            () -> feed.awaitSettled(new EpochFailureMonitor(rig.client(), Duration.ZERO)))
+            () ->
+                ingestClient.awaitSettled(new EpochFailureMonitor(fixture.client(), Duration.ZERO)))
         .hasMessageContainingAll("is failing", "the disk is on fire");
-    assertThat(rig.get("/v1/status").json().at("/epochs/error").asText()).contains("on fire");
-    assertThat(rig.get("/metrics").response().body())
+    assertThat(fixture.get("/v1/status").json().at("/epochs/error").asText()).contains("on fire");
+    assertThat(fixture.get("/metrics").response().body())
         .contains("coref_epoch_failures{cause=\"IOException\"}", "coref_settled 0");
 
-    rig.epochsBroken = false;
-    assertThat(feed.awaitSettled().path("mentions").asLong()).isEqualTo(10);
-    assertThat(rig.get("/v1/status").json().at("/epochs/failing").asBoolean()).isFalse();
-    assertThat(rig.get("/metrics").response().body())
+    fixture.epochsBroken = false;
+    assertThat(ingestClient.awaitSettled().path("mentions").asLong()).isEqualTo(10);
+    assertThat(fixture.get("/v1/status").json().at("/epochs/failing").asBoolean()).isFalse();
+    assertThat(fixture.get("/metrics").response().body())
         .contains("coref_epoch_failures{cause=\"\"} 0", "coref_settled 1");
   }
 
@@ -120,34 +123,34 @@ class ClientTest {
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith(where);
     List<Path> small = file("\n\n" + GatewayFixture.mentions(0, 3) + "\n{\"id\":\"x\"}\n");
-    assertThatThrownBy(() -> new IngestClient(rig.client(), 1).send(small))
+    assertThatThrownBy(() -> new IngestClient(fixture.client(), 1).send(small))
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith(small.get(0) + ":7: \"type\" is missing");
   }
 
   @Test
   void anExportIsFetchedAgainIfAStreamBreaksAndLeavesNothingIfItFails() throws Exception {
-    rig.resolve(GatewayFixture.mentions(0, 100));
+    fixture.resolve(GatewayFixture.mentions(0, 100));
     Path out = folder.resolve("export");
     CorefClient impatient =
-        new CorefClient(List.of(rig.url), TOKENS.of(TokenRole.READ), Duration.ZERO);
-    rig.readsUntilFailure.set(2 * GatewayFixture.SHARDS - 1);
+        new CorefClient(List.of(fixture.url), TOKENS.of(TokenRole.READ), Duration.ZERO);
+    fixture.readsUntilFailure.set(2 * GatewayFixture.SHARDS - 1);
     assertThatIOException()
         .isThrownBy(() -> new ExportClient(impatient, out).write("latest", 0, 1));
     assertThat(out).isEmptyDirectory();
 
-    rig.readsUntilFailure.set(2 * GatewayFixture.SHARDS - 1);
-    new ExportClient(rig.client(), out).write("latest", 0, 1);
+    fixture.readsUntilFailure.set(2 * GatewayFixture.SHARDS - 1);
+    new ExportClient(fixture.client(), out).write("latest", 0, 1);
     assertThat(Files.readAllLines(out.resolve("mentions-00000.ndjson"))).hasSize(100);
     assertThat(Files.readAllLines(out.resolve("assignments-00000.tsv"))).hasSize(100);
   }
 
   @Test
   void anExportReplacesAnEarlierOneAndNothingElse() throws Exception {
-    rig.resolve(GatewayFixture.mentions(0, 20));
+    fixture.resolve(GatewayFixture.mentions(0, 20));
     Path out = folder.resolve("export");
-    new ExportClient(rig.client(), out).write("latest", 1, 2);
-    new ExportClient(rig.client(), out).write("latest", 0, 1);
+    new ExportClient(fixture.client(), out).write("latest", 1, 2);
+    new ExportClient(fixture.client(), out).write("latest", 0, 1);
     assertThat(out.toFile().list())
         .containsExactlyInAnyOrder(
             "snapshot.json",
@@ -161,7 +164,7 @@ class ClientTest {
             "quarantine-00000.ndjson");
 
     Path precious = Files.writeString(out.resolve("mentions.ndjson"), "the user's own");
-    assertThatThrownBy(() -> new ExportClient(rig.client(), out).write("latest", 0, 1))
+    assertThatThrownBy(() -> new ExportClient(fixture.client(), out).write("latest", 0, 1))
         .isInstanceOf(BadInputException.class);
     assertThat(precious).exists();
   }

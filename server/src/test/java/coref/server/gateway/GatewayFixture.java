@@ -122,9 +122,10 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     files = LocalStorage.open(folder, SHARDS);
     segments = new SegmentCache(folder.resolve("segments"), files.blobs());
     server = new ShardServer(segments, files.pointer());
-    TaskEnvironment site = new TaskEnvironment(files, segments);
-    workers = new ThreadPoolWorkers(site, 2);
-    epochs = new EpochLoop(site, workers, next -> awaitRelease(), EpochLoop.Settings.DEFAULT);
+    TaskEnvironment environment = new TaskEnvironment(files, segments);
+    workers = new ThreadPoolWorkers(environment, 2);
+    epochs =
+        new EpochLoop(environment, workers, next -> awaitRelease(), EpochLoop.Settings.DEFAULT);
     new Thread(this::publish).start();
     listen(listener);
   }
@@ -335,7 +336,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     if (!shardsWaitFor.isDone()) {
       unansweredReads.incrementAndGet();
       return (epoch, shard, request) ->
-          shardsWaitFor.thenCompose(over -> shards(snapshot, bulk).ask(epoch, shard, request));
+          shardsWaitFor.thenCompose(over -> shards(snapshot, bulk).send(epoch, shard, request));
     }
     return (epoch, shard, request) ->
         readsUntilFailure.getAndDecrement() == 0
@@ -344,7 +345,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   }
 
   @Override
-  public Optional<String> obstacle() {
+  public Optional<String> notReadyReason() {
     return Optional.empty();
   }
 
@@ -354,7 +355,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   }
 
   @Override
-  public long roomForMentions() {
+  public long mentionCapacity() {
     return room;
   }
 

@@ -33,11 +33,11 @@ class IngestEndpointTest {
 
   @Test
   void oneBadLineStoresNothingAndEveryBadLineIsNamed() throws Exception {
-    try (GatewayFixture rig = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
       String vessel = "{\"id\":\"v\",\"type\":\"vessel\",\"name\":\"Beagle\"}\n";
       JsonNode refusal =
           problem(
-                  rig.post(
+                  fixture.post(
                       GatewayFixture.mentions(0, 5000)
                           + "\n"
                           + vessel
@@ -47,20 +47,21 @@ class IngestEndpointTest {
               .json();
       assertThat(refusal.path("detail").asText()).startsWith("line 5002: \"type\" is \"vessel\"");
       assertThat(refusal.path("errors").findValuesAsText("line")).containsExactly("5002", "5004");
-      assertThat(rig.stored()).isZero();
+      assertThat(fixture.stored()).isZero();
     }
   }
 
   @Test
   void theHighestRevisionThatIsAcceptedCanStillBeCorrected() throws Exception {
-    try (GatewayFixture rig = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
       long highest = 1L << 62;
-      problem(rig.post(revision(Long.MAX_VALUE, "Vandal")), 400);
-      problem(rig.post(revision(highest + 1, "Vandal")), 400);
-      rig.resolve(revision(highest, "Vandal"));
-      assertThat(rig.get("/v1/mentions/a").json().at("/mention/name").asText()).isEqualTo("Vandal");
-      rig.resolve(revision(highest + 1, "Ann Lee"));
-      assertThat(rig.get("/v1/mentions/a").json().at("/mention/name").asText())
+      problem(fixture.post(revision(Long.MAX_VALUE, "Vandal")), 400);
+      problem(fixture.post(revision(highest + 1, "Vandal")), 400);
+      fixture.resolve(revision(highest, "Vandal"));
+      assertThat(fixture.get("/v1/mentions/a").json().at("/mention/name").asText())
+          .isEqualTo("Vandal");
+      fixture.resolve(revision(highest + 1, "Ann Lee"));
+      assertThat(fixture.get("/v1/mentions/a").json().at("/mention/name").asText())
           .isEqualTo("Ann Lee");
     }
   }
@@ -72,65 +73,66 @@ class IngestEndpointTest {
 
   @Test
   void anOversizedBodyIsRefusedWhetherOrNotItSaysItsLength() throws Exception {
-    try (GatewayFixture rig = new GatewayFixture(folder, SMALL)) {
+    try (GatewayFixture fixture = new GatewayFixture(folder, SMALL)) {
       String large = GatewayFixture.mentions(0, 20_000);
-      problem(rig.post(large), 413);
+      problem(fixture.post(large), 413);
       problem(
           GatewayFixture.send(
-              rig.request("/v1/mentions", TOKENS.of(TokenRole.WRITE))
+              fixture
+                  .request("/v1/mentions", TOKENS.of(TokenRole.WRITE))
                   .POST(
                       BodyPublishers.ofInputStream(
                           () -> new ByteArrayInputStream(large.getBytes(UTF_8))))),
           413);
-      assertThat(rig.stored()).isZero();
-      assertThat(rig.post(GatewayFixture.mentions(0, 150)).json().toString())
+      assertThat(fixture.stored()).isZero();
+      assertThat(fixture.post(GatewayFixture.mentions(0, 150)).json().toString())
           .isEqualTo("{\"acknowledged\":150}");
     }
   }
 
   @Test
   void aFullBacklogRefusesUntilAnEpochHasTakenItUp() throws Exception {
-    try (GatewayFixture rig = new GatewayFixture(folder, SMALL)) {
-      rig.epochsHeld = true;
+    try (GatewayFixture fixture = new GatewayFixture(folder, SMALL)) {
+      fixture.epochsHeld = true;
       for (int i = 0; i < GatewayFixture.SHARDS; i++) {
-        assertThat(rig.post(GatewayFixture.mentions(100 * i, 100)).status()).isEqualTo(200);
+        assertThat(fixture.post(GatewayFixture.mentions(100 * i, 100)).status()).isEqualTo(200);
       }
-      TestResponse refused = problem(rig.post(GatewayFixture.mentions(1000, 1)), 429);
+      TestResponse refused = problem(fixture.post(GatewayFixture.mentions(1000, 1)), 429);
       assertThat(refused.header("Retry-After")).isEqualTo("1");
-      assertThat(rig.stored()).isEqualTo(300);
-      assertThat(rig.get("/v1/backlog").json().path("waiting").asLong()).isEqualTo(300);
+      assertThat(fixture.stored()).isEqualTo(300);
+      assertThat(fixture.get("/v1/backlog").json().path("waiting").asLong()).isEqualTo(300);
 
-      rig.epochsHeld = false;
-      GatewayFixture.await(() -> rig.post(GatewayFixture.mentions(1000, 1)).status() == 200);
+      fixture.epochsHeld = false;
+      GatewayFixture.await(() -> fixture.post(GatewayFixture.mentions(1000, 1)).status() == 200);
     }
   }
 
   @Test
   void longMentionsFillTheBacklogSooner() throws Exception {
-    try (GatewayFixture rig =
+    try (GatewayFixture fixture =
         new GatewayFixture(folder, GatewayLimits.DEFAULT.withBacklogPerShard(100))) {
-      rig.epochsHeld = true;
+      fixture.epochsHeld = true;
       String context = ",\"context\":\"" + "word ".repeat(20_000) + "\"}";
-      assertThat(rig.post(GatewayFixture.mentions(0, 1).replace("}", context)).status())
+      assertThat(fixture.post(GatewayFixture.mentions(0, 1).replace("}", context)).status())
           .isEqualTo(200);
-      problem(rig.post(GatewayFixture.mentions(1, 1).replace("}", context)), 429);
+      problem(fixture.post(GatewayFixture.mentions(1, 1).replace("}", context)), 429);
     }
   }
 
   @Test
   void aBulkLoadHasALargerBacklogWhichLeavesRoomForRulings() throws Exception {
-    try (GatewayFixture rig =
+    try (GatewayFixture fixture =
         new GatewayFixture(folder, GatewayLimits.DEFAULT.withBacklogPerShard(100))) {
-      rig.resolve(GatewayFixture.mentions(0, 3));
-      rig.epochsHeld = true;
-      rig.bulkBacklog = 14_000;
+      fixture.resolve(GatewayFixture.mentions(0, 3));
+      fixture.epochsHeld = true;
+      fixture.bulkBacklog = 14_000;
       for (int request = 0; request < 3; request++) {
-        assertThat(rig.post(GatewayFixture.mentions(0, 4000)).status()).isEqualTo(200);
+        assertThat(fixture.post(GatewayFixture.mentions(0, 4000)).status()).isEqualTo(200);
       }
-      problem(rig.post(GatewayFixture.mentions(0, 4000)), 429);
-      assertThat(rig.waiting()).isEqualTo(12_000);
+      problem(fixture.post(GatewayFixture.mentions(0, 4000)), 429);
+      assertThat(fixture.waiting()).isEqualTo(12_000);
       String ruling = "{\"kind\":\"same\",\"mentions\":[\"m1\",\"m2\"]}";
-      var request = rig.request("/v1/decisions", GatewayFixture.TOKENS.of(TokenRole.WRITE));
+      var request = fixture.request("/v1/decisions", GatewayFixture.TOKENS.of(TokenRole.WRITE));
       assertThat(GatewayFixture.send(request.POST(BodyPublishers.ofString(ruling))).status())
           .isEqualTo(200);
     }
@@ -138,51 +140,51 @@ class IngestEndpointTest {
 
   @Test
   void aGatewayThatStartsDuringABulkLoadCountsWhatWaitsAlready() throws Exception {
-    try (GatewayFixture rig =
+    try (GatewayFixture fixture =
         new GatewayFixture(folder, GatewayLimits.DEFAULT.withBacklogPerShard(100))) {
-      rig.resolve(GatewayFixture.mentions(0, 3));
-      rig.epochsHeld = true;
-      var beforeRestart = rig.storage().log().appender();
+      fixture.resolve(GatewayFixture.mentions(0, 3));
+      fixture.epochsHeld = true;
+      var beforeRestart = fixture.storage().log().appender();
       Mention mention = new Mention("old", null, Mention.Type.PERSON, "Ann", Map.of(), null);
       LogEntry.of(Collections.nCopies(8000, mention))
           .forEach(old -> beforeRestart.append(old).join());
-      rig.backlogOfOthers = 8000;
-      rig.bulkBacklog = 14_000;
+      fixture.backlogOfOthers = 8000;
+      fixture.bulkBacklog = 14_000;
 
-      assertThat(rig.post(GatewayFixture.mentions(0, 4000)).status()).isEqualTo(200);
-      problem(rig.post(GatewayFixture.mentions(0, 4000)), 429);
+      assertThat(fixture.post(GatewayFixture.mentions(0, 4000)).status()).isEqualTo(200);
+      problem(fixture.post(GatewayFixture.mentions(0, 4000)), 429);
     }
   }
 
   @Test
   void aLogThatFailsIsNeverAnAcknowledgement() throws Exception {
-    try (GatewayFixture rig = new GatewayFixture(folder, SMALL)) {
-      rig.logBroken = true;
+    try (GatewayFixture fixture = new GatewayFixture(folder, SMALL)) {
+      fixture.logBroken = true;
       for (int i = 0; i < 10; i++) {
-        problem(rig.post(GatewayFixture.mentions(0, 100)), 503);
+        problem(fixture.post(GatewayFixture.mentions(0, 100)), 503);
       }
-      rig.logBroken = false;
-      assertThat(rig.post(GatewayFixture.mentions(0, 100)).status()).isEqualTo(200);
+      fixture.logBroken = false;
+      assertThat(fixture.post(GatewayFixture.mentions(0, 100)).status()).isEqualTo(200);
     }
   }
 
   @Test
   void whatTheDiskCouldNotResolveIsRefusedThoughNothingWaits() throws Exception {
-    try (GatewayFixture rig = new GatewayFixture(folder, SMALL)) {
-      rig.room = 10;
-      problem(rig.post(GatewayFixture.mentions(0, 11)), 429);
-      assertThat(rig.post(GatewayFixture.mentions(0, 10)).status()).isEqualTo(200);
+    try (GatewayFixture fixture = new GatewayFixture(folder, SMALL)) {
+      fixture.room = 10;
+      problem(fixture.post(GatewayFixture.mentions(0, 11)), 429);
+      assertThat(fixture.post(GatewayFixture.mentions(0, 10)).status()).isEqualTo(200);
     }
   }
 
   @Test
   void stalledUploadsLoseTheirMemoryToOthers() throws Exception {
-    try (GatewayFixture rig = new GatewayFixture(folder, SMALL);
-        Socket first = stall(rig, 7400);
-        Socket second = stall(rig, 7400)) {
+    try (GatewayFixture fixture = new GatewayFixture(folder, SMALL);
+        Socket first = stall(fixture, 7400);
+        Socket second = stall(fixture, 7400)) {
       GatewayFixture.await(
           () -> {
-            return rig.post(GatewayFixture.mentions(0, 100)).status() == 200
+            return fixture.post(GatewayFixture.mentions(0, 100)).status() == 200
                 && first.getInputStream().available() + second.getInputStream().available() > 0;
           });
       Socket loser = first.getInputStream().available() > 0 ? first : second;
@@ -192,24 +194,24 @@ class IngestEndpointTest {
 
   @Test
   void aBodyThatNeverEndsIsGivenUp() throws Exception {
-    try (GatewayFixture rig =
+    try (GatewayFixture fixture =
             new GatewayFixture(
                 folder, new GatewayLimits(10_000, 15_000, 100, 20, Duration.ofSeconds(1)));
-        Socket stalled = stall(rig, 100)) {
+        Socket stalled = stall(fixture, 100)) {
       assertThat(statusLine(stalled)).isEqualTo("HTTP/1.1 408");
       stalled.getInputStream().readAllBytes();
-      assertThat(rig.stored()).isZero();
+      assertThat(fixture.stored()).isZero();
     }
   }
 
   @Test
   void connectionsThatNeverFinishAskingMakeRoom() throws Exception {
     List<Socket> idle = new ArrayList<>();
-    try (GatewayFixture rig = new GatewayFixture(folder, SMALL)) {
+    try (GatewayFixture fixture = new GatewayFixture(folder, SMALL)) {
       for (int i = 0; i < 3 * SMALL.connections(); i++) {
-        idle.add(rig.connect("GET /healthz HTTP/1.1\r\nHost: "));
+        idle.add(fixture.connect("GET /healthz HTTP/1.1\r\nHost: "));
       }
-      assertThat(rig.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(200);
+      assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(200);
       assertThat(isClosed(idle.get(0))).isTrue();
     } finally {
       for (Socket socket : idle) {
@@ -221,11 +223,11 @@ class IngestEndpointTest {
   @Test
   void aClientWhoseUnreadRepliesFillTheMemoryIsHungUpOn() throws Exception {
     String moreThanASocketHolds = "GET /openapi.json HTTP/1.1\r\nHost: x\r\n\r\n".repeat(1500);
-    try (GatewayFixture rig =
+    try (GatewayFixture fixture =
             new GatewayFixture(
                 folder, new GatewayLimits(1000, 1000, 100, 20, Duration.ofHours(1)));
-        Socket greedy = rig.connect(moreThanASocketHolds)) {
-      GatewayFixture.await(() -> rig.get("/healthz").status() == 200 && isReset(greedy));
+        Socket greedy = fixture.connect(moreThanASocketHolds)) {
+      GatewayFixture.await(() -> fixture.get("/healthz").status() == 200 && isReset(greedy));
     }
   }
 
@@ -247,8 +249,8 @@ class IngestEndpointTest {
   }
 
   /** An upload that announces more than the whole lines that it sends. */
-  private static Socket stall(GatewayFixture rig, int bytes) throws IOException {
-    return rig.connect(
+  private static Socket stall(GatewayFixture fixture, int bytes) throws IOException {
+    return fixture.connect(
         "POST /v1/mentions HTTP/1.1\r\nHost: x\r\nContent-Length: 9000\r\nAuthorization: Bearer "
             + TOKENS.of(TokenRole.WRITE)
             + "\r\n\r\n"

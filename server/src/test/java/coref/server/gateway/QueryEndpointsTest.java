@@ -29,16 +29,16 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 class QueryEndpointsTest {
-  private GatewayFixture rig;
+  private GatewayFixture fixture;
 
   @BeforeEach
   void start(@TempDir Path folder) throws IOException {
-    rig = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
   }
 
   @AfterEach
   void stop() {
-    rig.close();
+    fixture.close();
   }
 
   @Test
@@ -59,20 +59,21 @@ class QueryEndpointsTest {
             "王𠮷",
             "\"\\",
             "x".repeat(256));
-    rig.resolve(ids.stream().map(id -> GatewayFixture.mention(id, "Ada King")).collect(joining()));
+    fixture.resolve(
+        ids.stream().map(id -> GatewayFixture.mention(id, "Ada King")).collect(joining()));
     for (String id : ids) {
-      assertThat(rig.get("/v1/mentions/" + encode(id)).json().at("/mention/id").asText())
+      assertThat(fixture.get("/v1/mentions/" + encode(id)).json().at("/mention/id").asText())
           .isEqualTo(id);
     }
-    assertThat(rig.get("/v1/mentions/a+b").json().at("/mention/id").asText()).isEqualTo("a+b");
+    assertThat(fixture.get("/v1/mentions/a+b").json().at("/mention/id").asText()).isEqualTo("a+b");
   }
 
   @Test
   void everyAnswerFromASnapshotNamesItsEpoch() throws Exception {
-    assertThat(rig.get("/v1/snapshots/latest").header("Coref-Epoch")).isEqualTo("0");
-    assertThat(rig.get("/v1/snapshots/0/assignments").response().body()).isEmpty();
-    String epoch = Long.toString(rig.resolve(GatewayFixture.mention("m", "Ada King")));
-    String entity = rig.get("/v1/mentions/m").json().path("entity").asText();
+    assertThat(fixture.get("/v1/snapshots/latest").header("Coref-Epoch")).isEqualTo("0");
+    assertThat(fixture.get("/v1/snapshots/0/assignments").response().body()).isEmpty();
+    String epoch = Long.toString(fixture.resolve(GatewayFixture.mention("m", "Ada King")));
+    String entity = fixture.get("/v1/mentions/m").json().path("entity").asText();
     for (String path :
         List.of(
             "mentions/m",
@@ -81,22 +82,22 @@ class QueryEndpointsTest {
             "conflicts",
             "snapshots/latest",
             "snapshots/latest/assignments")) {
-      TestResponse answer = rig.get("/v1/" + path);
+      TestResponse answer = fixture.get("/v1/" + path);
       assertThat(answer.status()).as(path).isEqualTo(200);
       assertThat(answer.header("Coref-Epoch")).as(path).isEqualTo(epoch);
     }
     for (String path : List.of("mentions/other", "entities/other", "snapshots/99")) {
-      assertThat(problem(rig.get("/v1/" + path), 404).header("Coref-Epoch")).isEqualTo(epoch);
+      assertThat(problem(fixture.get("/v1/" + path), 404).header("Coref-Epoch")).isEqualTo(epoch);
     }
-    assertThat(rig.get("/v1/snapshots/0").header("Coref-Epoch")).isEqualTo("0");
+    assertThat(fixture.get("/v1/snapshots/0").header("Coref-Epoch")).isEqualTo("0");
   }
 
   @Test
   void aListingStaysInItsEpochUntilThatIsRetired() throws Exception {
-    long first = rig.resolve(conflicts(0, 5));
-    JsonNode page = rig.get("/v1/conflicts?limit=2").json();
+    long first = fixture.resolve(conflicts(0, 5));
+    JsonNode page = fixture.get("/v1/conflicts?limit=2").json();
     String cursor = page.path("next").asText();
-    long second = rig.resolve(conflicts(5, 20));
+    long second = fixture.resolve(conflicts(5, 20));
 
     List<String> listed = new ArrayList<>();
     while (true) {
@@ -105,31 +106,32 @@ class QueryEndpointsTest {
       if (page.path("next").isNull()) {
         break;
       }
-      page = rig.get("/v1/conflicts?limit=2&cursor=" + page.path("next").asText()).json();
+      page = fixture.get("/v1/conflicts?limit=2&cursor=" + page.path("next").asText()).json();
     }
     assertThat(listed).containsExactlyInAnyOrder("m0", "m1", "m2", "m3", "m4");
 
-    rig.files.pointer().retireBefore(second);
-    problem(rig.get("/v1/conflicts?cursor=" + cursor), 410);
-    problem(rig.get("/v1/snapshots/" + first), 410);
-    problem(rig.get("/v1/snapshots/" + first + "/assignments"), 410);
+    fixture.files.pointer().retireBefore(second);
+    problem(fixture.get("/v1/conflicts?cursor=" + cursor), 410);
+    problem(fixture.get("/v1/snapshots/" + first), 410);
+    problem(fixture.get("/v1/snapshots/" + first + "/assignments"), 410);
   }
 
   @Test
   void anEpochThatIsStrippedToItsRecordIsStillExportedButRefusesCursors() throws Exception {
-    long old = rig.resolve(conflicts(0, 5));
+    long old = fixture.resolve(conflicts(0, 5));
     String page =
-        "/v1/conflicts?cursor=" + rig.get("/v1/conflicts?limit=2").json().path("next").asText();
+        "/v1/conflicts?cursor=" + fixture.get("/v1/conflicts?limit=2").json().path("next").asText();
     String assignments = "/v1/snapshots/" + old + "/assignments";
-    String before = rig.get(assignments).response().body();
-    rig.resolve(GatewayFixture.mentions(100, 50));
-    assertThat(rig.get("/v1/snapshots/latest").json().path("epoch").asLong()).isGreaterThan(old);
-    rig.readsUntilFailure.set(0);
-    problem(rig.get(page), 503);
+    String before = fixture.get(assignments).response().body();
+    fixture.resolve(GatewayFixture.mentions(100, 50));
+    assertThat(fixture.get("/v1/snapshots/latest").json().path("epoch").asLong())
+        .isGreaterThan(old);
+    fixture.readsUntilFailure.set(0);
+    problem(fixture.get(page), 503);
 
-    rig.strip(old);
-    problem(rig.get(page), 410);
-    assertThat(rig.get(assignments).response().body()).hasLineCount(5).isEqualTo(before);
+    fixture.strip(old);
+    problem(fixture.get(page), 410);
+    assertThat(fixture.get(assignments).response().body()).hasLineCount(5).isEqualTo(before);
   }
 
   private static String conflicts(int from, int to) {
@@ -143,50 +145,52 @@ class QueryEndpointsTest {
 
   @Test
   void aNodeThatIsCutOffAnswersFromNoEpoch() throws Exception {
-    long epoch = rig.resolve(GatewayFixture.mention("m", "Ada King"));
-    rig.cutOff = true;
+    long epoch = fixture.resolve(GatewayFixture.mention("m", "Ada King"));
+    fixture.cutOff = true;
     for (String path :
         List.of("/v1/mentions/m", "/v1/snapshots/latest", "/v1/snapshots/" + epoch, "/readyz")) {
-      assertThat(problem(rig.get(path), 503).header("Coref-Epoch")).isNull();
+      assertThat(problem(fixture.get(path), 503).header("Coref-Epoch")).isNull();
     }
-    problem(rig.post(GatewayFixture.mentions(0, 1)), 503);
-    assertThat(rig.get("/healthz").status()).isEqualTo(200);
-    rig.cutOff = false;
-    assertThat(rig.get("/v1/mentions/m").status()).isEqualTo(200);
+    problem(fixture.post(GatewayFixture.mentions(0, 1)), 503);
+    assertThat(fixture.get("/healthz").status()).isEqualTo(200);
+    fixture.cutOff = false;
+    assertThat(fixture.get("/v1/mentions/m").status()).isEqualTo(200);
   }
 
   @Test
   void aQueryUnderWayIsGivenUpWhenTheNodeIsCutOff() throws Exception {
-    rig.shardsWaitFor = new CompletableFuture<>();
-    FutureTask<TestResponse> answer = new FutureTask<>(() -> rig.get("/v1/mentions/m"));
+    fixture.shardsWaitFor = new CompletableFuture<>();
+    FutureTask<TestResponse> answer = new FutureTask<>(() -> fixture.get("/v1/mentions/m"));
     new Thread(answer).start();
-    GatewayFixture.await(() -> rig.unansweredReads.get() > 0);
-    rig.cutOff = true;
+    GatewayFixture.await(() -> fixture.unansweredReads.get() > 0);
+    fixture.cutOff = true;
     problem(answer.get(), 503);
   }
 
   @Test
   void aGatewayWhoseShardsCannotKeepUpRefusesWhatItCannotStartAndRecovers() throws Exception {
-    rig.resolve(GatewayFixture.mention("m", "Maria Okafor"));
+    fixture.resolve(GatewayFixture.mention("m", "Maria Okafor"));
     CompletableFuture<Void> stall = new CompletableFuture<>();
-    rig.shardsWaitFor = stall;
+    fixture.shardsWaitFor = stall;
     String query = "GET /v1/mentions/m HTTP/1.1\r\nHost: h\r\nAuthorization: Bearer %s\r\n\r\n";
     List<Socket> clients = new ArrayList<>();
     try {
-      while (clients.size() < QueryEndpoints.AT_ONCE) {
-        clients.add(rig.connect(query.formatted(GatewayFixture.TOKENS.of(TokenRole.READ))));
+      while (clients.size() < QueryEndpoints.MAX_CONCURRENT) {
+        clients.add(fixture.connect(query.formatted(GatewayFixture.TOKENS.of(TokenRole.READ))));
       }
-      GatewayFixture.await(() -> rig.unansweredReads.get() == QueryEndpoints.AT_ONCE);
-      problem(rig.get("/v1/mentions/m"), 503);
-      assertThat(rig.get("/healthz").status()).isEqualTo(200);
-      rig.resolve(GatewayFixture.mention("n", "Jan Novak"));
+      GatewayFixture.await(() -> fixture.unansweredReads.get() == QueryEndpoints.MAX_CONCURRENT);
+      problem(fixture.get("/v1/mentions/m"), 503);
+      assertThat(fixture.get("/healthz").status()).isEqualTo(200);
+      fixture.resolve(GatewayFixture.mention("n", "Jan Novak"));
 
       stall.complete(null);
       for (Socket client : clients) {
         assertThat(client.getInputStream().readNBytes(12)).asString().isEqualTo("HTTP/1.1 200");
       }
-      assertThat(rig.get("/v1/mentions/n").status()).isEqualTo(200);
-      assertThat(rig.unansweredReads).as("reads for the refused").hasValue(QueryEndpoints.AT_ONCE);
+      assertThat(fixture.get("/v1/mentions/n").status()).isEqualTo(200);
+      assertThat(fixture.unansweredReads)
+          .as("reads for the refused")
+          .hasValue(QueryEndpoints.MAX_CONCURRENT);
     } finally {
       for (Socket client : clients) {
         client.close();
@@ -196,50 +200,51 @@ class QueryEndpointsTest {
 
   @Test
   void aGatewayThatStartsWhileCutOffSaysSoAndServesOnceItIsNot() throws Exception {
-    rig.resolve(GatewayFixture.mention("m", "Maria Okafor"));
-    rig.cutOff = true;
-    rig.restartGateway();
-    assertThat(rig.get("/healthz").status()).isEqualTo(200);
-    assertThat(rig.get("/metrics").status()).isEqualTo(200);
-    problem(rig.get("/readyz"), 503);
-    problem(rig.get("/v1/mentions/m"), 503);
-    problem(rig.post(GatewayFixture.mention("n", "Maria Okafor")), 503);
-    rig.cutOff = false;
-    assertThat(rig.get("/v1/mentions/m").status()).isEqualTo(200);
+    fixture.resolve(GatewayFixture.mention("m", "Maria Okafor"));
+    fixture.cutOff = true;
+    fixture.restartGateway();
+    assertThat(fixture.get("/healthz").status()).isEqualTo(200);
+    assertThat(fixture.get("/metrics").status()).isEqualTo(200);
+    problem(fixture.get("/readyz"), 503);
+    problem(fixture.get("/v1/mentions/m"), 503);
+    problem(fixture.post(GatewayFixture.mention("n", "Maria Okafor")), 503);
+    fixture.cutOff = false;
+    assertThat(fixture.get("/v1/mentions/m").status()).isEqualTo(200);
   }
 
   @Test
   void aRememberedReplyNeedsNoShardButNeverOutlivesItsEpochOrTheLease() throws Exception {
-    rig.resolve(GatewayFixture.mention("m", "Maria Okafor"));
+    fixture.resolve(GatewayFixture.mention("m", "Maria Okafor"));
     String search = "/v1/search?name=Maria+Okafor";
-    JsonNode first = rig.get(search).json();
-    rig.shardsWaitFor = new CompletableFuture<>();
-    assertThat(rig.get(search).json()).isEqualTo(first);
-    rig.cutOff = true;
-    problem(rig.get(search), 503);
-    rig.cutOff = false;
-    rig.shardsWaitFor.complete(null);
-    long epoch = rig.resolve(GatewayFixture.mention("n", "Maria Okafor"));
-    assertThat(rig.get(search).json().get("epoch").asLong()).isEqualTo(epoch);
+    JsonNode first = fixture.get(search).json();
+    fixture.shardsWaitFor = new CompletableFuture<>();
+    assertThat(fixture.get(search).json()).isEqualTo(first);
+    fixture.cutOff = true;
+    problem(fixture.get(search), 503);
+    fixture.cutOff = false;
+    fixture.shardsWaitFor.complete(null);
+    long epoch = fixture.resolve(GatewayFixture.mention("n", "Maria Okafor"));
+    assertThat(fixture.get(search).json().get("epoch").asLong()).isEqualTo(epoch);
   }
 
   @Test
   void aStreamIsWholeOrBroken() throws Exception {
-    String path = "/v1/snapshots/" + rig.resolve(GatewayFixture.mentions(0, 100)) + "/assignments";
-    List<String> whole = rig.get(path).response().body().lines().toList();
+    String path =
+        "/v1/snapshots/" + fixture.resolve(GatewayFixture.mentions(0, 100)) + "/assignments";
+    List<String> whole = fixture.get(path).response().body().lines().toList();
     assertThat(whole).hasSize(100);
     List<String> sliced = new ArrayList<>();
     for (int part = 0; part < 7; part++) {
-      rig.get(path + "?parts=7&part=" + part).response().body().lines().forEach(sliced::add);
+      fixture.get(path + "?parts=7&part=" + part).response().body().lines().forEach(sliced::add);
     }
     assertThat(sliced).containsExactlyInAnyOrderElementsOf(whole);
 
-    rig.readsUntilFailure.set(0);
-    problem(rig.get(path), 503);
+    fixture.readsUntilFailure.set(0);
+    problem(fixture.get(path), 503);
     // More often than there are places for streams: each has to be given back.
     for (int i = 0; i < 70; i++) {
-      rig.readsUntilFailure.set(GatewayFixture.SHARDS - 1);
-      assertThatIOException().isThrownBy(() -> rig.get(path));
+      fixture.readsUntilFailure.set(GatewayFixture.SHARDS - 1);
+      assertThatIOException().isThrownBy(() -> fixture.get(path));
     }
     assertThat(raw("GET " + path + " HTTP/1.0")).contains(" 505 ");
   }
@@ -256,16 +261,16 @@ class QueryEndpointsTest {
     assertDetail("/v1/snapshots/0/assignments?part=2&parts=2", "expected 0 to 1");
     assertDetail("/v1/snapshots/0/assignments?parts=2", "give both");
     assertDetail("/v1/mentions/%FF", "percent-encoded UTF-8");
-    problem(rig.get("/v1/nothing"), 404);
-    assertThat(problem(rig.get("/v1/mentions"), 405).header("Allow")).isEqualTo("POST");
-    problem(rig.get("/v1/mentions/" + "x".repeat(10_000)), 414);
+    problem(fixture.get("/v1/nothing"), 404);
+    assertThat(problem(fixture.get("/v1/mentions"), 405).header("Allow")).isEqualTo("POST");
+    problem(fixture.get("/v1/mentions/" + "x".repeat(10_000)), 414);
     assertThat(raw("GET /v1/mentions/100% HTTP/1.1")).contains(" 400 ", "problem+json");
     assertThat(raw("what is this")).contains(" 400 ", "problem+json");
   }
 
   @Test
   void everyRouteNeedsItsRole() throws Exception {
-    for (Route route : rig.gateway.routes()) {
+    for (Route route : fixture.gateway.routes()) {
       assertThat(route.role() != null).isEqualTo(route.path().startsWith("/v1/"));
       if (route.role() != null) {
         problem(call(route, null), 401);
@@ -277,19 +282,20 @@ class QueryEndpointsTest {
         }
       }
     }
-    assertThat(rig.files.pointer().refitRequests()).isEqualTo(1);
+    assertThat(fixture.files.pointer().refitRequests()).isEqualTo(1);
   }
 
   private TestResponse call(Route route, String token) throws IOException, InterruptedException {
     String path = route.path().replaceAll("\\{.*}", "0");
     return GatewayFixture.send(
-        rig.request(path, token).method(route.method(), BodyPublishers.noBody()));
+        fixture.request(path, token).method(route.method(), BodyPublishers.noBody()));
   }
 
   @Test
   void theOpenApiFileHasEveryRouteAndNoOther() throws Exception {
     List<String> described = new ArrayList<>();
-    rig.get("/openapi.json")
+    fixture
+        .get("/openapi.json")
         .json()
         .path("paths")
         .forEachEntry(
@@ -299,16 +305,16 @@ class QueryEndpointsTest {
                         described.add(method + " " + path.replace("latest", "{epoch}"))));
     assertThat(described)
         .hasSameElementsAs(
-            rig.gateway.routes().stream()
+            fixture.gateway.routes().stream()
                 .map(route -> route.method().toLowerCase(Locale.ROOT) + " " + route.path())
                 .toList());
   }
 
   @Test
   void metricsCountRequestsByRouteAndShowNoIds() throws Exception {
-    rig.resolve(GatewayFixture.mention("private-id", "Ada King"));
-    rig.get("/v1/mentions/private-id");
-    assertThat(rig.get("/metrics").response().body())
+    fixture.resolve(GatewayFixture.mention("private-id", "Ada King"));
+    fixture.get("/v1/mentions/private-id");
+    assertThat(fixture.get("/metrics").response().body())
         .contains("coref_request_seconds_count{route=\"/v1/mentions/{id}\",status=\"200\"} 1")
         .contains("coref_acknowledged_mentions_total 1")
         .doesNotContain("private-id");
@@ -317,13 +323,13 @@ class QueryEndpointsTest {
   private String raw(String requestLine) throws IOException {
     String head =
         "\r\nConnection: close\r\nHost: x\r\nAuthorization: Bearer " + TOKENS.of(TokenRole.READ);
-    try (Socket socket = rig.connect(requestLine + head + "\r\n\r\n")) {
+    try (Socket socket = fixture.connect(requestLine + head + "\r\n\r\n")) {
       return new String(socket.getInputStream().readAllBytes(), UTF_8);
     }
   }
 
   private void assertDetail(String path, String detail) throws Exception {
-    assertThat(problem(rig.get(path), 400).json().path("detail").asText()).contains(detail);
+    assertThat(problem(fixture.get(path), 400).json().path("detail").asText()).contains(detail);
   }
 
   static TestResponse problem(TestResponse answer, int status) throws IOException {

@@ -44,7 +44,7 @@ class RestoreTest {
   private static JsonNode snapshot;
 
   @TempDir Path folder;
-  private GatewayFixture rig;
+  private GatewayFixture fixture;
   private ExportVerifier verifier;
 
   @BeforeAll
@@ -78,30 +78,34 @@ class RestoreTest {
     }
   }
 
-  private static String decide(GatewayFixture rig, String kind, String one, String other)
+  private static String decide(GatewayFixture fixture, String kind, String one, String other)
       throws Exception {
     String body = "{\"kind\":\"%s\",\"mentions\":[\"%s\",\"%s\"],\"author\":\"Ana\"}";
-    return rig.client().post("/v1/decisions", body.formatted(kind, one, other)).path("id").asText();
+    return fixture
+        .client()
+        .post("/v1/decisions", body.formatted(kind, one, other))
+        .path("id")
+        .asText();
   }
 
   @BeforeEach
   void start() throws IOException {
     LocalStorage.open(folder.resolve("data"), 5).close();
-    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     verifier = ExportContents.verifier(folder);
   }
 
   @AfterEach
   void stop() {
-    rig.close();
+    fixture.close();
   }
 
   private RestoreClient client() {
-    return new RestoreClient(rig.client(), line -> {});
+    return new RestoreClient(fixture.client(), line -> {});
   }
 
   private void assertRestored() throws Exception {
-    ExportContents restored = ExportContents.from(rig.client(), folder);
+    ExportContents restored = ExportContents.from(fixture.client(), folder);
     for (ExportFile kind : FILLED) {
       assertThat(restored.lines(kind)).as(kind.label()).isNotEmpty().isEqualTo(whole.lines(kind));
     }
@@ -128,11 +132,12 @@ class RestoreTest {
     }
     for (String redirect : whole.lines(ExportFile.REDIRECTS)) {
       String[] ids = ExportFolder.columns(redirect);
-      assertThat(rig.get("/v1/entities/" + ids[0]).json().path("id").asText()).isEqualTo(ids[1]);
+      assertThat(fixture.get("/v1/entities/" + ids[0]).json().path("id").asText())
+          .isEqualTo(ids[1]);
     }
-    assertThat(rig.get("/v1/snapshots/" + whole.epoch()).status()).isEqualTo(410);
-    assertThat(rig.get("/v1/changes?from=0").status()).isEqualTo(410);
-    assertThat(rig.get("/v1/changes?from=" + whole.epoch()).json().path("changes")).isEmpty();
+    assertThat(fixture.get("/v1/snapshots/" + whole.epoch()).status()).isEqualTo(410);
+    assertThat(fixture.get("/v1/changes?from=0").status()).isEqualTo(410);
+    assertThat(fixture.get("/v1/changes?from=" + whole.epoch()).json().path("changes")).isEmpty();
     assertThatThrownBy(() -> client().restore(List.of(whole.folder()), verifier, 0))
         .hasMessageContaining("not empty");
   }
@@ -141,9 +146,9 @@ class RestoreTest {
   void slicesFromSeveralMachinesArePublishedWhenTheLastHasArrived() throws Exception {
     assertThat(client().restoreSome(slices.subList(1, 2), verifier, 500)).isEmpty();
     assertThat(client().restoreSome(slices.subList(1, 2), verifier, 0)).as("a retry").isEmpty();
-    assertThat(rig.client().latest().path("epoch").asLong()).isZero();
-    rig.close();
-    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    assertThat(fixture.client().latest().path("epoch").asLong()).isZero();
+    fixture.close();
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
 
     JsonNode restored = client().restoreSome(slices.subList(0, 1), verifier, 500).orElseThrow();
 
@@ -154,42 +159,42 @@ class RestoreTest {
   @Test
   void aRestoreOutlivesItsClientAndTheServiceAndHoldsWhatWasAcknowledgedMeanwhile()
       throws Exception {
-    rig.epochsHeld = true;
+    fixture.epochsHeld = true;
     FutureTask<JsonNode> waiting = new FutureTask<>(() -> client().restore(slices, verifier, 0));
     new Thread(waiting).start();
     GatewayFixture.await(
-        () -> rig.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
+        () -> fixture.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
     waiting.cancel(true);
-    assertThat(rig.post(GatewayFixture.mention("meanwhile", "Alan Turing")).status())
+    assertThat(fixture.post(GatewayFixture.mention("meanwhile", "Alan Turing")).status())
         .isEqualTo(200);
-    rig.close();
+    fixture.close();
 
-    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
-    GatewayFixture.await(() -> rig.client().latest().path("epoch").asLong() > 0);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> fixture.client().latest().path("epoch").asLong() > 0);
 
-    assertThat(rig.get("/v1/mentions/meanwhile").status()).isEqualTo(200);
-    assertThat(ExportContents.from(rig.client(), folder).lines(ExportFile.ASSIGNMENTS))
+    assertThat(fixture.get("/v1/mentions/meanwhile").status()).isEqualTo(200);
+    assertThat(ExportContents.from(fixture.client(), folder).lines(ExportFile.ASSIGNMENTS))
         .containsAll(whole.lines(ExportFile.ASSIGNMENTS));
   }
 
   /** Otherwise one that keeps failing would hold those mentions back for ever. */
   @Test
   void aRestoreCanBeAbortedWhileAcknowledgedMentionsWaitForIt() throws Exception {
-    rig.epochsHeld = true;
+    fixture.epochsHeld = true;
     FutureTask<JsonNode> waiting = new FutureTask<>(() -> client().restore(slices, verifier, 0));
     new Thread(waiting).start();
     GatewayFixture.await(
-        () -> rig.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
+        () -> fixture.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
     waiting.cancel(true);
-    assertThat(rig.post(GatewayFixture.mention("meanwhile", "Alan Turing")).status())
+    assertThat(fixture.post(GatewayFixture.mention("meanwhile", "Alan Turing")).status())
         .isEqualTo(200);
 
-    rig.client().delete("/v1/restore");
-    rig.close();
+    fixture.client().delete("/v1/restore");
+    fixture.close();
 
-    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
-    GatewayFixture.await(() -> rig.client().latest().path("epoch").asLong() > 0);
-    assertThat(rig.client().latest().path("mentions").asLong()).isOne();
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> fixture.client().latest().path("epoch").asLong() > 0);
+    assertThat(fixture.client().latest().path("mentions").asLong()).isOne();
   }
 
   @Test
@@ -211,12 +216,12 @@ class RestoreTest {
     assertThatThrownBy(() -> client().restore(List.of(newer), verifier, 0))
         .hasMessageContaining("newer version of coref");
 
-    assertThat(rig.files.blobs().list()).isEmpty();
+    assertThat(fixture.files.blobs().list()).isEmpty();
   }
 
   @Test
   void theServiceRefusesLinesThatAreNotWhatTheyClaimAndStaysEmpty() throws Exception {
-    CorefClient api = rig.client();
+    CorefClient api = fixture.client();
     assertThatThrownBy(() -> api.post("/v1/restore/assignments", "m0\tnobody"))
         .hasMessageContaining("line 1");
     JsonNode unassigned = api.post("/v1/restore/mentions", GatewayFixture.mentions(0, 2));
@@ -238,26 +243,26 @@ class RestoreTest {
     Files.writeString(
         copy.folder().resolve(ExportFile.QUARANTINE.fileName(0)),
         "{\"id\":\"last\",\"error\":\"a bug\"}\n");
-    new ExportFolder(copy.folder()).seal(snapshot.toString().getBytes(UTF_8), 0, 1);
+    new ExportFolder(copy.folder()).complete(snapshot.toString().getBytes(UTF_8), 0, 1);
 
     client().restore(List.of(copy.folder()), verifier, 0);
 
-    assertThat(ExportContents.from(rig.client(), folder).lines(ExportFile.QUARANTINE))
+    assertThat(ExportContents.from(fixture.client(), folder).lines(ExportFile.QUARANTINE))
         .isEqualTo(copy.lines(ExportFile.QUARANTINE));
-    assertThat(rig.get("/v1/search?name=Grace+Hopper").json().path("entities")).isEmpty();
+    assertThat(fixture.get("/v1/search?name=Grace+Hopper").json().path("entities")).isEmpty();
   }
 
   @Test
   void aServiceWithAcknowledgedMentionsIsNotEmpty() throws Exception {
-    rig.epochsHeld = true;
-    rig.client().ingest(GatewayFixture.mention("first", "Ada King").getBytes(UTF_8));
+    fixture.epochsHeld = true;
+    fixture.client().ingest(GatewayFixture.mention("first", "Ada King").getBytes(UTF_8));
 
     assertThatThrownBy(() -> client().restore(List.of(whole.folder()), verifier, 0))
         .hasMessageContaining("not empty");
     assertThatThrownBy(
-            () -> rig.client().post("/v1/restore/mentions", GatewayFixture.mentions(0, 1)))
+            () -> fixture.client().post("/v1/restore/mentions", GatewayFixture.mentions(0, 1)))
         .hasMessageContaining("not empty");
-    assertThat(rig.files.blobs().list()).noneMatch(BlobStore.ListedBlob::isStaged);
+    assertThat(fixture.files.blobs().list()).noneMatch(BlobStore.ListedBlob::isStaged);
   }
 
   private Path copyOfWhole() throws IOException {

@@ -41,7 +41,7 @@ class SalvageTest {
   private static final int LARGE = 600;
 
   @TempDir Path folder;
-  private GatewayFixture rig;
+  private GatewayFixture fixture;
   private Manifest first;
   private Manifest newest;
   private Map<String, String> before;
@@ -76,48 +76,48 @@ class SalvageTest {
 
   @BeforeEach
   void resolve() throws Exception {
-    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
-    rig.resolve(people("m", 3 * PEOPLE, 3) + people("large", LARGE, 0));
-    first = rig.files.pointer().latest();
-    rig.resolve(people("n", PEOPLE, 1) + revisions());
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    fixture.resolve(people("m", 3 * PEOPLE, 3) + people("large", LARGE, 0));
+    first = fixture.files.pointer().latest();
+    fixture.resolve(people("n", PEOPLE, 1) + revisions());
     for (int i = 20; i < 32; i += 2) {
       String decision = "{\"kind\":\"same\",\"mentions\":[\"n%d\",\"n%d\"]}";
-      rig.client().post("/v1/decisions", decision.formatted(i, i + 1));
+      fixture.client().post("/v1/decisions", decision.formatted(i, i + 1));
     }
-    rig.resolve(people("m", 1, 3));
-    newest = rig.files.pointer().latest();
+    fixture.resolve(people("m", 1, 3));
+    newest = fixture.files.pointer().latest();
     before = assignment();
-    rig.close();
+    fixture.close();
   }
 
   @AfterEach
   void stop() {
-    rig.close();
+    fixture.close();
   }
 
   @Test
   void derivedDataIsMadeAgainUnattendedWithTheSameIds() throws Exception {
     lose(1, segment -> segment.family() != TableFamily.RECORD);
-    GatewayFixture.await(() -> rig.files.pointer().latest().epoch() > newest.epoch());
+    GatewayFixture.await(() -> fixture.files.pointer().latest().epoch() > newest.epoch());
 
     assertThat(assignment()).isEqualTo(before);
-    assertThat(rig.get("/v1/entities/" + before.get("large0")).json().path("size").asInt())
+    assertThat(fixture.get("/v1/entities/" + before.get("large0")).json().path("size").asInt())
         .isEqualTo(Collections.frequency(before.values(), before.get("large0")));
     assertThat(lost().path("ledgers")).isEmpty();
     assertThat(lost().path("last_salvage").isNull()).isTrue();
-    assertThatThrownBy(() -> rig.client().post("/v1/salvage", "")).hasMessageContaining("409");
+    assertThatThrownBy(() -> fixture.client().post("/v1/salvage", "")).hasMessageContaining("409");
   }
 
   @Test
   void aLostRecordIsReportedAndEpochsWaitUntilItIsGivenUp() throws Exception {
     lose(1, segment -> segment.family() == TableFamily.RECORD);
     GatewayFixture.await(
-        () -> rig.get("/v1/status").json().at("/epochs/cause").asText().equals("LostLedgers"));
+        () -> fixture.get("/v1/status").json().at("/epochs/cause").asText().equals("LostLedgers"));
     assertThat(lost().path("ledgers").findValuesAsText("kind")).containsOnly("record");
     assertThat(lost().path("ledgers").findValuesAsText("shard")).containsOnly("1");
-    assertThat(rig.get("/metrics").response().body())
+    assertThat(fixture.get("/metrics").response().body())
         .containsPattern("coref_lost_ledgers\\{kind=\"record\"} [1-9]");
-    assertThat(rig.files.pointer().latest().epoch()).isEqualTo(newest.epoch());
+    assertThat(fixture.files.pointer().latest().epoch()).isEqualTo(newest.epoch());
 
     List<List<String>> list = salvage();
 
@@ -196,20 +196,20 @@ class SalvageTest {
               newest.segments().get(shard).stream().filter(which).map(Segment::blob).toList());
       copies.forEach(copy -> copy.toFile().delete());
     }
-    rig = new GatewayFixture(data, GatewayLimits.DEFAULT);
+    fixture = new GatewayFixture(data, GatewayLimits.DEFAULT);
   }
 
   private JsonNode lost() throws Exception {
-    return rig.get("/v1/status").json().path("lost");
+    return fixture.get("/v1/status").json().path("lost");
   }
 
   private List<List<String>> salvage() throws Exception {
     GatewayFixture.await(() -> lost().path("needs_salvage").asBoolean());
-    rig.client().post("/v1/salvage", "");
+    fixture.client().post("/v1/salvage", "");
     GatewayFixture.await(() -> lost().at("/last_salvage/epoch").asLong() == newest.epoch() + 1);
     assertThat(lost().path("ledgers")).isEmpty();
     Path file = folder.resolve("list.gz");
-    rig.client().download("/v1/salvage/list", file);
+    fixture.client().download("/v1/salvage/list", file);
     try (InputStream in = new GZIPInputStream(Files.newInputStream(file))) {
       return new String(in.readAllBytes(), UTF_8)
           .lines()
@@ -224,13 +224,13 @@ class SalvageTest {
 
   /** Of an export that has been verified. */
   private Map<String, String> assignment() throws Exception {
-    return ExportContents.from(rig.client(), folder).lines(ExportFile.ASSIGNMENTS).stream()
+    return ExportContents.from(fixture.client(), folder).lines(ExportFile.ASSIGNMENTS).stream()
         .map(line -> line.split("\t", -1))
         .collect(toMap(fields -> fields[0], fields -> fields[1]));
   }
 
   private void assertItCanBeRestored() throws Exception {
-    Path export = ExportContents.from(rig.client(), folder).folder();
+    Path export = ExportContents.from(fixture.client(), folder).folder();
     try (GatewayFixture other =
         new GatewayFixture(folder.resolve("other"), GatewayLimits.DEFAULT)) {
       new RestoreClient(other.client(), line -> {})
@@ -239,11 +239,11 @@ class SalvageTest {
   }
 
   private void assertThatSendingAgainMendsIt() throws Exception {
-    rig.resolve(everything());
+    fixture.resolve(everything());
     Map<String, String> after = assignment();
     assertThat(after.keySet()).isEqualTo(before.keySet());
-    assertThat(rig.get("/v1/entities/" + after.get("large0")).json().path("size").asInt())
+    assertThat(fixture.get("/v1/entities/" + after.get("large0")).json().path("size").asInt())
         .isGreaterThanOrEqualTo(LARGE);
-    assertThat(rig.get("/v1/changes?from=0").status()).isEqualTo(200);
+    assertThat(fixture.get("/v1/changes?from=0").status()).isEqualTo(200);
   }
 }

@@ -37,12 +37,13 @@ class TlsTest {
     HttpClient client = HttpClient.newBuilder().sslContext(tls).build();
 
     ListenAddress listener = new ListenAddress("127.0.0.1", 0, certificate, key);
-    try (GatewayFixture rig =
+    try (GatewayFixture fixture =
         new GatewayFixture(folder.resolve("service"), GatewayLimits.DEFAULT, listener)) {
-      assertThat(rig.url).hasScheme("https");
-      assertThat(client.send(rig.request("/readyz", null).build(), BodyHandlers.ofString()).body())
+      assertThat(fixture.url).hasScheme("https");
+      assertThat(
+              client.send(fixture.request("/readyz", null).build(), BodyHandlers.ofString()).body())
           .contains("ready");
-      URI plain = URI.create("http://127.0.0.1:" + rig.url.getPort() + "/readyz");
+      URI plain = URI.create("http://127.0.0.1:" + fixture.url.getPort() + "/readyz");
       assertThatIOException().isThrownBy(() -> GatewayFixture.send(HttpRequest.newBuilder(plain)));
     }
   }

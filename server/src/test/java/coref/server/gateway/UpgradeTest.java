@@ -38,12 +38,12 @@ class UpgradeTest {
   private static final Path FIRST = FIXTURES.resolve("format-1.0.0.zip");
 
   @TempDir Path folder;
-  private GatewayFixture rig;
+  private GatewayFixture gateway;
 
   @AfterEach
   void stop() {
-    if (rig != null) {
-      rig.close();
+    if (gateway != null) {
+      gateway.close();
     }
   }
 
@@ -57,9 +57,9 @@ class UpgradeTest {
   @MethodSource("fixtures")
   void anOldFolderKeepsEveryIdAndGoesOn(Path fixture) throws Exception {
     ExportContents old = unpack(fixture);
-    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
-    GatewayFixture.await(() -> rig.get("/v1/mentions/late").status() == 200);
-    CorefClient client = rig.client();
+    gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 200);
+    CorefClient client = gateway.client();
 
     assertHolds(old, ExportContents.from(client, folder));
     assertThat(client.get("/v1/conflicts").path("conflicts")).isEqualTo(answer("conflicts"));
@@ -68,7 +68,8 @@ class UpgradeTest {
     int merged = 0;
     for (JsonNode change : answer("changes")) {
       merged += change.path("kind").asText().equals("merged") ? 1 : 0;
-      assertThat(rig.get("/v1/entities/" + change.path("entity").asText()).status()).isEqualTo(200);
+      assertThat(gateway.get("/v1/entities/" + change.path("entity").asText()).status())
+          .isEqualTo(200);
     }
     assertThat(merged).as("retired ids").isPositive();
     assertGoesOn();
@@ -78,38 +79,39 @@ class UpgradeTest {
   @MethodSource("fixtures")
   void anOldExportKeepsEveryIdAndGoesOn(Path fixture) throws Exception {
     ExportContents old = unpack(fixture);
-    rig = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT);
+    gateway = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT);
 
     JsonNode restored =
-        new RestoreClient(rig.client(), line -> {})
+        new RestoreClient(gateway.client(), line -> {})
             .restore(List.of(old.folder()), ExportContents.verifier(folder), 0);
 
     assertThat(restored.path("epoch").asLong()).isEqualTo(old.epoch() + 1);
-    assertHolds(old, ExportContents.from(rig.client(), folder));
+    assertHolds(old, ExportContents.from(gateway.client(), folder));
     assertGoesOn();
   }
 
   @Test
   void untilAnUpgradeIsPublishedQueriesWaitAndARestartBeginsItAgain() throws Exception {
     ExportContents old = unpack(FIRST);
-    rig = GatewayFixture.withEpochsHeld(folder.resolve("data"));
+    gateway = GatewayFixture.withEpochsHeld(folder.resolve("data"));
     GatewayFixture.await(() -> hasBlobAfter(old.epoch()));
 
-    assertThat(rig.get("/readyz").status()).isEqualTo(503);
-    assertThat(rig.get("/v1/search?name=Abara").json().path("detail").asText())
+    assertThat(gateway.get("/readyz").status()).isEqualTo(503);
+    assertThat(gateway.get("/v1/search?name=Abara").json().path("detail").asText())
         .contains("upgraded");
-    assertThat(rig.get("/v1/mentions/a/explanation").status()).isEqualTo(503);
-    assertThat(rig.get("/v1/status").json().path("upgrading").asBoolean()).isTrue();
-    assertThat(rig.post(GatewayFixture.mention("meanwhile", "Ada King")).status()).isEqualTo(200);
+    assertThat(gateway.get("/v1/mentions/a/explanation").status()).isEqualTo(503);
+    assertThat(gateway.get("/v1/status").json().path("upgrading").asBoolean()).isTrue();
+    assertThat(gateway.post(GatewayFixture.mention("meanwhile", "Ada King")).status())
+        .isEqualTo(200);
     Path backup = folder.resolve("backup");
-    new ExportClient(rig.client(), backup).write("latest", 0, 1);
+    new ExportClient(gateway.client(), backup).write("latest", 0, 1);
     ExportContents.verifier(folder).verify(List.of(backup), false);
 
-    rig.close();
-    rig = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
-    GatewayFixture.await(() -> rig.get("/v1/mentions/meanwhile").status() == 200);
-    assertThat(rig.get("/readyz").status()).isEqualTo(200);
-    assertHolds(old, ExportContents.from(rig.client(), folder));
+    gateway.close();
+    gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> gateway.get("/v1/mentions/meanwhile").status() == 200);
+    assertThat(gateway.get("/readyz").status()).isEqualTo(200);
+    assertHolds(old, ExportContents.from(gateway.client(), folder));
   }
 
   @Test
@@ -124,7 +126,7 @@ class UpgradeTest {
   }
 
   private boolean hasBlobAfter(long epoch) throws IOException {
-    return rig.files.blobs().list().stream()
+    return gateway.files.blobs().list().stream()
         .mapToLong(BlobStore.ListedBlob::epoch)
         .anyMatch(e -> e > epoch);
   }
@@ -135,20 +137,20 @@ class UpgradeTest {
         assertThat(now.lines(kind)).as(kind.label()).containsAll(old.lines(kind));
       }
     }
-    assertThat(rig.client().get("/v1/decisions").path("decisions"))
+    assertThat(gateway.client().get("/v1/decisions").path("decisions"))
         .containsExactlyInAnyOrderElementsOf(answer("decisions"));
   }
 
   /** Searches find the old entities, and an old decision can be revoked. */
   private void assertGoesOn() throws Exception {
-    CorefClient client = rig.client();
+    CorefClient client = gateway.client();
     String entity = client.get("/v1/mentions/a").path("entity").asText();
     assertThat(client.get("/v1/search?name=Quentin+Abara").at("/entities/0/id").asText())
         .isEqualTo(entity);
     assertThat(client.get("/v1/mentions/a/explanation").path("gain").asLong()).isPositive();
 
     client.delete("/v1/decisions/" + new Decision(Decision.Kind.SAME, "a", "b").id());
-    rig.resolve(GatewayFixture.mention("new", "Ada Lovelace"));
+    gateway.resolve(GatewayFixture.mention("new", "Ada Lovelace"));
     assertThat(client.get("/v1/mentions/a").path("entity"))
         .isNotEqualTo(client.get("/v1/mentions/b").path("entity"));
     ExportContents.from(client, folder);

@@ -12,13 +12,13 @@ class EventLoopPriorityTest {
   void aLoopGoesFirstExceptWhileItTakesOverHalfOfACore() {
     List<ThreadPriority> changes = new ArrayList<>();
     EventLoopPriority way = new EventLoopPriority(changes::add, 0, 0);
-    way.look(100, 10);
-    way.look(200, 55);
+    way.adjust(100, 10);
+    way.adjust(200, 55);
     assertThat(changes).containsExactly(ThreadPriority.SERVER);
-    way.look(300, 130);
-    way.look(400, 190);
+    way.adjust(300, 130);
+    way.adjust(400, 190);
     assertThat(changes).containsExactly(ThreadPriority.SERVER, ThreadPriority.NONE);
-    way.look(500, 200);
+    way.adjust(500, 200);
     assertThat(changes)
         .containsExactly(ThreadPriority.SERVER, ThreadPriority.NONE, ThreadPriority.SERVER);
   }

@@ -33,13 +33,13 @@ class RpcClientTest {
   private final CompletableFuture<byte[]> slowLoad = new CompletableFuture<>();
   private final AtomicInteger served = new AtomicInteger();
   private ClusterSecret secret;
-  private RpcClient peers;
+  private RpcClient rpcClient;
   private PeerAddress peer;
 
   @BeforeEach
   void start() throws IOException {
     secret = ClusterSecret.readOrCreate(folder.resolve("secret"));
-    peers = new RpcClient(loop, secret);
+    rpcClient = new RpcClient(loop, secret);
     peer = listen(loop, 0);
   }
 
@@ -63,12 +63,12 @@ class RpcClientTest {
   }
 
   private byte[] call(PeerAddress whom, RpcMethod call, byte[] payload) throws Exception {
-    return peers.call(whom, call, payload).get(1, MINUTES);
+    return rpcClient.call(whom, call, payload).get(1, MINUTES);
   }
 
   @Test
   void aSlowCallHoldsUpNoOtherAndOutlastsASilentPeer() throws Exception {
-    CompletableFuture<byte[]> load = peers.call(peer, RpcMethod.LOAD, HELLO);
+    CompletableFuture<byte[]> load = rpcClient.call(peer, RpcMethod.LOAD, HELLO);
     byte[] large = "large".repeat(1 << 20).getBytes(UTF_8);
     assertThat(call(peer, RpcMethod.READ, large)).isEqualTo(large);
     assertThatThrownBy(() -> call(peer, RpcMethod.BACKLOG, HELLO))
@@ -89,7 +89,7 @@ class RpcClientTest {
     PeerAddress mortal;
     try (EventLoop first = new EventLoop()) {
       mortal = listen(first, 0);
-      load = peers.call(mortal, RpcMethod.LOAD, HELLO);
+      load = rpcClient.call(mortal, RpcMethod.LOAD, HELLO);
       call(mortal, RpcMethod.READ, HELLO);
     }
     assertThatThrownBy(() -> load.get(1, MINUTES)).hasCauseInstanceOf(IOException.class);
@@ -115,7 +115,7 @@ class RpcClientTest {
   void aServerWithoutTheSecretIsToldNothing() throws Exception {
     try (ServerSocket impostor = new ServerSocket(0, 1, LOOPBACK)) {
       CompletableFuture<byte[]> reply =
-          peers.call(new PeerAddress(HOST, impostor.getLocalPort()), RpcMethod.READ, HELLO);
+          rpcClient.call(new PeerAddress(HOST, impostor.getLocalPort()), RpcMethod.READ, HELLO);
       try (Socket socket = impostor.accept()) {
         socket.getOutputStream().write("0".repeat(32 + 64).getBytes(UTF_8));
         assertThat(new String(socket.getInputStream().readAllBytes(), UTF_8))

@@ -37,8 +37,8 @@ class HedgedReadsTest {
     loop.close();
   }
 
-  private String read(Timeouts patience, String... nodes) throws Exception {
-    return new String(reads.read(List.of(nodes), patience, this::ask).get(1, MINUTES), UTF_8);
+  private String read(Timeouts timeout, String... nodes) throws Exception {
+    return new String(reads.read(List.of(nodes), timeout, this::ask).get(1, MINUTES), UTF_8);
   }
 
   private CompletableFuture<byte[]> ask(String node) {
@@ -59,12 +59,11 @@ class HedgedReadsTest {
   }
 
   /** Begins a read of each shard, which is given by its holders, and waits for them all. */
-  private void readTogether(Timeouts patience, String... shards) throws Exception {
+  private void readTogether(Timeouts timeout, String... shards) throws Exception {
     CompletableFuture.supplyAsync(
             () ->
                 Stream.of(shards)
-                    .map(
-                        holders -> reads.read(List.of(holders.split(" ", -1)), patience, this::ask))
+                    .map(holders -> reads.read(List.of(holders.split(" ", -1)), timeout, this::ask))
                     .toArray(CompletableFuture[]::new),
             loop)
         .thenCompose(CompletableFuture::allOf)
@@ -129,16 +128,16 @@ class HedgedReadsTest {
   @SuppressWarnings("FutureReturnValueIgnored") // None of these reads is ever answered.
   void whenEveryReadIsLateOnlySomeAreAskedTwice() throws Exception {
     // Timers fire in order, so this one comes after every read's hedge and before its second.
-    Timeouts patience = new Timeouts(Duration.ofMillis(200), NEVER);
+    Timeouts timeout = new Timeouts(Duration.ofMillis(200), NEVER);
     List<String> nodes = List.of("paused", "paused");
-    int many = 3 * HedgedReads.HEDGES_SAVED;
+    int many = 3 * HedgedReads.MAX_HEDGE_BURST;
     CompletableFuture<Integer> attempts = new CompletableFuture<>();
     loop.execute(
         () -> {
-          Collections.nCopies(many, nodes).forEach(same -> reads.read(same, patience, this::ask));
+          Collections.nCopies(many, nodes).forEach(same -> reads.read(same, timeout, this::ask));
           loop.execute(() -> loop.vertx().setTimer(201, timer -> attempts.complete(asked.size())));
         });
-    assertThat(attempts.get(1, MINUTES)).isEqualTo(many + HedgedReads.HEDGES_SAVED);
+    assertThat(attempts.get(1, MINUTES)).isEqualTo(many + HedgedReads.MAX_HEDGE_BURST);
   }
 
   @Test

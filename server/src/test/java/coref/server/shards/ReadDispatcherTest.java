@@ -17,7 +17,7 @@ import org.junit.jupiter.api.Test;
 class ReadDispatcherTest {
   private final AtomicLong millis = new AtomicLong();
   private final BoundedThreadPool pool = new BoundedThreadPool("test", 1);
-  private final ReadDispatcher readers =
+  private final ReadDispatcher dispatcher =
       new ReadDispatcher(pool, () -> MILLISECONDS.toNanos(millis.get()));
 
   @AfterEach
@@ -28,7 +28,7 @@ class ReadDispatcherTest {
   private boolean isReadHere(long takes) throws Exception {
     Thread caller = Thread.currentThread();
     var reply =
-        readers.hereIfQuick(
+        dispatcher.runInlineIfFast(
             () -> {
               millis.addAndGet(takes);
               return new byte[Thread.currentThread() == caller ? 1 : 0];
@@ -56,7 +56,7 @@ class ReadDispatcherTest {
   @Test
   void aReadThatFailsHereFailsItsFuture() {
     var reply =
-        readers.hereIfQuick(
+        dispatcher.runInlineIfFast(
             () -> {
               throw new IOException("bad");
             });
@@ -68,9 +68,9 @@ class ReadDispatcherTest {
     CompletableFuture<byte[]> disk = new CompletableFuture<>();
     try (BoundedThreadPool two = new BoundedThreadPool("two", 2)) {
       ReadDispatcher both = new ReadDispatcher(two, () -> MILLISECONDS.toNanos(millis.get()));
-      both.hereIfQuick(() -> new byte[(int) millis.addAndGet(500)]).join();
-      var stuck = both.hereIfQuick(() -> disk.get(1, MINUTES));
-      assertThat(both.hereIfQuick(() -> new byte[1]).get(1, MINUTES)).hasSize(1);
+      both.runInlineIfFast(() -> new byte[(int) millis.addAndGet(500)]).join();
+      var stuck = both.runInlineIfFast(() -> disk.get(1, MINUTES));
+      assertThat(both.runInlineIfFast(() -> new byte[1]).get(1, MINUTES)).hasSize(1);
       disk.complete(new byte[2]);
       assertThat(stuck.get(1, MINUTES)).hasSize(2);
     }
@@ -88,9 +88,9 @@ class ReadDispatcherTest {
     CompletableFuture<byte[]> disk = new CompletableFuture<>();
     var unused = pool.call(disk::get);
     assertThat(isReadHere(60_000)).isTrue();
-    var stale = readers.hereIfQuick(() -> new byte[1]);
+    var stale = dispatcher.runInlineIfFast(() -> new byte[1]);
     millis.addAndGet(5000);
-    var fresh = readers.hereIfQuick(() -> new byte[2]);
+    var fresh = dispatcher.runInlineIfFast(() -> new byte[2]);
     disk.complete(new byte[0]);
     assertThatThrownBy(() -> stale.get(1, MINUTES)).hasCauseInstanceOf(BusyException.class);
     assertThat(fresh.get(1, MINUTES)).hasSize(2);

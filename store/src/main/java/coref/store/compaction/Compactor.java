@@ -39,14 +39,14 @@ import java.util.stream.Stream;
  */
 public final class Compactor {
   /** Disks are cramped if their room is less than this share of what the snapshot takes. */
-  public static final double CRAMPED = 0.15;
+  public static final double LOW_SPACE_RATIO = 0.15;
 
   /** From this share on, more room is no reason to bear more garbage. */
-  private static final double ROOMY = 2.0 / 3;
+  private static final double AMPLE_SPACE_RATIO = 2.0 / 3;
 
   private static final int SLICES = 16;
   private static final int BUDGET_IN_DELTAS = 2;
-  private static final int UNHURRIED_FILES = 3;
+  private static final int IDLE_BUDGET_FILES = 3;
 
   /**
    * A file keeps its room until the last of its slices is merged, and slices are merged in turn. So
@@ -61,7 +61,7 @@ public final class Compactor {
   private static final int OVERDUE = 5;
 
   /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
-  private static final int RECORD_PATIENCE = 3;
+  private static final int RECORD_RATIO_FACTOR = 3;
 
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
@@ -70,13 +70,18 @@ public final class Compactor {
    * @param youngBytes the size from which a segment is old
    * @param fileBytes the size beyond which a segment is divided, if it spans several slices
    * @param ratio a layer is merged once those above it are so many, and so many times its size
-   * @param mostGarbage the share of the old segments' bytes that is of no use when full merges get
+   * @param maxGarbage the share of the old segments' bytes that is of no use when full merges get
    *     half of their budget. They begin at half of that
-   * @param room the most that merges may write, on average
+   * @param freeBytes the most that merges may write, on average
    * @param minBudget the budget of merges however small the delta. On cramped disks, all the room
    */
   public record CompactionLimits(
-      long youngBytes, long fileBytes, double ratio, double mostGarbage, long room, long minBudget)
+      long youngBytes,
+      long fileBytes,
+      double ratio,
+      double maxGarbage,
+      long freeBytes,
+      long minBudget)
       implements Serializable {
     public static final CompactionLimits DEFAULT = new CompactionLimits(2 << 20, 8 << 20, 12, 0.6);
 
@@ -91,20 +96,25 @@ public final class Compactor {
      * @param slack the room on the disks, as a share of what the snapshot takes
      */
     public CompactionLimits within(long room, double slack) {
-      double garbage = mostGarbage * Math.max(0.25, Math.min(1, slack / ROOMY));
+      double garbage = maxGarbage * Math.max(0.25, Math.min(1, slack / AMPLE_SPACE_RATIO));
       return new CompactionLimits(
-          Math.min(youngBytes, room), fileBytes, ratio, garbage, room, slack < CRAMPED ? room : 0);
+          Math.min(youngBytes, room),
+          fileBytes,
+          ratio,
+          garbage,
+          room,
+          slack < LOW_SPACE_RATIO ? room : 0);
     }
 
     /** For an epoch that no mention waits for: it makes merges that a later one would have to. */
-    public CompactionLimits unhurried() {
-      long budget = Math.max(minBudget, UNHURRIED_FILES * fileBytes);
-      return new CompactionLimits(youngBytes, fileBytes, ratio, mostGarbage, room, budget);
+    public CompactionLimits forIdleEpoch() {
+      long budget = Math.max(minBudget, IDLE_BUDGET_FILES * fileBytes);
+      return new CompactionLimits(youngBytes, fileBytes, ratio, maxGarbage, freeBytes, budget);
     }
 
     /** For a writer that has not measured the disks: half of the usual garbage is borne. */
-    public CompactionLimits withRoomUnknown() {
-      return within(Long.MAX_VALUE, ROOMY / 2);
+    public CompactionLimits withUnknownFreeSpace() {
+      return within(Long.MAX_VALUE, AMPLE_SPACE_RATIO / 2);
     }
   }
 
@@ -116,13 +126,13 @@ public final class Compactor {
   private final long epoch;
   private final CompactionLimits limits;
   private final double ratio;
-  private final double mostGarbage;
+  private final double maxGarbage;
   private final TableFamily family;
   private final int shard;
   private final KeySlice whole;
 
   /** From 0 to 1: as good as random, and the same when a task is run again. */
-  private final double luck;
+  private final double seededRandom;
 
   public Compactor(
       SegmentCache folder,
@@ -137,13 +147,13 @@ public final class Compactor {
     this.writers = writers;
     this.epoch = epoch;
     this.limits = limits;
-    this.ratio = limits.ratio * (family == TableFamily.RECORD ? RECORD_PATIENCE : 1);
+    this.ratio = limits.ratio * (family == TableFamily.RECORD ? RECORD_RATIO_FACTOR : 1);
     // Each of the record's files spans all slices, so a full merge holds it twice until it ends.
-    this.mostGarbage =
-        family == TableFamily.RECORD ? CompactionLimits.DEFAULT.mostGarbage : limits.mostGarbage;
+    this.maxGarbage =
+        family == TableFamily.RECORD ? CompactionLimits.DEFAULT.maxGarbage : limits.maxGarbage;
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
-    this.luck = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
+    this.seededRandom = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
   }
 
   /**
@@ -206,7 +216,7 @@ public final class Compactor {
     List<Layer> beneath = layers.subList(0, kept);
     for (KeySlice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
       // One file trains, and the last, since the newest lender is the one that counts.
-      boolean trains = luck < NEW_DICTIONARY && slice.last() == whole.last();
+      boolean trains = seededRandom < NEW_DICTIONARY && slice.last() == whole.last();
       List<Layer> lenders = trains ? List.of() : layers;
       files.add(() -> write(delta, slice, beneath, lenders));
     }
@@ -259,27 +269,30 @@ public final class Compactor {
     List<KeySlice> slices = whole.split(SLICES);
     List<MergePlan> full = MergePlan.due(layers, joining, slices, true, ratio, limits.fileBytes);
     List<MergePlan> merges =
-        new ArrayList<>(affordable(new MergeQueue(segments).byReward(full), budget, limits.room));
+        new ArrayList<>(
+            withinBudget(
+                new MergeQueue(segments).byReclaimedSpace(full), budget, limits.freeBytes));
     // The estimate reads from every file, and most small epochs could not afford to act on it.
     if (!merges.isEmpty()) {
       double garbage =
           1 - GarbageEstimator.liveBytes(layers, slices) / (double) Segment.bytesOf(segments);
-      double urge = Math.min(1, garbage / mostGarbage - 0.5);
-      int count = urge > 0 ? affordable(merges, (long) (urge * budget), limits.room).size() : 0;
+      double urge = Math.min(1, garbage / maxGarbage - 0.5);
+      int count =
+          urge > 0 ? withinBudget(merges, (long) (urge * budget), limits.freeBytes).size() : 0;
       merges.subList(count, merges.size()).clear();
     }
     List<MergePlan> due =
         MergePlan.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
-    long room = limits.room - merges.stream().mapToLong(MergePlan::bytes).sum();
+    long room = limits.freeBytes - merges.stream().mapToLong(MergePlan::bytes).sum();
     List<MergePlan> deepestFirst = new MergeQueue(segments).deepestFirst(due);
     if (!due.isEmpty()) {
-      merges.addAll(affordable(deepestFirst, pace(deepestFirst.get(0), budget), room));
+      merges.addAll(withinBudget(deepestFirst, stagger(deepestFirst.get(0), budget), room));
     }
     return merges;
   }
 
   /** All slices fill their tier at once. Their merges begin slowly, so no one day bears them. */
-  private long pace(MergePlan deepest, long budget) {
+  private long stagger(MergePlan deepest, long budget) {
     double lateness = Math.max(1, deepest.inputs().size() - ratio + 1) / OVERDUE;
     return lateness > 1 ? Math.max(budget, deepest.bytes()) : (long) (lateness * budget);
   }
@@ -295,11 +308,11 @@ public final class Compactor {
    * epochs keep to their budget on average, with no account to carry over, and the shards of a
    * node, which all fill alike, do not all merge in the same one.
    */
-  private List<MergePlan> affordable(List<MergePlan> due, long budget, long room) {
+  private List<MergePlan> withinBudget(List<MergePlan> due, long budget, long room) {
     int count = 0;
     for (long spent = 0; count < due.size(); count++) {
       long bytes = due.get(count).bytes();
-      if (Math.min(room, budget) - spent < bytes * luck) {
+      if (Math.min(room, budget) - spent < bytes * seededRandom) {
         break;
       }
       spent += bytes;
@@ -317,7 +330,7 @@ public final class Compactor {
         slice.first(),
         slice.last(),
         writer -> {
-          lenders.forEach(writer::borrowDictionaries);
+          lenders.forEach(writer::reuseDictionaries);
           new LayerStack(inputs).mergeInto(writer, slice.first(), slice.last(), beneath);
         });
   }

@@ -29,15 +29,15 @@ final class MergeQueue {
                 segment.blob(), segment.lastKey() - segment.firstKey() + 1.0, Double::sum));
   }
 
-  List<MergePlan> byReward(List<MergePlan> merges) {
-    return order(merges, Comparator.comparingDouble(this::reward));
+  List<MergePlan> byReclaimedSpace(List<MergePlan> merges) {
+    return order(merges, Comparator.comparingDouble(this::reclaimRatio));
   }
 
   List<MergePlan> deepestFirst(List<MergePlan> merges) {
     return order(
         merges,
         Comparator.comparingInt((MergePlan merge) -> merge.inputs().size())
-            .thenComparingDouble(this::reward));
+            .thenComparingDouble(this::reclaimRatio));
   }
 
   /** One at a time, since each choice changes the rewards of its neighbours. */
@@ -54,7 +54,7 @@ final class MergeQueue {
   }
 
   /** The disk that it gives up, over about the least that it can write. */
-  private double reward(MergePlan merge) {
+  private double reclaimRatio(MergePlan merge) {
     double held = 0;
     for (int input : merge.inputs()) {
       Segment segment = stack.get(input);

@@ -73,12 +73,12 @@ public final class SurvivingRowRewriter {
       if (!row.isPatch()) {
         return false;
       }
-      for (StackEntry place : beneath) {
-        if (place.segment.firstKey() <= key && key <= place.segment.lastKey()) {
-          if (place.layer == null) {
+      for (StackEntry entry : beneath) {
+        if (entry.segment.firstKey() <= key && key <= entry.segment.lastKey()) {
+          if (entry.layer == null) {
             return true;
           }
-          LayerRow older = place.layer.get(table, key);
+          LayerRow older = entry.layer.get(table, key);
           if (older != null && !older.isPatch()) {
             return false;
           }

@@ -44,7 +44,7 @@ final class AssignmentCheck {
     SpillFiles assignments =
         new SpillFiles(buckets, bucket -> workspace.file("assignments", bucket));
     LongAdder digest = new LongAdder();
-    digest.add(spillTies(buckets));
+    digest.add(spillConstraints(buckets));
     workspace.run(
         mentionFiles.size(),
         i ->
@@ -68,7 +68,7 @@ final class AssignmentCheck {
   }
 
   /** Returns the decisions' share of the digest. */
-  private long spillTies(int buckets) throws IOException {
+  private long spillConstraints(int buckets) throws IOException {
     SpillFiles ties = new SpillFiles(buckets, bucket -> workspace.file("ties", bucket));
     long digest =
         export.readDecisions(
@@ -78,7 +78,8 @@ final class AssignmentCheck {
                     .forEach(
                         id ->
                             ties.add(
-                                Hashes.of(id), out -> out.string(id).fixed64(decision.tie(id)))));
+                                Hashes.of(id),
+                                out -> out.string(id).fixed64(decision.constraintEnd(id)))));
     ties.finish();
     return digest;
   }
@@ -87,7 +88,7 @@ final class AssignmentCheck {
     return new Sharding(header.parts()).shardOf(ShardLookup.keyOf(id)) == header.part();
   }
 
-  private Map<String, LongArrayList> readTies(int bucket) throws IOException {
+  private Map<String, LongArrayList> readConstraints(int bucket) throws IOException {
     Map<String, LongArrayList> ties = new HashMap<>();
     SpillFiles.read(
         workspace.file("ties", bucket),
@@ -106,7 +107,7 @@ final class AssignmentCheck {
             throw invalid(id, "is assigned more than once");
           }
         });
-    Map<String, LongArrayList> ties = readTies(bucket);
+    Map<String, LongArrayList> ties = readConstraints(bucket);
     SpillFiles.read(
         workspace.file("mentions", bucket),
         in -> {

@@ -29,30 +29,30 @@ public final class DecisionJson {
   private DecisionJson() {}
 
   /** The decision, and who made or revoked it. */
-  public static ObjectNode of(Decision decision, Attribution signature) {
+  public static ObjectNode of(Decision decision, Attribution attribution) {
     ObjectNode json = ExportFolder.JSON.createObjectNode();
     json.put("id", decision.id()).put("kind", decision.kind().label());
     decision.mentions().forEach(json.putArray("mentions")::add);
-    return sign(json, signature);
+    return putAttribution(json, attribution);
   }
 
-  public static ObjectNode of(DecisionState verdict) {
-    ObjectNode json = of(verdict.decision(), verdict.made());
-    json.put("status", verdict.status().label()).put("in_force", verdict.inForce());
-    verdict.contradicts().stream().map(Decision::id).forEach(json.putArray("contradicts")::add);
+  public static ObjectNode of(DecisionState state) {
+    ObjectNode json = of(state.decision(), state.made());
+    json.put("status", state.status().label()).put("in_force", state.inForce());
+    state.contradicts().stream().map(Decision::id).forEach(json.putArray("contradicts")::add);
     return json.set(
-        "revoked", verdict.stands() ? null : sign(json.objectNode(), verdict.revoked()));
+        "revoked", state.isActive() ? null : putAttribution(json.objectNode(), state.revoked()));
   }
 
   /** With the ticket, by which a restore keeps the decisions in their order. */
-  public static byte[] toLine(DecisionState verdict) {
-    return (of(verdict).put("ticket", verdict.made().ticket()) + "\n").getBytes(UTF_8);
+  public static byte[] toLine(DecisionState state) {
+    return (of(state).put("ticket", state.made().ticket()) + "\n").getBytes(UTF_8);
   }
 
   /** Reads {@link #toLine}. The first exports have no tickets, and the times stand in for them. */
-  public static DecisionState verdictIn(JsonNode json) {
-    long ticket = json.has("ticket") ? json.path("ticket").asLong() : Math.max(1, timeIn(json));
-    if (ticket < 1 || ticket > DecisionStore.END / 2) {
+  public static DecisionState parseState(JsonNode json) {
+    long ticket = json.has("ticket") ? json.path("ticket").asLong() : Math.max(1, parseTime(json));
+    if (ticket < 1 || ticket > DecisionStore.LAST_KEY / 2) {
       throw new BadInputException("\"ticket\" is " + ticket + ", which coref never gave out");
     }
     List<Decision> contradicts = new ArrayList<>();
@@ -61,23 +61,23 @@ public final class DecisionJson {
     }
     Attribution revoked =
         json.hasNonNull("revoked")
-            ? signatureIn(json.path("revoked"), ticket + 1)
+            ? parseAttribution(json.path("revoked"), ticket + 1)
             : Attribution.NONE;
     return new DecisionState(
-        decisionIn(json),
-        signatureIn(json, ticket),
+        parseDecision(json),
+        parseAttribution(json, ticket),
         ticket,
         revoked,
         json.path("in_force").asBoolean(),
         contradicts);
   }
 
-  private static Attribution signatureIn(JsonNode json, long ticket) {
+  private static Attribution parseAttribution(JsonNode json, long ticket) {
     return new Attribution(
-        ticket, timeIn(json), json.path("author").asText(""), json.path("note").asText(""));
+        ticket, parseTime(json), json.path("author").asText(""), json.path("note").asText(""));
   }
 
-  private static long timeIn(JsonNode json) {
+  private static long parseTime(JsonNode json) {
     try {
       return Instant.parse(json.path("time").asText()).toEpochMilli();
     } catch (DateTimeException | ArithmeticException e) {
@@ -85,10 +85,10 @@ public final class DecisionJson {
     }
   }
 
-  private static ObjectNode sign(ObjectNode json, Attribution signature) {
-    return json.put("author", orNull(signature.author()))
-        .put("note", orNull(signature.note()))
-        .put("time", Instant.ofEpochMilli(signature.time()).toString());
+  private static ObjectNode putAttribution(ObjectNode json, Attribution attribution) {
+    return json.put("author", orNull(attribution.author()))
+        .put("note", orNull(attribution.note()))
+        .put("time", Instant.ofEpochMilli(attribution.time()).toString());
   }
 
   private static String orNull(String text) {
@@ -109,7 +109,7 @@ public final class DecisionJson {
   }
 
   /** The object's "kind" and "mentions". */
-  public static Decision decisionIn(JsonNode json) {
+  public static Decision parseDecision(JsonNode json) {
     JsonNode ids = json.path("mentions");
     if (ids.size() != 2 || !ids.path(0).isTextual() || !ids.path(1).isTextual()) {
       throw new BadInputException("\"mentions\" is not a list of two ids; give two, in quotes");

@@ -59,7 +59,7 @@ public record ExportFolder(Path folder) {
    *
    * @param snapshot the JSON that the API gives for the snapshot
    */
-  public void seal(byte[] snapshot, int part, int parts) throws IOException {
+  public void complete(byte[] snapshot, int part, int parts) throws IOException {
     long digest = readDecisions(decision -> {});
     for (Path file : mentionFiles()) {
       digest += readMentions(file, mention -> {});
@@ -201,7 +201,7 @@ public record ExportFolder(Path folder) {
           file,
           line -> {
             JsonNode json = DecisionJson.parse(line.bytes());
-            Decision decision = DecisionJson.decisionIn(json);
+            Decision decision = DecisionJson.parseDecision(json);
             digest[0] += Hashes.of(json.toString());
             if (!json.path("status").asText().equals(DecisionState.Status.REVOKED.label())) {
               consumer.accept(decision);

@@ -52,19 +52,19 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
             "slice",
             headers.stream().map(h -> new ClaimPart(h.claim(), h.part(), h.parts())).toList());
     try (VerifierWorkspace workspace = workspace()) {
-      ScoreCheck scoring =
+      ScoreCheck scoreCheck =
           new ScoreCheck(
               scored ? exports.get(0).model(claim) : null,
               workspace,
               workspace.buckets(mentionFiles));
       ExportFolder edited = null;
       for (int i = 0; i < exports.size(); i++) {
-        if (!new AssignmentCheck(exports.get(i), headers.get(i), workspace).run(scoring::add)) {
+        if (!new AssignmentCheck(exports.get(i), headers.get(i), workspace).run(scoreCheck::add)) {
           edited = exports.get(i);
         }
       }
       // The digest is told last, since it cannot say what is wrong.
-      VerifiedTotals totals = scoring.finish();
+      VerifiedTotals totals = scoreCheck.finish();
       (scored ? totals : new VerifiedTotals(totals.mentions(), totals.entities(), claim.score()))
           .require(claim);
       if (edited != null) {
@@ -111,8 +111,9 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
     SpillFiles members =
         new SpillFiles(shares.size(), share -> shares.get(share).resolve(name + ".members"));
     try (VerifierWorkspace workspace = workspace()) {
-      AssignmentCheck pairing = new AssignmentCheck(export, header, workspace);
-      if (!pairing.run(member -> members.add(Hashes.of(member.entity()), member::writeTo))) {
+      AssignmentCheck assignmentCheck = new AssignmentCheck(export, header, workspace);
+      if (!assignmentCheck.run(
+          member -> members.add(Hashes.of(member.entity()), member::writeTo))) {
         throw edited(export);
       }
     }
@@ -122,9 +123,9 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
           shares.get(header.part()).resolve("model"), Files.readAllBytes(folder.resolve("model")));
     }
     for (int share = 0; share < shares.size(); share++) {
-      CompletionMarker receipt =
+      CompletionMarker marker =
           new CompletionMarker(header.claim(), header.part(), header.parts(), share);
-      ExportFolder.JSON.writeValue(shares.get(share).resolve(name + ".json").toFile(), receipt);
+      ExportFolder.JSON.writeValue(shares.get(share).resolve(name + ".json").toFile(), marker);
     }
   }
 
@@ -142,7 +143,8 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
     List<Path> files =
         receipts.stream().map(r -> folder.resolve("from-" + r.part + ".members")).toList();
     try (VerifierWorkspace workspace = workspace()) {
-      ScoreCheck scoring = new ScoreCheck(share.model(claim), workspace, workspace.buckets(files));
+      ScoreCheck scoreCheck =
+          new ScoreCheck(share.model(claim), workspace, workspace.buckets(files));
       workspace.run(
           files.size(),
           i ->
@@ -154,9 +156,9 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
                       throw new InvalidExportException(
                           files.get(i) + " belongs to another share than " + first.share);
                     }
-                    scoring.add(member);
+                    scoreCheck.add(member);
                   }));
-      return new PartitionTotals(claim, first.share, first.parts, scoring.finish());
+      return new PartitionTotals(claim, first.share, first.parts, scoreCheck.finish());
     }
   }
 

@@ -5,10 +5,10 @@ import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 
 /** A mention of an export, with its entity's id and the ties of the decisions that stand on it. */
-record ExportedMember(String entity, Mention mention, long[] ties) {
+record ExportedMember(String entity, Mention mention, long[] constraints) {
   void writeTo(ByteWriter out) {
     mention.writeTo(out.string(entity));
-    out.longs(ties);
+    out.longs(constraints);
   }
 
   static ExportedMember readFrom(ByteReader in) {

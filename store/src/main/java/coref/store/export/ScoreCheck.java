@@ -31,7 +31,7 @@ final class ScoreCheck {
         add(alone);
         alone = null;
       }
-      summary.add(model.summarize(member.mention()).tie(member.ties()));
+      summary.add(model.summarize(member.mention()).withConstraints(member.constraints()));
     }
 
     long score() {

@@ -22,7 +22,7 @@ final class LocalEpochPointer implements EpochPointer {
   private volatile EpochAttempts attempts = EpochAttempts.NONE;
   private volatile IdleSearchProgress idleProgress = IdleSearchProgress.NONE;
   private volatile long retryRequests;
-  private volatile DataLoss damage = DataLoss.NONE;
+  private volatile DataLoss dataLoss = DataLoss.NONE;
   private volatile DataLoss.SalvageConsent consent = DataLoss.SalvageConsent.NONE;
   private long tickets;
 
@@ -137,14 +137,14 @@ final class LocalEpochPointer implements EpochPointer {
   }
 
   @Override
-  public DataLoss damage() {
-    return damage;
+  public DataLoss dataLoss() {
+    return dataLoss;
   }
 
   /** It is found again after a restart, so it is kept only in memory. */
   @Override
   public void record(DataLoss found) {
-    damage = found;
+    dataLoss = found;
   }
 
   @Override

@@ -36,9 +36,9 @@ public record LogEntry(int mentions, byte[] bytes) {
     return batches;
   }
 
-  public static LogEntry of(DecisionEvent ruling) {
+  public static LogEntry of(DecisionEvent event) {
     ByteWriter out = new ByteWriter().varint(0);
-    ruling.writeTo(out);
+    event.writeTo(out);
     return new LogEntry(1, out.toBytes());
   }
 

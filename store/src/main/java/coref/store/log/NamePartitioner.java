@@ -82,10 +82,10 @@ public final class NamePartitioner {
   private static long hashOfName(Mention mention) {
     try {
       List<String> words = ParsedName.of(mention).words();
-      long hash = Hashes.of(0, WordNormalizer.sound(words.get(0)));
+      long hash = Hashes.of(0, WordNormalizer.phoneticCode(words.get(0)));
       if (mention.type() == Mention.Type.PERSON) {
         // A sum, since either name may come first. A company's later words come and go.
-        hash += Hashes.of(0, WordNormalizer.sound(words.get(words.size() - 1)));
+        hash += Hashes.of(0, WordNormalizer.phoneticCode(words.get(words.size() - 1)));
       }
       return hash >>> 1;
     } catch (RuntimeException unreadable) {

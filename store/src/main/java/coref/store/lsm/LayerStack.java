@@ -32,7 +32,7 @@ import java.util.function.IntFunction;
  */
 public final class LayerStack implements RowReader {
   private final List<Layer> layers;
-  private final long[] stretches;
+  private final long[] intervals;
 
   /** By table and stretch, newest first. Filled on first use, since a task reads few tables. */
   private final AtomicReferenceArray<Layer[][]> columns =
@@ -47,7 +47,7 @@ public final class LayerStack implements RowReader {
       starts.add(layer.firstKey());
       starts.add((layer.lastKey() + 1) & Long.MAX_VALUE);
     }
-    stretches = starts.toLongArray();
+    intervals = starts.toLongArray();
     tables = tablesOf(layers);
   }
 
@@ -72,7 +72,7 @@ public final class LayerStack implements RowReader {
       byStretch = columns(table);
       columns.set(table.id(), byStretch);
     }
-    return byStretch[stretchOf(key)];
+    return byStretch[intervalOf(key)];
   }
 
   private Layer[][] columns(Table table) {
@@ -84,11 +84,11 @@ public final class LayerStack implements RowReader {
                     layer.tables().stream().anyMatch(held -> held.id() == table.id())
                         || (layer.cleared() & bit) != 0)
             .toList();
-    Layer[][] byStretch = new Layer[stretches.length][];
-    for (int stretch = 0; stretch < stretches.length; stretch++) {
+    Layer[][] byStretch = new Layer[intervals.length][];
+    for (int stretch = 0; stretch < intervals.length; stretch++) {
       List<Layer> column = new ArrayList<>();
       for (Layer layer : relevant) {
-        if (layer.firstKey() <= stretches[stretch] && stretches[stretch] <= layer.lastKey()) {
+        if (layer.firstKey() <= intervals[stretch] && intervals[stretch] <= layer.lastKey()) {
           if ((layer.cleared() & bit) != 0) {
             column.clear();
           }
@@ -148,7 +148,7 @@ public final class LayerStack implements RowReader {
   public final class PointReader {
     private final Table table;
     private final Map<Layer, Seeker> seekers = new IdentityHashMap<>();
-    private final Seeker[][] byStretch = new Seeker[stretches.length][];
+    private final Seeker[][] byStretch = new Seeker[intervals.length][];
     private int stretch;
 
     private PointReader(Table table) {
@@ -173,8 +173,8 @@ public final class LayerStack implements RowReader {
 
     private Seeker[] seekersOf(long key) {
       int next = stretch + 1;
-      if (key < stretches[stretch] || (next < stretches.length && key >= stretches[next])) {
-        stretch = stretchOf(key);
+      if (key < intervals[stretch] || (next < intervals.length && key >= intervals[next])) {
+        stretch = intervalOf(key);
       }
       if (byStretch[stretch] == null) {
         byStretch[stretch] =
@@ -196,7 +196,7 @@ public final class LayerStack implements RowReader {
           byte[] row = RowPatch.apply(found.row(), patch);
           return Layer.isTombstone(row) ? null : new AssembledRow(row, patch);
         }
-        patch = RowPatch.join(found.row(), patch);
+        patch = RowPatch.compose(found.row(), patch);
       }
     }
     requireWhole(patch == null, key);
@@ -254,8 +254,8 @@ public final class LayerStack implements RowReader {
     }
   }
 
-  private int stretchOf(long key) {
-    int found = Arrays.binarySearch(stretches, key);
+  private int intervalOf(long key) {
+    int found = Arrays.binarySearch(intervals, key);
     return found >= 0 ? found : -found - 2;
   }
 
@@ -290,8 +290,8 @@ public final class LayerStack implements RowReader {
     }
 
     private void enter(long from) {
-      int following = stretchOf(from) + 1;
-      reached = following == stretches.length ? last : Math.min(last, stretches[following] - 1);
+      int following = intervalOf(from) + 1;
+      reached = following == intervals.length ? last : Math.min(last, intervals[following] - 1);
       List<RowCursor> cursors = new ArrayList<>();
       for (Layer layer : column(table, from)) {
         cursors.add(layer.cursor(table.id(), from, reached));

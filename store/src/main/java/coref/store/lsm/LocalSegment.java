@@ -173,7 +173,7 @@ final class LocalSegment implements SegmentBytes {
     FileBytes blob = openIfIntact(path);
     if (blob == null) {
       badAsOf = changed;
-      blobs.suspect(segment.blob());
+      blobs.reportCorrupt(segment.blob());
     }
     return blob;
   }

@@ -44,7 +44,7 @@ final class PatchingCursor implements RowCursor {
     }
     int steps = RowPatch.steps(old.patch()) + 1;
     if (steps <= MAX_STEPS && row.length > steps * MIN_SAVING) {
-      byte[] difference = RowPatch.between(old.row(), row);
+      byte[] difference = RowPatch.diff(old.row(), row);
       patch = row.length - difference.length >= Math.max(steps * MIN_SAVING, row.length / 3);
       row = patch ? difference : row;
     }

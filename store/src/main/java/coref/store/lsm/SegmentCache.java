@@ -59,7 +59,7 @@ public final class SegmentCache implements AutoCloseable {
 
   private final Path folder;
   private final BlobStore blobs;
-  private final LongSupplier room;
+  private final LongSupplier freeBytes;
   private final UnusedFileSweeper sweeper;
   private final ScheduledExecutorService timer;
   private final Map<Path, CacheEntry> uses = new HashMap<>();
@@ -71,12 +71,12 @@ public final class SegmentCache implements AutoCloseable {
   private boolean closed;
 
   public SegmentCache(Path folder, BlobStore blobs) throws IOException {
-    this(folder, blobs, () -> DiskReserve.room(folder));
+    this(folder, blobs, () -> DiskReserve.usableBytes(folder));
   }
 
   @SuppressWarnings("FutureReturnValueIgnored")
-  public SegmentCache(Path folder, BlobStore blobs, LongSupplier room) throws IOException {
-    this.room = room;
+  public SegmentCache(Path folder, BlobStore blobs, LongSupplier freeBytes) throws IOException {
+    this.freeBytes = freeBytes;
     this.folder = Files.createDirectories(folder);
     this.blobs = blobs;
     this.sweeper = new UnusedFileSweeper(folder);
@@ -155,8 +155,8 @@ public final class SegmentCache implements AutoCloseable {
   }
 
   /** How many more bytes this node can store. */
-  public long room() {
-    return room.getAsLong();
+  public long freeBytes() {
+    return freeBytes.getAsLong();
   }
 
   /** A name for a short-lived file. If its process dies, the file is swept away like any other. */

@@ -67,8 +67,8 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
     switch (kind) {
       case MENTIONS, CONFLICTS, SUPERSEDED -> line.mention().writeTo(out);
       case DECISIONS -> {
-        DecisionState verdict = DecisionJson.verdictIn(DecisionJson.parse(line.bytes()));
-        out.bytes(verdict.toRow());
+        DecisionState state = DecisionJson.parseState(DecisionJson.parse(line.bytes()));
+        out.bytes(state.toRow());
       }
       case QUARANTINE -> {
         JsonNode json = DecisionJson.parse(line.bytes());

@@ -25,7 +25,7 @@ import java.util.zip.CRC32C;
  */
 public final class FileBytes implements SegmentBytes {
   /** Each thread keeps a native buffer as large as its largest read. */
-  private static final int MOST_AT_ONCE = 64 << 10;
+  private static final int MAX_READ_BYTES = 64 << 10;
 
   private static final ExecutorService CALLER = new DirectExecutor();
 
@@ -62,14 +62,14 @@ public final class FileBytes implements SegmentBytes {
   public void read(long from, int count, byte[] target) {
     for (int done = 0; done < count; ) {
       done +=
-          read(ByteBuffer.wrap(target, done, Math.min(count - done, MOST_AT_ONCE)), from + done);
+          read(ByteBuffer.wrap(target, done, Math.min(count - done, MAX_READ_BYTES)), from + done);
     }
   }
 
   /** Of the whole file. */
   public int checksum() {
     CRC32C crc = new CRC32C();
-    byte[] buffer = new byte[MOST_AT_ONCE];
+    byte[] buffer = new byte[MAX_READ_BYTES];
     for (long from = 0; from < length; from += buffer.length) {
       int count = (int) Math.min(buffer.length, length - from);
       read(from, count, buffer);

@@ -91,12 +91,12 @@ record KeyBloomFilter(long[] words, long firstKey, long keysPerLine) {
   }
 
   /** The key must lie between the table's first and last. */
-  boolean mayHold(HashedKey sought) {
+  boolean mightContain(HashedKey sought) {
     return sought.isIn(words, line(sought.key, sought.hash));
   }
 
   /** The same for any key of its group. */
-  boolean mayHoldGroupOf(long key) {
+  boolean mightContainGroupOf(long key) {
     HashedKey group = new HashedKey(groupOf(key));
     return group.isIn(words, line(startOfGroup(key), group.hash));
   }

@@ -56,7 +56,7 @@ public final class MergedCursor implements RowCursor {
         if (!cursors[i].isPatch()) {
           return RowPatch.apply(cursors[i].row(), patch);
         }
-        patch = RowPatch.join(cursors[i].row(), patch);
+        patch = RowPatch.compose(cursors[i].row(), patch);
       }
     }
     return patch;

@@ -22,26 +22,26 @@ import java.util.Arrays;
  */
 public final class RowPatch {
   /** A shorter copy takes as much as its bytes. */
-  private static final int SHORTEST_COPY = 4;
+  private static final int MIN_COPY_BYTES = 4;
 
-  private static final int MOST_HASH_BITS = 20;
+  private static final int MAX_HASH_BITS = 20;
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(int[].class, ByteOrder.LITTLE_ENDIAN);
 
   private RowPatch() {}
 
   /** Greedy: it goes on in step if it can, and otherwise looks the next four bytes up. */
-  public static byte[] between(byte[] before, byte[] after) {
+  public static byte[] diff(byte[] before, byte[] after) {
     int bits =
-        Math.min(MOST_HASH_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(before.length | 1));
+        Math.min(MAX_HASH_BITS, Integer.SIZE - Integer.numberOfLeadingZeros(before.length | 1));
     int[] places = new int[1 << bits];
-    for (int at = before.length - SHORTEST_COPY; at >= 0; at--) {
+    for (int at = before.length - MIN_COPY_BYTES; at >= 0; at--) {
       places[hash(before, at, bits)] = at;
     }
     ByteWriter out = new ByteWriter().varint(before.length).varint(after.length);
     int done = 0;
     int copiedTo = 0;
-    for (int at = 0; at + SHORTEST_COPY <= after.length; ) {
+    for (int at = 0; at + MIN_COPY_BYTES <= after.length; ) {
       int inStep = copiedTo + at - done;
       int from = inStep;
       int count = common(before, from, after, at);
@@ -53,7 +53,7 @@ public final class RowPatch {
           count = otherCount;
         }
       }
-      if (count < SHORTEST_COPY - (from == inStep ? 1 : 0)) {
+      if (count < MIN_COPY_BYTES - (from == inStep ? 1 : 0)) {
         at++;
         continue;
       }
@@ -86,7 +86,7 @@ public final class RowPatch {
   }
 
   /** One patch that does what both do. The newer may be null. */
-  public static byte[] join(byte[] older, byte[] newer) {
+  public static byte[] compose(byte[] older, byte[] newer) {
     if (newer == null) {
       return older;
     }

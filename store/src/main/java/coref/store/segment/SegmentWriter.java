@@ -41,7 +41,7 @@ public final class SegmentWriter {
   }
 
   /** Has text compressed as the layer's is, unless a later call finds another dictionary for it. */
-  public void borrowDictionaries(Layer lender) {
+  public void reuseDictionaries(Layer lender) {
     for (Table table : lender.tables()) {
       lender.trainedDictionary(table.id()).ifPresent(found -> borrowed.put(table.id(), found));
     }

@@ -14,12 +14,12 @@ import java.util.function.Function;
  */
 final class TableReader {
   /** Reads that follow each other closely grow, up to this. */
-  private static final int MOST_READ_AHEAD = 64 << 10;
+  private static final int MAX_READ_AHEAD = 64 << 10;
 
   private static final int GROWTH = 4;
 
   /** Copying so many bytes costs as much as a read, even of a file that is cached. */
-  private static final int CLOSE = 8 << 10;
+  private static final int NEARBY_BYTES = 8 << 10;
 
   private final SegmentBytes bytes;
   private final TableHeader header;
@@ -48,7 +48,7 @@ final class TableReader {
   LayerRow get(long key) {
     if (key < header.firstKey()
         || key > header.lastKey()
-        || !index().filter().mayHold(new HashedKey(key))) {
+        || !index().filter().mightContain(new HashedKey(key))) {
       return null;
     }
     BlockSeeker seeker = borrow();
@@ -142,7 +142,7 @@ final class TableReader {
     @Override
     public LayerRow get(HashedKey sought) {
       long key = sought.key;
-      return key < firstKey || key > lastKey || !filter.mayHold(sought) ? null : read(key);
+      return key < firstKey || key > lastKey || !filter.mightContain(sought) ? null : read(key);
     }
 
     LayerRow read(long key) {
@@ -168,13 +168,13 @@ final class TableReader {
       }
       long start = index.end(wanted - 1);
       long end = index.end(wanted);
-      if (end - start > MOST_READ_AHEAD) {
+      if (end - start > MAX_READ_AHEAD) {
         // Not kept, so that a seeker stays small.
         return open(index, wanted, bytes.window(start, (int) (end - start), Window.NONE));
       }
       if (!window.holds(start, end)) {
-        boolean close = window.from() <= start && start < window.end() + CLOSE;
-        long ahead = close ? Math.min(MOST_READ_AHEAD, GROWTH * (window.end() - window.from())) : 0;
+        boolean close = window.from() <= start && start < window.end() + NEARBY_BYTES;
+        long ahead = close ? Math.min(MAX_READ_AHEAD, GROWTH * (window.end() - window.from())) : 0;
         long stop = Math.max(end, Math.min(limit, start + ahead));
         window = bytes.window(start, (int) (stop - start), window);
       }
@@ -255,7 +255,7 @@ final class TableReader {
     private boolean lacksGroup() {
       return header.table().kind().isGrouped()
           && KeyBloomFilter.inOneGroup(first, last)
-          && !index().filter().mayHoldGroupOf(first);
+          && !index().filter().mightContainGroupOf(first);
     }
 
     @Override

@@ -108,7 +108,7 @@ final class TableWriter implements AutoCloseable {
 
   private boolean isLarge() {
     return waitingBytes
-        >= (borrowed.isPresent() ? TextCodec.WORTH_A_DICTIONARY : TextCodec.LARGE_BYTES);
+        >= (borrowed.isPresent() ? TextCodec.MIN_DICTIONARY_TABLE_BYTES : TextCodec.LARGE_BYTES);
   }
 
   private void writeWaiting() throws IOException {
@@ -119,11 +119,11 @@ final class TableWriter implements AutoCloseable {
               : TextCodec.dictionary(waiting.stream().map(FullBlock::bytes).toList(), isLarge());
       compressor = TextCodec.compressor(dictionary);
     }
-    for (FullBlock sealed : waiting) {
-      byte[] stored = compressed ? compressor.compress(sealed.bytes) : sealed.bytes;
+    for (FullBlock fullBlock : waiting) {
+      byte[] stored = compressed ? compressor.compress(fullBlock.bytes) : fullBlock.bytes;
       out.write(stored);
       out.next().fixed32(RowBlock.crc(stored, 0, stored.length));
-      index.fixed64(sealed.last).fixed32(stored.length + Integer.BYTES);
+      index.fixed64(fullBlock.last).fixed32(stored.length + Integer.BYTES);
       blocks++;
     }
     waiting.clear();

@@ -25,11 +25,11 @@ final class TextCodec {
   static final int LARGE_BYTES = 1 << 20;
 
   /** From this size on, a trained dictionary saves what it takes, and readers can share it. */
-  static final int WORTH_A_DICTIONARY = 256 << 10;
+  static final int MIN_DICTIONARY_TABLE_BYTES = 256 << 10;
 
   private static final int SAMPLE_BYTES = 1 << 20;
   private static final int DICTIONARY_BYTES = 64 << 10;
-  private static final int FEWEST_TO_TRAIN_ON = 100;
+  private static final int MIN_TRAINING_BLOCKS = 100;
   private static final int LEVEL = 3;
 
   /** Making a context takes twice as long as decompressing a block. */
@@ -60,7 +60,7 @@ final class TextCodec {
         room -= block.length;
       }
     }
-    if (sample.size() < FEWEST_TO_TRAIN_ON) {
+    if (sample.size() < MIN_TRAINING_BLOCKS) {
       return null;
     }
     byte[] dictionary = new byte[DICTIONARY_BYTES];

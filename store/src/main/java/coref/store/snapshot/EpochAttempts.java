@@ -54,7 +54,7 @@ public record EpochAttempts(
   public EpochAttempts failed(String cause, String error, long now) {
     String start = error.substring(0, Math.min(error.length(), MAX_BLAME_CHARS));
     Stream<BlamedScope> blame =
-        Stream.ofNullable(onTrial).map(share -> new BlamedScope(share, start));
+        Stream.ofNullable(onTrial).map(scope -> new BlamedScope(scope, start));
     return new EpochAttempts(
         epoch,
         false,

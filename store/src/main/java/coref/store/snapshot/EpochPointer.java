@@ -56,14 +56,14 @@ public interface EpochPointer {
   void record(IdleSearchProgress progress) throws IOException, DeposedException;
 
   /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
-  DataLoss damage() throws IOException;
+  DataLoss dataLoss() throws IOException;
 
   /**
    * Replaces the record of damage.
    *
    * @throws DeposedException unless the caller leads
    */
-  void record(DataLoss damage) throws IOException, DeposedException;
+  void record(DataLoss dataLoss) throws IOException, DeposedException;
 
   /** What an operator last agreed to give up. It may lag. */
   DataLoss.SalvageConsent consent() throws IOException;

@@ -26,26 +26,27 @@ public final class BlobModelStore implements ModelStore {
   private static final Map<String, Model> CACHE = new LinkedHashMap<>(CACHED, 1, true);
 
   private long epoch;
-  private transient Supplier<RefitDiskSpace> room;
-  private boolean refitAtOnce;
+  private transient Supplier<RefitDiskSpace> diskSpace;
+  private boolean refitImmediately;
 
   public BlobModelStore() {}
 
   /** Names the snapshot whose successor is being built, and owns the models saved from now on. */
-  public void follow(Manifest base, Supplier<RefitDiskSpace> room, boolean refitAtOnce) {
-    this.refitAtOnce = refitAtOnce;
+  public void startEpoch(
+      Manifest base, Supplier<RefitDiskSpace> diskSpace, boolean refitImmediately) {
+    this.refitImmediately = refitImmediately;
     this.epoch = base.epoch() + 1;
-    this.room = room;
+    this.diskSpace = diskSpace;
   }
 
   @Override
-  public RefitDiskSpace roomForRefit() {
-    return room.get();
+  public RefitDiskSpace diskSpaceForRefit() {
+    return diskSpace.get();
   }
 
   @Override
-  public boolean mayRefitAtOnce() {
-    return refitAtOnce;
+  public boolean mayRefitImmediately() {
+    return refitImmediately;
   }
 
   @Override

@@ -9,7 +9,7 @@ import coref.inference.dataflow.Table;
 /** Ends an epoch whose writes go into no segments, and so stay beneath the next epoch's. */
 public record DropScratchTablesStage() implements Stage {
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     ((EpochShard) shard)
         .earlierWrites().stream()
             .flatMap(layer -> layer.tables().stream())

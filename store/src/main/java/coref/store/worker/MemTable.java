@@ -23,7 +23,7 @@ final class MemTable {
   private final List<byte[]> rows = new ArrayList<>();
 
   /** Each key's place in the lists, kept only once they are out of order. */
-  private Long2IntOpenHashMap places;
+  private Long2IntOpenHashMap positions;
 
   /** Kept only from the first scan on: most stages never scan what they write. */
   private LongSortedSet order;
@@ -37,20 +37,20 @@ final class MemTable {
   }
 
   void put(long key, byte[] row) {
-    int place = placeOf(key);
+    int place = positionOf(key);
     if (place >= 0) {
       rows.set(place, row);
       return;
     }
-    if (places == null && !isPastTheEnd(key)) {
-      places = new Long2IntOpenHashMap(keys.size());
-      places.defaultReturnValue(-1);
+    if (positions == null && !isPastTheEnd(key)) {
+      positions = new Long2IntOpenHashMap(keys.size());
+      positions.defaultReturnValue(-1);
       for (int i = 0; i < keys.size(); i++) {
-        places.put(keys.getLong(i), i);
+        positions.put(keys.getLong(i), i);
       }
     }
-    if (places != null) {
-      places.put(key, keys.size());
+    if (positions != null) {
+      positions.put(key, keys.size());
     }
     if (order != null) {
       order.add(key);
@@ -60,14 +60,14 @@ final class MemTable {
   }
 
   byte[] get(long key) {
-    int place = placeOf(key);
+    int place = positionOf(key);
     return place < 0 ? null : rows.get(place);
   }
 
   /** Negative if it has none. */
-  private int placeOf(long key) {
-    if (places != null) {
-      return places.get(key);
+  private int positionOf(long key) {
+    if (positions != null) {
+      return positions.get(key);
     }
     return isPastTheEnd(key) ? -1 : Arrays.binarySearch(keys.elements(), 0, keys.size(), key);
   }
@@ -108,7 +108,7 @@ final class MemTable {
   RowCursor all() {
     long[] sorted = keys.toLongArray();
     long[] sources = LongStream.range(0, sorted.length).toArray();
-    if (places != null) {
+    if (positions != null) {
       LongArrays.radixSort(sorted, sources);
     }
     return new RowCursor() {

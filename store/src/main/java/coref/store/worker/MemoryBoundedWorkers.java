@@ -26,9 +26,9 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes) implements W
 
   @Override
   public Counters run(Stage stage) {
-    Counters tally = workers.run(new MemoryBoundedStage(stage, taskBytes));
+    Counters counters = workers.run(new MemoryBoundedStage(stage, taskBytes));
     Counters own = new Counters();
-    for (Map.Entry<String, Long> sum : tally.sums().entrySet()) {
+    for (Map.Entry<String, Long> sum : counters.sums().entrySet()) {
       boolean excess = sum.getKey().startsWith(EXCESS);
       if (sum.getKey().equals(STOPPED) || (excess && sum.getValue() > taskBytes / 2)) {
         throw new ShardOverflowException(
@@ -39,28 +39,28 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes) implements W
         own.add(sum.getKey(), sum.getValue());
       }
     }
-    tally.notes().forEach(own::note);
+    counters.payloads().forEach(own::addPayload);
     return own;
   }
 
   private record MemoryBoundedStage(Stage stage, long taskBytes) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      mail.budget().limit(taskBytes);
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.budget().limit(taskBytes);
       try {
-        stage.run(shard, mail, tally);
-        mail.flush();
+        stage.run(shard, exchange, counters);
+        exchange.flush();
       } catch (MemoryBudget.BudgetExceededException e) {
         // Not thrown on, since the engine would only run the task again.
-        tally.add(STOPPED, 1);
+        counters.add(STOPPED, 1);
       }
-      mail.budget().limit(Long.MAX_VALUE);
+      exchange.budget().limit(Long.MAX_VALUE);
       // Tallying every pair of shards would be all-to-all. Together the allowances are half a task.
       int shards = shard.sharding().shards();
       long allowance = taskBytes / 2 / shards;
       for (int to = 0; to < shards; to++) {
-        if (mail.bytesTo(to) > allowance) {
-          tally.add(EXCESS + to, mail.bytesTo(to) - allowance);
+        if (exchange.bytesTo(to) > allowance) {
+          counters.add(EXCESS + to, exchange.bytesTo(to) - allowance);
         }
       }
     }

@@ -23,7 +23,7 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
     implements Serializable {
 
   /** What the stage wrote, sent and counted, and how long that took. */
-  public record Result(StageWrites writes, List<Packet> packets, Counters tally, long nanos) {}
+  public record Result(StageWrites writes, List<Packet> packets, Counters counters, long nanos) {}
 
   /**
    * Runs the stage on this thread.
@@ -31,10 +31,10 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
    * @param earlier this shard's writes in the epoch's earlier stages, oldest first
    * @param received what the stage before sent to this shard, in any order
    */
-  public Result run(TaskEnvironment site, List<StageWrites> earlier, List<Packet> received) {
+  public Result run(TaskEnvironment environment, List<StageWrites> earlier, List<Packet> received) {
     long start = System.nanoTime();
-    try (ShardView view = site.segments().open(base)) {
-      return site.host(() -> run(view.layers(), earlier, received, start));
+    try (ShardView view = environment.segments().open(base)) {
+      return environment.host(() -> run(view.layers(), earlier, received, start));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -51,16 +51,16 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
       List<Layer> layers, List<StageWrites> earlier, List<Packet> received, long start) {
     MemoryBudget budget = new MemoryBudget();
     EpochShard rows = new EpochShard(this, layers, earlier, budget);
-    Counters tally = new Counters();
-    List<Packet> sent = exchange(rows, received, budget, tally);
-    return new Result(rows.pack(), sent, tally, System.nanoTime() - start);
+    Counters counters = new Counters();
+    List<Packet> sent = exchange(rows, received, budget, counters);
+    return new Result(rows.pack(), sent, counters, System.nanoTime() - start);
   }
 
   /** The mail's buffers are garbage by the time that the rows are packed. */
   private List<Packet> exchange(
-      EpochShard rows, List<Packet> received, MemoryBudget budget, Counters tally) {
-    Exchange mail = new Exchange(shard, sharding, received, budget);
-    stage.run(rows, mail, tally);
-    return mail.close();
+      EpochShard rows, List<Packet> received, MemoryBudget budget, Counters counters) {
+    Exchange exchange = new Exchange(shard, sharding, received, budget);
+    stage.run(rows, exchange, counters);
+    return exchange.close();
   }
 }

@@ -14,11 +14,11 @@ public record TaskEnvironment(Storage storage, SegmentCache segments) {
 
   /** The site of the task that this thread is running. */
   public static TaskEnvironment current() {
-    TaskEnvironment site = CURRENT.get();
-    if (site == null) {
+    TaskEnvironment environment = CURRENT.get();
+    if (environment == null) {
       throw new IllegalStateException("this thread runs no stage: run stages through ShardTask");
     }
-    return site;
+    return environment;
   }
 
   public <T> T host(Supplier<T> work) {

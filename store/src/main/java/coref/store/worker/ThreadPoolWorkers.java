@@ -17,12 +17,12 @@ import java.util.stream.Stream;
 
 /** Runs epochs on this process's threads and segment files. */
 public final class ThreadPoolWorkers implements EpochWorkers.Factory, AutoCloseable {
-  private final TaskEnvironment site;
+  private final TaskEnvironment environment;
   private final int threads;
   private final ExecutorService pool;
 
-  public ThreadPoolWorkers(TaskEnvironment site, int threads) {
-    this.site = site;
+  public ThreadPoolWorkers(TaskEnvironment environment, int threads) {
+    this.environment = environment;
     this.threads = threads;
     this.pool = Executors.newFixedThreadPool(threads, ThreadPools.daemons("worker"));
   }
@@ -49,12 +49,12 @@ public final class ThreadPoolWorkers implements EpochWorkers.Factory, AutoClosea
     private final Manifest base;
     private final List<List<StageWrites>> writes;
     private final List<StageReport> reports = new ArrayList<>();
-    private List<List<Packet>> mail;
+    private List<List<Packet>> packets;
 
     PoolEpochWorkers(Manifest base) {
       this.base = base;
       this.writes = listPerShard();
-      this.mail = listPerShard();
+      this.packets = listPerShard();
     }
 
     @Override
@@ -69,25 +69,25 @@ public final class ThreadPoolWorkers implements EpochWorkers.Factory, AutoClosea
       for (int shard = 0; shard < writes.size(); shard++) {
         ShardTask task = new ShardTask(stage, sharding(), shard, base.segments().get(shard));
         List<StageWrites> earlier = writes.get(shard);
-        List<Packet> received = mail.get(shard);
+        List<Packet> received = packets.get(shard);
         tasks.add(
             () -> {
-              ShardTask.Result result = task.run(site, earlier, received);
+              ShardTask.Result result = task.run(environment, earlier, received);
               received.clear();
               return result;
             });
       }
       List<ShardTask.Result> results = ThreadPools.runAll(pool, tasks);
 
-      mail = listPerShard();
+      packets = listPerShard();
       Counters total = new Counters();
       long bytesSent = 0;
       for (int shard = 0; shard < results.size(); shard++) {
         ShardTask.Result result = results.get(shard);
         writes.get(shard).add(result.writes());
-        total.add(result.tally());
+        total.add(result.counters());
         for (Packet packet : result.packets()) {
-          mail.get(packet.to()).add(packet);
+          packets.get(packet.to()).add(packet);
           bytesSent += packet.to() == shard ? 0 : packet.bytes().length;
         }
       }
@@ -104,7 +104,7 @@ public final class ThreadPoolWorkers implements EpochWorkers.Factory, AutoClosea
 
     @Override
     public void close() {
-      mail = listPerShard();
+      packets = listPerShard();
     }
 
     private <T> List<List<T>> listPerShard() {

@@ -29,7 +29,7 @@ public record WriteSegmentsStage(
   public static final String COMPACTED_BYTES = "compacted_bytes";
 
   /** A blob is mostly waited for. With more at once, a busy bookie would miss its deadlines. */
-  private static final int FILES_AT_ONCE = 4;
+  private static final int MAX_CONCURRENT_FILES = 4;
 
   private static final ExecutorService FAMILIES =
       Executors.newCachedThreadPool(ThreadPools.daemons("compactor"));
@@ -40,7 +40,7 @@ public record WriteSegmentsStage(
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     if (!format.equals(FormatVersions.CURRENT)) {
       throw new IllegalStateException(
           "the distributor writes %s, and this worker %s; run one version of coref on all nodes"
@@ -48,12 +48,12 @@ public record WriteSegmentsStage(
     }
     List<Segment> stack = new ArrayList<>();
     ExecutorService writers =
-        Executors.newFixedThreadPool(FILES_AT_ONCE, ThreadPools.daemons("segment-writer"));
+        Executors.newFixedThreadPool(MAX_CONCURRENT_FILES, ThreadPools.daemons("segment-writer"));
     try {
       for (Compactor.Result result :
           ThreadPools.runAll(FAMILIES, byFamily((EpochShard) shard, writers))) {
-        tally.add(DELTA_BYTES, result.deltaBytes());
-        tally.add(COMPACTED_BYTES, result.compactedBytes());
+        counters.add(DELTA_BYTES, result.deltaBytes());
+        counters.add(COMPACTED_BYTES, result.compactedBytes());
         stack.addAll(result.stack());
       }
     } finally {
@@ -61,7 +61,7 @@ public record WriteSegmentsStage(
     }
     ByteWriter note = new ByteWriter();
     Segment.write(stack, note);
-    tally.note(note.toBytes());
+    counters.addPayload(note.toBytes());
   }
 
   private List<Callable<Compactor.Result>> byFamily(EpochShard rows, ExecutorService writers) {
@@ -77,7 +77,7 @@ public record WriteSegmentsStage(
   }
 
   /** Every shard's new stack. */
-  public static List<List<Segment>> stacks(Counters tally) {
-    return tally.notes().stream().map(note -> Segment.read(new ByteReader(note))).toList();
+  public static List<List<Segment>> stacks(Counters counters) {
+    return counters.payloads().stream().map(note -> Segment.read(new ByteReader(note))).toList();
   }
 }

@@ -82,7 +82,7 @@ final class ExportVerifierTest {
     Files.write(slice.resolve("mentions-0.ndjson"), mentions);
     Files.write(slice.resolve("assignments-0.tsv"), assignments);
     Files.write(slice.resolve("model"), model.toBytes());
-    new ExportFolder(slice).seal(ExportFolder.JSON.writeValueAsBytes(claim), part, parts);
+    new ExportFolder(slice).complete(ExportFolder.JSON.writeValueAsBytes(claim), part, parts);
     return slice;
   }
 
@@ -124,7 +124,7 @@ final class ExportVerifierTest {
   void anEmptySnapshotNeedsNoModel() throws IOException {
     Path empty = Files.createDirectory(folder.resolve("empty"));
     SnapshotClaim nothing = new SnapshotClaim(0, 0, 0, 0, null);
-    new ExportFolder(empty).seal(ExportFolder.JSON.writeValueAsBytes(nothing), 0, 1);
+    new ExportFolder(empty).complete(ExportFolder.JSON.writeValueAsBytes(nothing), 0, 1);
     assertThat(verifier.verify(List.of(empty))).isEqualTo(nothing);
   }
 
@@ -221,7 +221,7 @@ final class ExportVerifierTest {
     edit(
         slices.get(1).resolve("assignments-0.tsv"),
         text -> text.replaceFirst("\te[0-9]{2}\n", "\te0\n"));
-    new ExportFolder(slices.get(1)).seal(ExportFolder.JSON.writeValueAsBytes(claim), 1, 3);
+    new ExportFolder(slices.get(1)).complete(ExportFolder.JSON.writeValueAsBytes(claim), 1, 3);
     verifier.split(slices.get(1), exchange);
     assertThatThrownBy(() -> ExportVerifier.add(scoreShares(exchange)))
         .hasMessageContaining("\"score\"");
@@ -230,7 +230,7 @@ final class ExportVerifierTest {
   @Test
   void aMentionInTheWrongSliceIsCaught() throws IOException {
     Path slice = export(0, 3);
-    new ExportFolder(slice).seal(ExportFolder.JSON.writeValueAsBytes(claim), 1, 3);
+    new ExportFolder(slice).complete(ExportFolder.JSON.writeValueAsBytes(claim), 1, 3);
     assertThatThrownBy(() -> verifier.split(slice, folder.resolve("exchange")))
         .hasMessageContaining("does not belong to slice 1");
   }

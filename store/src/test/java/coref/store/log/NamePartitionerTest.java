@@ -51,7 +51,7 @@ final class NamePartitionerTest {
     Map<String, Integer> partitions = new HashMap<>();
     for (int i = 0; i < batches.size(); i++) {
       int partition = i;
-      batches.get(i).forEach(mention -> partitions.put(mention.id(), partition), ruling -> {});
+      batches.get(i).forEach(mention -> partitions.put(mention.id(), partition), event -> {});
     }
     return partitions;
   }

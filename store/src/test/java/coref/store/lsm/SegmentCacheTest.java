@@ -44,7 +44,7 @@ final class SegmentCacheTest {
     }
 
     @Override
-    public void suspect(long id) {
+    public void reportCorrupt(long id) {
       suspicions.incrementAndGet();
     }
 

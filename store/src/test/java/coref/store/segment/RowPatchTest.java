@@ -17,14 +17,14 @@ final class RowPatchTest {
       byte[] first = remixed(new byte[0]);
       byte[] second = remixed(first);
       byte[] third = remixed(second);
-      byte[] both = RowPatch.join(RowPatch.between(first, second), RowPatch.between(second, third));
+      byte[] both = RowPatch.compose(RowPatch.diff(first, second), RowPatch.diff(second, third));
       assertThat(RowPatch.apply(first, both)).isEqualTo(third);
     }
   }
 
   @Test
   void aPatchRefusesARowOfAnotherLength() {
-    byte[] patch = RowPatch.between(new byte[9], new byte[10]);
+    byte[] patch = RowPatch.diff(new byte[9], new byte[10]);
     assertThatThrownBy(() -> RowPatch.apply(new byte[10], patch))
         .isInstanceOf(IllegalStateException.class);
   }

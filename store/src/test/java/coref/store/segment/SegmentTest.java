@@ -160,11 +160,12 @@ public final class SegmentTest {
       long[] held = LongStream.generate(keys).limit(20_000).sorted().toArray();
       KeyBloomFilter filter = KeyBloomFilter.of(LongList.of(held), false);
       assertThat(filter.keysPerLine() == KeyBloomFilter.HASHED).isEqualTo(keys == clustered);
-      assertThat(LongStream.of(held).mapToObj(HashedKey::new).allMatch(filter::mayHold)).isTrue();
+      assertThat(LongStream.of(held).mapToObj(HashedKey::new).allMatch(filter::mightContain))
+          .isTrue();
       assertThat(
               LongStream.of(held)
                   .skip(1)
-                  .filter(key -> filter.mayHold(new HashedKey(key - 1)))
+                  .filter(key -> filter.mightContain(new HashedKey(key - 1)))
                   .count())
           .isLessThan(held.length / 25);
     }
@@ -225,11 +226,12 @@ public final class SegmentTest {
   void aTrainedDictionaryIsBorrowedAndARawOneIsNot() throws IOException {
     SegmentReader small = SegmentReader.of(write(rows(5000, this::uniform)));
     SegmentReader large = SegmentReader.of(write(rows(TextCodec.LARGE_BYTES / 30, this::uniform)));
-    NavigableMap<Long, byte[]> rows = rows(TextCodec.WORTH_A_DICTIONARY / 20, this::uniform);
+    NavigableMap<Long, byte[]> rows =
+        rows(TextCodec.MIN_DICTIONARY_TABLE_BYTES / 20, this::uniform);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     SegmentWriter writer = new SegmentWriter(out, true);
-    writer.borrowDictionaries(large);
-    writer.borrowDictionaries(small);
+    writer.reuseDictionaries(large);
+    writer.reuseDictionaries(small);
     writer.write(TEXT, cursor(rows));
     writer.finish();
 

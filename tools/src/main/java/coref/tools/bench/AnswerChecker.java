@@ -27,7 +27,7 @@ final class AnswerChecker {
   /** Claims are kept for this many of the newest epochs: older ones may be gone by the end. */
   private static final int EPOCHS = 12;
 
-  private static final int CLAIMS_AN_EPOCH = 50_000;
+  private static final int CLAIMS_PER_EPOCH = 50_000;
 
   /** About how much of each epoch's assignment is fetched. */
   private static final long SLICE_MENTIONS = 400_000;
@@ -43,7 +43,7 @@ final class AnswerChecker {
    */
   record ReceivedAnswer(int status, long epoch, long floor, byte[] body) {}
 
-  private final CheckResults verdict;
+  private final CheckResults results;
 
   /** By epoch and mention: the entities among which every answer so far allows it to be. */
   private final NavigableMap<Long, Map<String, Set<String>>> claims = new TreeMap<>();
@@ -51,39 +51,38 @@ final class AnswerChecker {
   private long answers;
   private long wrong;
 
-  AnswerChecker(CheckResults verdict) {
-    this.verdict = verdict;
+  AnswerChecker(CheckResults results) {
+    this.results = results;
   }
 
   /** Checks an answer, and returns the entity if it is to a look-up. */
-  Optional<String> take(BenchQuery question, ReceivedAnswer answer) {
+  Optional<String> check(BenchQuery query, ReceivedAnswer answer) {
     answers++;
     try {
       require(answer.status == 200, "has status " + answer.status);
       JsonNode body = JSON.readTree(answer.body);
       require(body.required("epoch").asLong() == answer.epoch, "names two epochs");
       require(answer.epoch >= answer.floor, "went back from epoch " + answer.floor);
-      switch (question.kind()) {
+      switch (query.kind()) {
         case MENTION -> {
-          return Optional.of(checkLookUp(question, answer.epoch, body));
+          return Optional.of(checkLookUp(query, answer.epoch, body));
         }
         case ENTITY, LARGEST_ENTITY -> checkListing(answer.epoch, body);
-        default -> checkSearch(question, answer.epoch, body.required("entities"));
+        default -> checkSearch(query, answer.epoch, body.required("entities"));
       }
     } catch (IOException | IllegalArgumentException e) {
       wrong++;
-      verdict.fail(
-          "the answer to %s in epoch %d: %s"
-              .formatted(question.path(), answer.epoch, e.getMessage()));
+      results.fail(
+          "the answer to %s in epoch %d: %s".formatted(query.path(), answer.epoch, e.getMessage()));
     }
     return Optional.empty();
   }
 
-  private String checkLookUp(BenchQuery question, long epoch, JsonNode body) throws IOException {
-    JsonNode sent = JSON.readTree(MentionJson.toBytes(question.about()));
+  private String checkLookUp(BenchQuery query, long epoch, JsonNode body) throws IOException {
+    JsonNode sent = JSON.readTree(MentionJson.toBytes(query.about()));
     require(body.required("mention").equals(sent), "is not the mention that was sent");
     String entity = body.required("entity").asText();
-    claim(epoch, question.about().id(), Set.of(entity));
+    claim(epoch, query.about().id(), Set.of(entity));
     return entity;
   }
 
@@ -98,18 +97,18 @@ final class AnswerChecker {
   }
 
   /** The mention's entity has to be among the results, unless namesakes fill the page. */
-  private void checkSearch(BenchQuery question, long epoch, JsonNode entities) {
+  private void checkSearch(BenchQuery query, long epoch, JsonNode entities) {
     Set<String> exact = new HashSet<>();
     for (JsonNode entity : entities) {
       require(
-          entity.required("type").asText().equals(question.about().type().label()),
+          entity.required("type").asText().equals(query.about().type().label()),
           "has another type");
       if (entity.required("score").asInt() == EXACT_SCORE) {
         require(exact.add(entity.required("id").asText()), "lists an entity twice");
       }
     }
     if (exact.size() < SEARCH_PAGE) {
-      claim(epoch, question.about().id(), exact);
+      claim(epoch, query.about().id(), exact);
     }
   }
 
@@ -122,7 +121,7 @@ final class AnswerChecker {
     }
     allowed = allowed == null ? entities : allowed;
     require(!allowed.isEmpty(), "leaves no entity for " + mention + " that all answers agree on");
-    if (known.size() < CLAIMS_AN_EPOCH) {
+    if (known.size() < CLAIMS_PER_EPOCH) {
       known.put(mention, allowed);
     }
     if (claims.size() > EPOCHS) {
@@ -137,7 +136,7 @@ final class AnswerChecker {
   }
 
   /** Compares the claims with a slice of each epoch's assignment, which goes through the file. */
-  void conclude(CorefClient client, long mentions, Path file)
+  void checkAgainstAssignments(CorefClient client, long mentions, Path file)
       throws IOException, InterruptedException {
     long parts = 1 + mentions / SLICE_MENTIONS;
     List<String> compared = new ArrayList<>();
@@ -163,7 +162,7 @@ final class AnswerChecker {
           });
     }
     if (answers > 0) {
-      verdict.check(
+      results.check(
           wrong == 0,
           "%,d answers were checked, and %,d mentions in them compared with %d snapshots: %,d wrong"
               .formatted(answers, compared.size(), epochs, wrong));
@@ -175,7 +174,7 @@ final class AnswerChecker {
     Set<String> allowed = claims.get(epoch).get(mention);
     if (allowed != null && !allowed.contains(entity)) {
       wrong++;
-      verdict.fail(
+      results.fail(
           "epoch %d assigns %s to %s, but its answers said %s"
               .formatted(epoch, mention, entity, allowed));
     }

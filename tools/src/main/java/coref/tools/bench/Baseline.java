@@ -21,12 +21,12 @@ public enum Baseline {
   PAPER(new SamplerSettings(false, false, 1, 50), PlacementStrategy.RANDOM);
 
   @SuppressWarnings("ImmutableEnumChecker") // A record of primitives.
-  private final SamplerSettings tactics;
+  private final SamplerSettings samplerSettings;
 
   private final PlacementStrategy placement;
 
-  Baseline(SamplerSettings tactics, PlacementStrategy placement) {
-    this.tactics = tactics;
+  Baseline(SamplerSettings samplerSettings, PlacementStrategy placement) {
+    this.samplerSettings = samplerSettings;
     this.placement = placement;
   }
 
@@ -34,7 +34,7 @@ public enum Baseline {
   public InferenceSettings settings(long seed) {
     return new InferenceSettings(
         seed,
-        tactics,
+        samplerSettings,
         placement,
         1,
         InferenceSettings.STANDARD.sliceMentions(),

@@ -31,7 +31,7 @@ public final class BenchResultPrinter {
     if (result.paced() != null) {
       line(
           "%nAt %,d mentions a second, from acknowledged to found: %s",
-          result.paced().mentionsPerSecond(), inShort(result.paced().freshness()));
+          result.paced().mentionsPerSecond(), summary(result.paced().freshness()));
       print("queries meanwhile", result.paced().queries());
     }
     if (result.quality() != null) {
@@ -138,7 +138,7 @@ public final class BenchResultPrinter {
         stage.bytesSent() / mentions);
   }
 
-  static String inShort(Percentiles ms) {
+  static String summary(Percentiles ms) {
     return String.format(
         Locale.ROOT, "p50 %,.1f ms, p99 %,.1f ms, at most %,.1f ms", ms.p50(), ms.p99(), ms.max());
   }

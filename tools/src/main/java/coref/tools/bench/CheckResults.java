@@ -5,7 +5,7 @@ import java.util.List;
 
 /** The checks that held and those that failed, in words. Thread-safe. */
 final class CheckResults {
-  private static final int MOST_FAILURES = 20;
+  private static final int MAX_FAILURES = 20;
 
   private final List<String> passed = new ArrayList<>();
   private final List<String> failures = new ArrayList<>();
@@ -19,7 +19,7 @@ final class CheckResults {
   }
 
   synchronized void fail(String finding) {
-    if (failures.size() < MOST_FAILURES) {
+    if (failures.size() < MAX_FAILURES) {
       failures.add(finding);
     }
   }

@@ -19,30 +19,30 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  * acknowledgement until a look-up finds its last mention.
  */
 final class FreshnessBenchmark {
-  private static final int REQUESTS_A_SECOND = 10;
-  private static final int UNDER_WAY = 64;
+  private static final int REQUESTS_PER_SECOND = 10;
+  private static final int MAX_IN_FLIGHT = 64;
   private static final long POLL_MILLIS = 20;
 
   private record AcknowledgedRequest(String path, long at) {}
 
   private final CorefClient client;
-  private final MentionSequence filings;
-  private final Duration patience;
+  private final MentionSequence mentionSequence;
+  private final Duration timeout;
   private final Queue<AcknowledgedRequest> waiting = new ConcurrentLinkedQueue<>();
   private final DoubleList millis = new DoubleArrayList();
 
-  FreshnessBenchmark(CorefClient client, MentionSequence filings, Duration patience) {
+  FreshnessBenchmark(CorefClient client, MentionSequence mentionSequence, Duration timeout) {
     this.client = client;
-    this.filings = filings;
-    this.patience = patience;
+    this.mentionSequence = mentionSequence;
+    this.timeout = timeout;
   }
 
   /** Sends {@code rate * seconds} mentions from {@code first} on. */
   Percentiles run(long first, int rate, int seconds) throws IOException, InterruptedException {
-    int requests = Math.min(rate, REQUESTS_A_SECOND) * seconds;
+    int requests = Math.min(rate, REQUESTS_PER_SECOND) * seconds;
     long mentions = (long) rate * seconds;
     long start = System.nanoTime();
-    try (ParallelTasks tasks = new ParallelTasks(UNDER_WAY)) {
+    try (ParallelTasks tasks = new ParallelTasks(MAX_IN_FLIGHT)) {
       tasks.start(() -> watch(requests));
       for (int i = 0; i < requests; i++) {
         long from = first + mentions * i / requests;
@@ -56,8 +56,8 @@ final class FreshnessBenchmark {
   }
 
   private void send(long from, long to) throws IOException, InterruptedException {
-    String path = QueryMix.lookUp(filings.get(to - 1)).path();
-    client.ingest(filings.ndjson(from, to));
+    String path = QueryMix.lookUp(mentionSequence.get(to - 1)).path();
+    client.ingest(mentionSequence.ndjson(from, to));
     waiting.add(new AcknowledgedRequest(path, System.nanoTime()));
   }
 
@@ -80,11 +80,11 @@ final class FreshnessBenchmark {
           missing.add(request);
         }
       }
-      if (!missing.isEmpty() && System.nanoTime() - missing.get(0).at > patience.toNanos()) {
+      if (!missing.isEmpty() && System.nanoTime() - missing.get(0).at > timeout.toNanos()) {
         throw new IOException(
             missing.get(0).path
                 + " was acknowledged, but is in no snapshot after "
-                + patience.toMinutes()
+                + timeout.toMinutes()
                 + " minutes");
       }
     }

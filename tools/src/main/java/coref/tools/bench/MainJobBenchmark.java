@@ -35,19 +35,19 @@ public final class MainJobBenchmark {
   private static final long POLL_MILLIS = 25;
 
   /** How long to wait for the next epoch. */
-  private static final Duration PATIENCE = Duration.ofMinutes(30);
+  private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
   /**
    * What to run.
    *
-   * @param recipe its days are how many to time
+   * @param corpusSpec its days are how many to time
    * @param part what this client sends of the base and of each day. Several clients keep in step
    *     through the service alone: each begins a day when it sees the one before settled
    * @param pace mentions a second for a paced spell after the days, or 0 for none
    * @param quality whether to compare with resolving from scratch, and to check that ids last
    */
   public record Settings(
-      CorpusSpec recipe,
+      CorpusSpec corpusSpec,
       CorpusPart part,
       int queriesPerSecond,
       int warmUpSeconds,
@@ -57,14 +57,14 @@ public final class MainJobBenchmark {
       boolean quality) {}
 
   private final ServiceUnderTest service;
-  private final Settings plan;
+  private final Settings settings;
   private final Path scratch;
   private final Consumer<String> log;
   private final CorefClient client;
   private final int parallel;
-  private final CheckResults verdict = new CheckResults();
-  private final AnswerChecker audit = new AnswerChecker(verdict);
-  private final MentionSequence filings;
+  private final CheckResults results = new CheckResults();
+  private final AnswerChecker checker = new AnswerChecker(results);
+  private final MentionSequence mentionSequence;
   private final int firstDay;
   private final int lastTimedDay;
   private final int lastDay;
@@ -73,50 +73,53 @@ public final class MainJobBenchmark {
 
   /** Keeps its files in {@code scratch}, and tells {@code log} what it is doing. */
   public MainJobBenchmark(
-      ServiceUnderTest service, Settings plan, Path scratch, Consumer<String> log)
+      ServiceUnderTest service, Settings settings, Path scratch, Consumer<String> log)
       throws IOException, InterruptedException {
     this.service = service;
-    this.plan = plan;
+    this.settings = settings;
     this.scratch = scratch;
     this.log = log;
     client = service.client();
-    parallel = Math.max(4, 2 * service.urls().size() / plan.part.count());
+    parallel = Math.max(4, 2 * service.urls().size() / settings.part.count());
     snapshot = client.latest();
-    CorpusSpec recipe = plan.recipe;
-    MentionSequence unbounded = new MentionSequence(new SyntheticCorpus(recipe));
+    CorpusSpec corpusSpec = settings.corpusSpec;
+    MentionSequence unbounded = new MentionSequence(new SyntheticCorpus(corpusSpec));
     firstDay = unbounded.dayOf(figure("mentions")) + 1;
-    lastTimedDay = firstDay + recipe.days() - 1;
+    lastTimedDay = firstDay + corpusSpec.days() - 1;
     lastDay =
-        unbounded.dayOf(unbounded.through(lastTimedDay) + (long) plan.pace * plan.paceSeconds);
-    filings =
-        new MentionSequence(new SyntheticCorpus(recipe.withDays(lastDay, recipe.dayMentions())));
+        unbounded.dayOf(
+            unbounded.through(lastTimedDay) + (long) settings.pace * settings.paceSeconds);
+    mentionSequence =
+        new MentionSequence(
+            new SyntheticCorpus(corpusSpec.withDays(lastDay, corpusSpec.dayMentions())));
   }
 
   public BenchResult run() throws IOException, InterruptedException {
     List<Path> files = writeDays();
     CatchUpResult base = load();
     Path earlier = scratch.resolve("earlier.tsv");
-    if (plan.quality) {
+    if (settings.quality) {
       client.download("/v1/snapshots/" + figure("epoch") + "/assignments", earlier);
     }
     List<CatchUpResult> days = new ArrayList<>();
     Map<String, Percentiles> queries;
     BenchResult.FreshnessResult paced;
-    QueryMix questions = new QueryMix(filings.corpus(), client);
-    try (QueryLoadGenerator analysts =
-        new QueryLoadGenerator(service, questions, audit, plan.queriesPerSecond)) {
-      warmUp(analysts);
-      analysts.start();
+    QueryMix queryMix = new QueryMix(mentionSequence.corpus(), client);
+    try (QueryLoadGenerator queryLoad =
+        new QueryLoadGenerator(service, queryMix, checker, settings.queriesPerSecond)) {
+      warmUp(queryLoad);
+      queryLoad.start();
       for (Path file : files) {
         days.add(timeDay(firstDay + days.size(), file));
       }
-      queries = analysts.stop();
-      paced = plan.pace == 0 ? null : pace(analysts);
+      queries = queryLoad.stop();
+      paced = settings.pace == 0 ? null : measureFreshness(queryLoad);
     }
-    audit.conclude(client, figure("mentions"), scratch.resolve("slice.tsv"));
-    List<QualityCheck.SliceScores> quality = plan.verify || plan.quality ? verify(earlier) : null;
+    checker.checkAgainstAssignments(client, figure("mentions"), scratch.resolve("slice.tsv"));
+    List<QualityCheck.SliceScores> quality =
+        settings.verify || settings.quality ? verify(earlier) : null;
     return new BenchResult(
-        plan.recipe,
+        settings.corpusSpec,
         service.cores(),
         base,
         days,
@@ -125,39 +128,39 @@ public final class MainJobBenchmark {
         days.isEmpty() ? null : EpochBreakdown.of(reports),
         paced,
         quality,
-        plan.part.index() == 0 ? measureSearchLoss() : null,
-        verdict.passed(),
-        verdict.failures());
+        settings.part.index() == 0 ? measureSearchLoss() : null,
+        results.passed(),
+        results.failures());
   }
 
   /** Brings the service to the eve of the first day. Null if it was there already. */
   private CatchUpResult load() throws IOException, InterruptedException {
     long held = figure("mentions");
-    long wanted = filings.through(firstDay - 1);
+    long wanted = mentionSequence.through(firstDay - 1);
     // Other clients may have begun the base, and then any of its mentions may be missing.
-    if (held >= (plan.part.count() == 1 ? 1 : filings.through(0))) {
-      requireSameCorpus(held >= filings.through(0) ? filings.through(0) - 1 : 0);
+    if (held >= (settings.part.count() == 1 ? 1 : mentionSequence.through(0))) {
+      requireSameCorpus(held >= mentionSequence.through(0) ? mentionSequence.through(0) - 1 : 0);
     }
     if (held == wanted) {
       awaitSettled(wanted);
       return null;
     }
     // Requests overtake each other, so a day that was broken off is sent again from its start.
-    long from = firstDay == 1 ? 0 : filings.through(firstDay - 2);
+    long from = firstDay == 1 ? 0 : mentionSequence.through(firstDay - 2);
     log.accept("loading %,d mentions".formatted(wanted - from));
     long size = wanted - from;
     return time(
         "base",
         wanted - held,
         wanted,
-        () -> generateAndSend(from + plan.part.from(size), from + plan.part.to(size)));
+        () -> generateAndSend(from + settings.part.from(size), from + settings.part.to(size)));
   }
 
   private void requireSameCorpus(long number) throws IOException, InterruptedException {
-    BenchQuery question = QueryMix.lookUp(filings.get(number));
+    BenchQuery query = QueryMix.lookUp(mentionSequence.get(number));
     String name =
-        client.find(question.path()).map(found -> found.at("/mention/name").asText()).orElse("");
-    if (!name.equals(question.about().name())) {
+        client.find(query.path()).map(found -> found.at("/mention/name").asText()).orElse("");
+    if (!name.equals(query.about().name())) {
       throw new BadInputException(
           "The service holds mentions of another corpus; use an empty one, or the --mentions, --seed and --profile that filled it.");
     }
@@ -168,7 +171,9 @@ public final class MainJobBenchmark {
       for (long next = from; next < to; next += REQUEST_MENTIONS) {
         long first = next;
         requests.start(
-            () -> client.ingest(filings.ndjson(first, Math.min(to, first + REQUEST_MENTIONS))));
+            () ->
+                client.ingest(
+                    mentionSequence.ndjson(first, Math.min(to, first + REQUEST_MENTIONS))));
         if (next > from && (next - from) % 1_000_000 == 0) {
           log.accept("%,d mentions sent".formatted(next - from));
         }
@@ -183,12 +188,12 @@ public final class MainJobBenchmark {
     for (int day = firstDay; day <= lastTimedDay; day++) {
       Path file = scratch.resolve("day" + day + ".ndjson");
       try (OutputStream out = Files.newOutputStream(file)) {
-        long start = filings.through(day - 1);
-        long end = start + plan.part.to(plan.recipe.dayMentions());
-        for (long from = start + plan.part.from(plan.recipe.dayMentions());
+        long start = mentionSequence.through(day - 1);
+        long end = start + settings.part.to(settings.corpusSpec.dayMentions());
+        for (long from = start + settings.part.from(settings.corpusSpec.dayMentions());
             from < end;
             from += REQUEST_MENTIONS) {
-          out.write(filings.ndjson(from, Math.min(end, from + REQUEST_MENTIONS)));
+          out.write(mentionSequence.ndjson(from, Math.min(end, from + REQUEST_MENTIONS)));
         }
       }
       files.add(file);
@@ -196,14 +201,14 @@ public final class MainJobBenchmark {
     return files;
   }
 
-  private void warmUp(QueryLoadGenerator analysts) throws InterruptedException {
-    if (plan.queriesPerSecond > 0 || plan.part.count() > 1) {
-      analysts.start();
-      Thread.sleep(1000L * plan.warmUpSeconds);
-      Percentiles latencies = analysts.stop().get("all");
+  private void warmUp(QueryLoadGenerator queryLoad) throws InterruptedException {
+    if (settings.queriesPerSecond > 0 || settings.part.count() > 1) {
+      queryLoad.start();
+      Thread.sleep(1000L * settings.warmUpSeconds);
+      Percentiles latencies = queryLoad.stop().get("all");
       log.accept(
           "warming up, with no ingest: "
-              + (latencies == null ? "no queries" : BenchResultPrinter.inShort(latencies)));
+              + (latencies == null ? "no queries" : BenchResultPrinter.summary(latencies)));
     }
   }
 
@@ -212,8 +217,8 @@ public final class MainJobBenchmark {
     CatchUpResult catchUp =
         time(
             "day " + day,
-            plan.recipe.dayMentions(),
-            filings.through(day),
+            settings.corpusSpec.dayMentions(),
+            mentionSequence.through(day),
             () -> new IngestClient(client, parallel).send(List.of(file)));
     for (long epoch = before + 1; epoch <= figure("epoch"); epoch++) {
       try {
@@ -256,10 +261,10 @@ public final class MainJobBenchmark {
     long since = System.nanoTime();
     while (figure("mentions") < mentions
         || (!snapshot.required("settled").asBoolean() && figure("mentions") == mentions)) {
-      if (System.nanoTime() - since > PATIENCE.toNanos()) {
+      if (System.nanoTime() - since > TIMEOUT.toNanos()) {
         throw new IOException(
             "no epoch has followed %d in %d minutes; it has %,d of %,d mentions. See `coref status`."
-                .formatted(figure("epoch"), PATIENCE.toMinutes(), figure("mentions"), mentions));
+                .formatted(figure("epoch"), TIMEOUT.toMinutes(), figure("mentions"), mentions));
       }
       Thread.sleep(POLL_MILLIS);
       long epoch = figure("epoch");
@@ -267,25 +272,29 @@ public final class MainJobBenchmark {
       since = figure("epoch") == epoch ? since : System.nanoTime();
     }
     // Another client may have been quicker to see that, and have begun the next day.
-    if (figure("mentions") > (plan.part.count() == 1 ? mentions : filings.through(lastDay))) {
-      verdict.fail(
+    if (figure("mentions")
+        > (settings.part.count() == 1 ? mentions : mentionSequence.through(lastDay))) {
+      results.fail(
           "epoch %d has %,d mentions, but %,d were sent"
               .formatted(figure("epoch"), figure("mentions"), mentions));
     }
   }
 
   /** Afterwards the rest of the day is sent at once, so that the checks see whole days. */
-  private BenchResult.FreshnessResult pace(QueryLoadGenerator analysts)
+  private BenchResult.FreshnessResult measureFreshness(QueryLoadGenerator queryLoad)
       throws IOException, InterruptedException {
-    log.accept("sending %,d mentions a second for %d s".formatted(plan.pace, plan.paceSeconds));
-    long first = filings.through(lastTimedDay);
-    analysts.start();
+    log.accept(
+        "sending %,d mentions a second for %d s".formatted(settings.pace, settings.paceSeconds));
+    long first = mentionSequence.through(lastTimedDay);
+    queryLoad.start();
     Percentiles freshness =
-        new FreshnessBenchmark(client, filings, PATIENCE).run(first, plan.pace, plan.paceSeconds);
+        new FreshnessBenchmark(client, mentionSequence, TIMEOUT)
+            .run(first, settings.pace, settings.paceSeconds);
     BenchResult.FreshnessResult paced =
-        new BenchResult.FreshnessResult(plan.pace, freshness, analysts.stop());
-    generateAndSend(first + (long) plan.pace * plan.paceSeconds, filings.through(lastDay));
-    awaitSettled(filings.through(lastDay));
+        new BenchResult.FreshnessResult(settings.pace, freshness, queryLoad.stop());
+    generateAndSend(
+        first + (long) settings.pace * settings.paceSeconds, mentionSequence.through(lastDay));
+    awaitSettled(mentionSequence.through(lastDay));
     return paced;
   }
 
@@ -299,19 +308,19 @@ public final class MainJobBenchmark {
       SnapshotClaim claim =
           new ExportVerifier(scratch, jvm.availableProcessors(), jvm.maxMemory() / 2)
               .verify(List.of(export));
-      verdict.check(
+      results.check(
           claim.score() == figure("score"),
           "epoch %d holds each of %,d mentions once, and its score recomputes to %d"
               .formatted(claim.epoch(), claim.mentions(), claim.score()));
       QualityCheck quality =
-          new QualityCheck(filings, Math.min(firstDay, lastDay), lastDay, export, verdict);
-      if (plan.quality) {
+          new QualityCheck(mentionSequence, Math.min(firstDay, lastDay), lastDay, export, results);
+      if (settings.quality) {
         log.accept("resolving from scratch");
         quality.checkIds(earlier);
       }
-      return quality.score(plan.quality);
+      return quality.score(settings.quality);
     } catch (InvalidExportException | BadInputException e) {
-      verdict.fail("the export is wrong: " + e.getMessage());
+      results.fail("the export is wrong: " + e.getMessage());
       return null;
     }
   }
@@ -319,7 +328,8 @@ public final class MainJobBenchmark {
   private SearchLoss measureSearchLoss() throws IOException, InterruptedException {
     log.accept("measuring the recall that the search lost");
     return ServiceSearchLoss.measure(
-        client, TruthSample.of(filings.corpus(), figure("mentions"), ServiceSearchLoss.SAMPLE));
+        client,
+        TruthSample.of(mentionSequence.corpus(), figure("mentions"), ServiceSearchLoss.SAMPLE));
   }
 
   private long figure(String name) {

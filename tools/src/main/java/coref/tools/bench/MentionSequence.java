@@ -10,12 +10,13 @@ import java.util.function.Consumer;
 record MentionSequence(SyntheticCorpus corpus) {
   /** How many mentions there are up to the end of a day. The base is day 0. */
   long through(int day) {
-    return corpus.recipe().mentions() + day * corpus.recipe().dayMentions();
+    return corpus.corpusSpec().mentions() + day * corpus.corpusSpec().dayMentions();
   }
 
   /** The first day by whose end there are this many mentions. */
   int dayOf(long mentions) {
-    return (int) -Math.floorDiv(Math.min(0, through(0) - mentions), corpus.recipe().dayMentions());
+    return (int)
+        -Math.floorDiv(Math.min(0, through(0) - mentions), corpus.corpusSpec().dayMentions());
   }
 
   void forEach(long from, long to, Consumer<Mention> consumer) {
@@ -23,7 +24,7 @@ record MentionSequence(SyntheticCorpus corpus) {
       int day = dayOf(from + 1);
       long start = day == 0 ? 0 : through(day - 1);
       long end = Math.min(to, through(day));
-      corpus.forEach(day, from - start, end - start, planted -> consumer.accept(planted.mention()));
+      corpus.forEach(day, from - start, end - start, labeled -> consumer.accept(labeled.mention()));
       from = end;
     }
   }

@@ -32,28 +32,32 @@ public final class QualityCheck {
           EvaluationSlice.REVISED,
           0.02);
 
-  private static final double MOST_RENAMED = 0.001;
+  private static final double MAX_RENAMED = 0.001;
   private static final int SHARDS = 64;
 
   /** B-cubed scores of one slice. {@code scratchF1} is null unless it was asked for. */
   public record SliceScores(
       String slice, long mentions, double precision, double recall, double f1, Double scratchF1) {}
 
-  private final MentionSequence filings;
+  private final MentionSequence mentionSequence;
   private final SyntheticCorpus corpus;
   private final int firstDay;
   private final int lastDay;
   private final Path export;
-  private final CheckResults verdict;
+  private final CheckResults results;
 
   QualityCheck(
-      MentionSequence filings, int firstDay, int lastDay, Path export, CheckResults verdict) {
-    this.filings = filings;
-    this.corpus = filings.corpus();
+      MentionSequence mentionSequence,
+      int firstDay,
+      int lastDay,
+      Path export,
+      CheckResults results) {
+    this.mentionSequence = mentionSequence;
+    this.corpus = mentionSequence.corpus();
     this.firstDay = firstDay;
     this.lastDay = lastDay;
     this.export = export;
-    this.verdict = verdict;
+    this.results = results;
   }
 
   List<SliceScores> score(boolean againstScratch) throws IOException {
@@ -75,7 +79,7 @@ public final class QualityCheck {
                   measure.f1(),
                   rival));
           if (rival != null && TOLERANCE.containsKey(slice)) {
-            verdict.check(
+            results.check(
                 measure.f1() >= rival - TOLERANCE.get(slice),
                 String.format(
                     Locale.ROOT,
@@ -90,8 +94,8 @@ public final class QualityCheck {
 
   private Map<EvaluationSlice, QualityScores> fromScratch() {
     int threads = Runtime.getRuntime().availableProcessors();
-    MentionSequence source = filings;
-    long mentions = filings.through(lastDay);
+    MentionSequence source = mentionSequence;
+    long mentions = mentionSequence.through(lastDay);
     try (InMemoryResolver resolver =
         new InMemoryResolver(SHARDS, threads, InferenceSettings.STANDARD, null)) {
       resolver.resolve(
@@ -116,7 +120,7 @@ public final class QualityCheck {
     for (int day = firstDay; day <= lastDay; day++) {
       corpus.forEachEntity(day, named::add);
     }
-    long[] before = new long[Math.toIntExact(filings.through(lastDay))];
+    long[] before = new long[Math.toIntExact(mentionSequence.through(lastDay))];
     LongSet untouched = new LongOpenHashSet();
     LongSet touched = new LongOpenHashSet();
     AssignmentReader.read(
@@ -130,7 +134,7 @@ public final class QualityCheck {
     AssignmentReader.readExport(
         export,
         (mention, entity) -> after[(int) corpus.truth(mention).number()] = Hashes.of(entity));
-    int old = (int) filings.through(firstDay - 1);
+    int old = (int) mentionSequence.through(firstDay - 1);
     LongSet joined = new LongOpenHashSet(after, old, after.length - old);
     LongSet kept = new LongOpenHashSet();
     for (int mention = 0; mention < old; mention++) {
@@ -143,8 +147,8 @@ public final class QualityCheck {
     untouched.removeAll(touched);
     int all = untouched.size();
     untouched.removeAll(kept);
-    verdict.check(
-        untouched.isEmpty() || untouched.size() < MOST_RENAMED * all,
+    results.check(
+        untouched.isEmpty() || untouched.size() < MAX_RENAMED * all,
         "%,d of the %,d entities that no day touched changed their id; under 0.1%% may"
             .formatted(untouched.size(), all));
   }

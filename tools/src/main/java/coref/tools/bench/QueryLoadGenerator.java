@@ -30,25 +30,25 @@ import java.util.concurrent.Executors;
  * held up. Answers are checked on another thread, off the clock.
  */
 final class QueryLoadGenerator implements AutoCloseable {
-  private static final long GIVE_UP_MILLIS = 10_000;
+  private static final long TIMEOUT_MILLIS = 10_000;
   private static final int CONNECTIONS = 256;
-  private static final Duration PASSED_OVER = Duration.ofSeconds(10);
+  private static final Duration GATEWAY_BACKOFF = Duration.ofSeconds(10);
 
   private record QueryReply(int status, String epoch, byte[] body) {}
 
   private final ServiceUnderTest service;
-  private final QueryMix questions;
-  private final AnswerChecker audit;
+  private final QueryMix queryMix;
+  private final AnswerChecker checker;
   private final int rate;
   private final EventLoop loop = new EventLoop();
-  private final ExecutorService auditor = Executors.newSingleThreadExecutor();
+  private final ExecutorService checkerThread = Executors.newSingleThreadExecutor();
   private final HttpClient http;
 
   // Only the loop touches these.
   private final Map<URI, Long> downUntil = new HashMap<>();
   private long next;
   private long newestEpoch;
-  private MeasurementWindow shift;
+  private MeasurementWindow window;
 
   /** The questions between a start and a stop. */
   private static final class MeasurementWindow {
@@ -67,10 +67,10 @@ final class QueryLoadGenerator implements AutoCloseable {
     }
   }
 
-  QueryLoadGenerator(ServiceUnderTest service, QueryMix questions, AnswerChecker audit, int rate) {
+  QueryLoadGenerator(ServiceUnderTest service, QueryMix queryMix, AnswerChecker checker, int rate) {
     this.service = service;
-    this.questions = questions;
-    this.audit = audit;
+    this.queryMix = queryMix;
+    this.checker = checker;
     this.rate = rate;
     this.http =
         loop.vertx()
@@ -81,16 +81,16 @@ final class QueryLoadGenerator implements AutoCloseable {
   void start() {
     loop.execute(
         () -> {
-          shift = new MeasurementWindow();
-          shift.timer = loop.vertx().setPeriodic(1, timer -> askWhatIsDue());
+          window = new MeasurementWindow();
+          window.timer = loop.vertx().setPeriodic(1, timer -> sendDueQueries());
         });
   }
 
   /** Waits for the answers under way, and returns the latencies since the start, by kind. */
   Map<String, Percentiles> stop() {
-    MeasurementWindow done = CompletableFuture.supplyAsync(this::stopAsking, loop).join();
+    MeasurementWindow done = CompletableFuture.supplyAsync(this::stopSending, loop).join();
     done.ended.join();
-    CompletableFuture.runAsync(() -> {}, auditor).join();
+    CompletableFuture.runAsync(() -> {}, checkerThread).join();
     DoubleList all = new DoubleArrayList();
     done.millis.values().forEach(all::addAll);
     Map<String, Percentiles> latencies = new LinkedHashMap<>();
@@ -101,36 +101,36 @@ final class QueryLoadGenerator implements AutoCloseable {
     return latencies;
   }
 
-  private MeasurementWindow stopAsking() {
-    loop.vertx().cancelTimer(shift.timer);
-    askWhatIsDue();
-    shift.stopped = true;
-    shift.endIfAnswered();
-    return shift;
+  private MeasurementWindow stopSending() {
+    loop.vertx().cancelTimer(window.timer);
+    sendDueQueries();
+    window.stopped = true;
+    window.endIfAnswered();
+    return window;
   }
 
-  private void askWhatIsDue() {
+  private void sendDueQueries() {
     long now = System.nanoTime();
     while (rate > 0) {
-      long due = shift.start + (long) (shift.asked * 1e9 / rate);
+      long due = window.start + (long) (window.asked * 1e9 / rate);
       if (due - now > 0) {
         return;
       }
-      shift.asked++;
-      ask(next++, due);
+      window.asked++;
+      send(next++, due);
     }
   }
 
-  private void ask(long number, long due) {
-    BenchQuery question = questions.get(number);
+  private void send(long number, long due) {
+    BenchQuery query = queryMix.get(number);
     URI gateway = gatewayFor(number, due);
     long floor = newestEpoch;
     RequestOptions request =
         new RequestOptions()
             .setAbsoluteURI(gateway.resolve("/").toString())
-            .setURI(question.path())
-            .setConnectTimeout(GIVE_UP_MILLIS)
-            .setIdleTimeout(GIVE_UP_MILLIS)
+            .setURI(query.path())
+            .setConnectTimeout(TIMEOUT_MILLIS)
+            .setIdleTimeout(TIMEOUT_MILLIS)
             .putHeader("Authorization", "Bearer " + service.token());
     http.request(request)
         .compose(HttpClientRequest::send)
@@ -147,9 +147,9 @@ final class QueryLoadGenerator implements AutoCloseable {
         .onComplete(
             result -> {
               if (result.cause() instanceof ConnectException) {
-                downUntil.put(gateway, System.nanoTime() + PASSED_OVER.toNanos());
+                downUntil.put(gateway, System.nanoTime() + GATEWAY_BACKOFF.toNanos());
               }
-              record(question, due, floor, result);
+              record(query, due, floor, result);
             });
   }
 
@@ -164,13 +164,13 @@ final class QueryLoadGenerator implements AutoCloseable {
     return urls.get((int) ((number + number / 100) % urls.size()));
   }
 
-  private void record(BenchQuery question, long due, long floor, AsyncResult<QueryReply> result) {
+  private void record(BenchQuery query, long due, long floor, AsyncResult<QueryReply> result) {
     QueryReply reply = result.result();
     boolean served = result.succeeded() && reply.status != 429 && reply.status != 503;
     double millis = (double) (System.nanoTime() - due) / MILLISECONDS.toNanos(1);
-    shift
+    window
         .millis
-        .computeIfAbsent(question.kind(), kind -> new DoubleArrayList())
+        .computeIfAbsent(query.kind(), kind -> new DoubleArrayList())
         .add(served && reply.status == 200 ? millis : Percentiles.ERROR);
     if (served) {
       long epoch =
@@ -178,21 +178,21 @@ final class QueryLoadGenerator implements AutoCloseable {
               ? Long.parseLong(reply.epoch)
               : -1;
       newestEpoch = Math.max(newestEpoch, epoch);
-      auditor.execute(
+      checkerThread.execute(
           () ->
-              audit
-                  .take(
-                      question,
+              checker
+                  .check(
+                      query,
                       new AnswerChecker.ReceivedAnswer(reply.status, epoch, floor, reply.body))
-                  .ifPresent(questions::found));
+                  .ifPresent(queryMix::found));
     }
-    shift.answered++;
-    shift.endIfAnswered();
+    window.answered++;
+    window.endIfAnswered();
   }
 
   @Override
   public void close() {
     loop.close();
-    auditor.shutdownNow();
+    checkerThread.shutdownNow();
   }
 }

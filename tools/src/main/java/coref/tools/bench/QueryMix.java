@@ -39,7 +39,7 @@ final class QueryMix {
     for (long index = 0; index < size; index += Math.max(1, size / SAMPLE)) {
       sample.add(corpus.mention(0, index));
     }
-    Mention hottest = commonest(sample, planted -> planted.mention().name());
+    Mention hottest = commonest(sample, labeled -> labeled.mention().name());
     Mention largest = commonest(sample, LabeledMention::entity);
     lastFound = client.get(lookUp(largest).path()).required("entity").asText();
     hottestName = new BenchQuery(Kind.HOTTEST_NAME, search(hottest), hottest);

@@ -39,7 +39,7 @@ public final class ServiceSearchLoss {
     SearchLossMeter meter = new SearchLossMeter(model(client));
     try (ParallelTasks requests = new ParallelTasks(REQUESTS)) {
       for (List<String> ids : truth) {
-        requests.start(() -> meter.add(pieces(client, ids)));
+        requests.start(() -> meter.add(fragments(client, ids)));
       }
       requests.awaitAll();
     }
@@ -57,7 +57,7 @@ public final class ServiceSearchLoss {
   }
 
   /** An entity's first page usually holds all of a piece, which saves looking each mention up. */
-  private static List<Fragment> pieces(CorefClient client, List<String> ids)
+  private static List<Fragment> fragments(CorefClient client, List<String> ids)
       throws IOException, InterruptedException {
     Set<String> all = new HashSet<>(ids);
     Set<String> placed = new HashSet<>();
@@ -71,17 +71,17 @@ public final class ServiceSearchLoss {
       String entity = found.get().required("entity").asText();
       if (!pieces.containsKey(entity)) {
         JsonNode page = client.get("/v1/entities/" + entity + "?limit=" + LISTED);
-        Fragment piece =
+        Fragment fragment =
             new Fragment(new ArrayList<>(), new ArrayList<>(), page.required("size").asLong());
         for (JsonNode listed : page.required("mentions")) {
           Mention mention = mention(listed);
           if (!all.contains(mention.id())) {
-            piece.others().add(mention);
+            fragment.others().add(mention);
           } else if (placed.add(mention.id())) {
-            piece.own().add(mention);
+            fragment.own().add(mention);
           }
         }
-        pieces.put(entity, piece);
+        pieces.put(entity, fragment);
       }
       pieces.get(entity).own().add(mention(found.get().required("mention")));
     }

@@ -13,9 +13,9 @@ import java.util.function.Supplier;
  * @param cpu the CPU time that its processes have used so far, or zero if they are out of sight
  */
 public record ServiceUnderTest(List<URI> urls, String token, int cores, Supplier<Duration> cpu) {
-  private static final Duration PATIENCE = Duration.ofMinutes(5);
+  private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   CorefClient client() {
-    return new CorefClient(urls, token, PATIENCE);
+    return new CorefClient(urls, token, TIMEOUT);
   }
 }

@@ -58,7 +58,7 @@ public final class CorpusFolder {
   /** Replaces any corpus in the folder, and tells {@code progress} of each run of mentions. */
   public void write(Path folder, LongConsumer progress) throws IOException {
     Files.createDirectories(folder);
-    int days = corpus.recipe().days();
+    int days = corpus.corpusSpec().days();
     for (int stale = days + 1; Files.exists(file(folder, stale)); stale++) {
       Files.delete(file(folder, stale));
     }
@@ -73,7 +73,7 @@ public final class CorpusFolder {
       pool.shutdownNow();
     }
     writeQueries(folder.resolve("queries.ndjson"));
-    Files.writeString(folder.resolve(RECIPE), corpus.recipe().toText());
+    Files.writeString(folder.resolve(RECIPE), corpus.corpusSpec().toText());
   }
 
   private void writeDay(
@@ -109,12 +109,12 @@ public final class CorpusFolder {
           day,
           from,
           to,
-          planted -> {
-            writeLine(planted.mention(), json);
+          labeled -> {
+            writeLine(labeled.mention(), json);
             truth
-                .append(planted.mention().id())
+                .append(labeled.mention().id())
                 .append("\te")
-                .append(planted.entity())
+                .append(labeled.entity())
                 .append('\n');
           });
     } catch (IOException e) {

@@ -31,25 +31,25 @@ public final class SyntheticCorpus {
   public static final String HOT_NAME = "Wei Wang";
   public static final String GIANT_NAME = "Northern Meridian Bank";
 
-  private final CorpusSpec recipe;
+  private final CorpusSpec corpusSpec;
   private final FilingCalendar calendar;
   private final FilingSchedule schedule;
-  private final MentionGenerator clerk;
+  private final MentionGenerator mentionGenerator;
 
-  public SyntheticCorpus(CorpusSpec recipe) {
-    this.recipe = recipe;
-    calendar = new FilingCalendar(recipe.mentions(), recipe.dayMentions());
-    schedule = new FilingSchedule(recipe, calendar);
-    clerk = new MentionGenerator(recipe.seed(), recipe.profile());
+  public SyntheticCorpus(CorpusSpec corpusSpec) {
+    this.corpusSpec = corpusSpec;
+    calendar = new FilingCalendar(corpusSpec.mentions(), corpusSpec.dayMentions());
+    schedule = new FilingSchedule(corpusSpec, calendar);
+    mentionGenerator = new MentionGenerator(corpusSpec.seed(), corpusSpec.profile());
   }
 
-  public CorpusSpec recipe() {
-    return recipe;
+  public CorpusSpec corpusSpec() {
+    return corpusSpec;
   }
 
   /** How many mentions the day has. */
   public long size(int day) {
-    return calendar.size(Objects.checkIndex(day, recipe.days() + 1));
+    return calendar.size(Objects.checkIndex(day, corpusSpec.days() + 1));
   }
 
   /** One mention of a day. For a run of them, {@link #forEach} is a few times faster. */
@@ -71,7 +71,7 @@ public final class SyntheticCorpus {
         start + from,
         start + to,
         filing -> {
-          List<Mention> mentions = clerk.write(filing);
+          List<Mention> mentions = mentionGenerator.write(filing);
           for (int i = 0; i < mentions.size(); i++) {
             long index = filing.first() + i - start;
             if (index >= from && index < to) {
@@ -111,7 +111,8 @@ public final class SyntheticCorpus {
         wanted,
         (filing, i) ->
             consumer.accept(
-                new LabeledMention(clerk.write(filing).get(i), filing.parties().get(i).id())));
+                new LabeledMention(
+                    mentionGenerator.write(filing).get(i), filing.parties().get(i).id())));
   }
 
   private void forEachParty(
@@ -136,7 +137,7 @@ public final class SyntheticCorpus {
    */
   public GroundTruth truth(String mentionId) {
     long number = number(mentionId);
-    if (number >= 0 && number < calendar.start(recipe.days() + 1)) {
+    if (number >= 0 && number < calendar.start(corpusSpec.days() + 1)) {
       List<Filing> holder = new ArrayList<>(1);
       schedule.forEach(number, number + 1, holder::add);
       int party = (int) (number - holder.get(0).first());
@@ -163,11 +164,11 @@ public final class SyntheticCorpus {
    * over the base's mentions, so large entities are asked for more often too.
    */
   public GeneratedQuery query(long number) {
-    SeededRandom dice = new SeededRandom(recipe.seed()).about("queries");
-    long rank = dice.about(number).zipf(recipe.mentions(), 10);
-    SeededRandom question = dice.about("rank").about(rank);
+    SeededRandom random = new SeededRandom(corpusSpec.seed()).split("queries");
+    long rank = random.split(number).zipf(corpusSpec.mentions(), 10);
+    SeededRandom question = random.split("rank").split(rank);
     return new GeneratedQuery(
-        mention(0, question.below(recipe.mentions())).mention(), question.chance(0.5));
+        mention(0, question.nextBelow(corpusSpec.mentions())).mention(), question.chance(0.5));
   }
 
   /** Whether the entity is one of those that some day's evidence joins or splits. */

@@ -27,15 +27,15 @@ public final class DayEvaluation {
    * a base alone, both are 0.
    */
   public DayEvaluation(SyntheticCorpus corpus, int firstDay, int lastDay) {
-    if (firstDay < 0 || firstDay > lastDay || lastDay > corpus.recipe().days()) {
+    if (firstDay < 0 || firstDay > lastDay || lastDay > corpus.corpusSpec().days()) {
       throw new BadInputException(
           "days %d to %d were asked for; the corpus has 0, the base, to %d"
-              .formatted(firstDay, lastDay, corpus.recipe().days()));
+              .formatted(firstDay, lastDay, corpus.corpusSpec().days()));
     }
     this.corpus = corpus;
     this.firstDay = firstDay;
     this.lastDay = lastDay;
-    expected = Math.toIntExact(corpus.size(0) + lastDay * corpus.recipe().dayMentions());
+    expected = Math.toIntExact(corpus.size(0) + lastDay * corpus.corpusSpec().dayMentions());
     for (int day = Math.max(1, firstDay); day <= lastDay; day++) {
       corpus.forEachEntity(day, touched::add);
     }

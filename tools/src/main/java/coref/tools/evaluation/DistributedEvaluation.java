@@ -47,8 +47,8 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
                 (mention, entity) -> {
                   GroundTruth truth = corpus.truth(mention);
                   long predicted = Hashes.of(entity);
-                  byTruth.deal(truth.entity(), truth, predicted);
-                  byPrediction.deal(predicted, truth, predicted);
+                  byTruth.write(truth.entity(), truth, predicted);
+                  byPrediction.write(predicted, truth, predicted);
                 });
       }
     }
@@ -66,7 +66,7 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
       }
     }
 
-    void deal(long entity, GroundTruth truth, long predicted) {
+    void write(long entity, GroundTruth truth, long predicted) {
       DataOutputStream share = shares.get(Math.floorMod(Hashes.of(entity, 0), shares.size()));
       try {
         share.writeLong(truth.number());
@@ -136,7 +136,7 @@ public record DistributedEvaluation(SyntheticCorpus corpus) {
             .map(PartitionSums::sums)
             .reduce(SliceSums.PrecisionAndRecallSums::plus)
             .orElseThrow();
-    long expected = corpus.size(0) + corpus.recipe().days() * corpus.recipe().dayMentions();
+    long expected = corpus.size(0) + corpus.corpusSpec().days() * corpus.corpusSpec().dayMentions();
     for (List<SliceSums> side : List.of(sums.recall(), sums.precision())) {
       long assigned = side.get(EvaluationSlice.OVERALL.ordinal()).mentions();
       if (assigned != expected) {

@@ -54,7 +54,7 @@ public final class FileSearchLoss {
       Map<String, Fragment> pieces = new TreeMap<>();
       for (String id : ids) {
         if (entityOf.containsKey(id)) {
-          pieces.computeIfAbsent(entityOf.get(id), entity -> piece(members.get(entity), own));
+          pieces.computeIfAbsent(entityOf.get(id), entity -> fragment(members.get(entity), own));
         }
       }
       meter.add(List.copyOf(pieces.values()));
@@ -62,7 +62,7 @@ public final class FileSearchLoss {
     return meter.result();
   }
 
-  private static Fragment piece(List<Mention> entity, Set<String> own) {
+  private static Fragment fragment(List<Mention> entity, Set<String> own) {
     return new Fragment(
         entity.stream().filter(mention -> own.contains(mention.id())).toList(),
         entity.stream()

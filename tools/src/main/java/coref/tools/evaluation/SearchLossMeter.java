@@ -55,28 +55,28 @@ public final class SearchLossMeter {
 
   /** Adds one true entity. */
   public synchronized void add(List<Fragment> pieces) {
-    int size = pieces.stream().mapToInt(piece -> piece.own.size()).sum();
+    int size = pieces.stream().mapToInt(fragment -> fragment.own.size()).sum();
     entities += Integer.signum(size);
     mentions += size;
-    for (Fragment piece : pieces) {
-      double square = (double) piece.own.size() * piece.own.size();
-      precision += square / (double) piece.size;
+    for (Fragment fragment : pieces) {
+      double square = (double) fragment.own.size() * fragment.own.size();
+      precision += square / (double) fragment.size;
       recall += square / size;
     }
     if (pieces.size() > 1) {
       List<MergedFragments> groups = new ArrayList<>();
-      pieces.forEach(piece -> groups.add(new MergedFragments(piece)));
+      pieces.forEach(fragment -> groups.add(new MergedFragments(fragment)));
       groups.sort(Comparator.comparingInt(group -> -group.mentions.size()));
       for (LossCause cause : LossCause.values()) {
         for (int before = Integer.MAX_VALUE; groups.size() < before; ) {
           before = groups.size();
-          joinWhatGains(groups, cause, size);
+          mergeWhileGaining(groups, cause, size);
         }
       }
     }
   }
 
-  private void joinWhatGains(List<MergedFragments> groups, LossCause cause, int size) {
+  private void mergeWhileGaining(List<MergedFragments> groups, LossCause cause, int size) {
     for (int i = 0; i < groups.size(); i++) {
       for (int j = groups.size() - 1; j > i; j--) {
         MergedFragments one = groups.get(i);
@@ -120,15 +120,15 @@ public final class SearchLossMeter {
     final Summary own = model.empty();
     Summary whole = model.empty();
 
-    MergedFragments(Fragment piece) {
-      mentions = new ArrayList<>(piece.own);
-      for (Mention mention : piece.own) {
+    MergedFragments(Fragment fragment) {
+      mentions = new ArrayList<>(fragment.own);
+      for (Mention mention : fragment.own) {
         Summary summary = model.summarize(mention);
         keys.addAll(LongArrayList.wrap(summary.keys()));
         own.add(summary);
       }
       whole.add(own);
-      piece.others.forEach(mention -> whole.add(model.summarize(mention)));
+      fragment.others.forEach(mention -> whole.add(model.summarize(mention)));
     }
 
     /** Of merging the two predicted entities, or of moving either piece to the other. */
@@ -137,7 +137,7 @@ public final class SearchLossMeter {
     }
 
     private long gainAt(MergedFragments other) {
-      return other.whole.gain(own) - whole.hold(own);
+      return other.whole.gain(own) - whole.gainOfSubset(own);
     }
 
     void join(MergedFragments other) {

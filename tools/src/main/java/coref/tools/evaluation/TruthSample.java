@@ -13,7 +13,7 @@ public final class TruthSample {
   /** A larger entity is left out: one of them would outweigh hundreds of others. */
   public static final int MAX_ENTITY_MENTIONS = 500;
 
-  private static final long MENTIONS_A_TASK = 1 << 20;
+  private static final long MENTIONS_PER_TASK = 1 << 20;
 
   private final Map<String, List<String>> byLabel = new HashMap<>();
 
@@ -23,14 +23,14 @@ public final class TruthSample {
   public static List<List<String>> of(SyntheticCorpus corpus, long among, long wanted) {
     TruthSample sample = new TruthSample();
     long oneIn = Math.max(1, among / wanted);
-    LongStream.rangeClosed(0, among / MENTIONS_A_TASK)
+    LongStream.rangeClosed(0, among / MENTIONS_PER_TASK)
         .parallel()
         .forEach(
             task -> {
-              long from = task * MENTIONS_A_TASK;
+              long from = task * MENTIONS_PER_TASK;
               corpus.forEachId(
                   from,
-                  Math.min(among, from + MENTIONS_A_TASK),
+                  Math.min(among, from + MENTIONS_PER_TASK),
                   entity -> isDrawn(entity, oneIn),
                   (id, entity) -> sample.add(id, Long.toString(entity)));
             });

@@ -19,7 +19,7 @@ class AnswerCheckerTest {
       "{'epoch':7,'mention':{'id':'m','type':'person','name':'Ann Lee'},'entity':'e1'}";
 
   private final CheckResults verdict = new CheckResults();
-  private final AnswerChecker audit = new AnswerChecker(verdict);
+  private final AnswerChecker checker = new AnswerChecker(verdict);
 
   @ParameterizedTest
   @CsvSource(
@@ -46,9 +46,9 @@ class AnswerCheckerTest {
   @Test
   void anAnswerThatItsSnapshotContradictsFailsTheRun() {
     take(Kind.MENTION, 200, 7, RIGHT);
-    audit.compare(7, "m", "e1");
+    checker.compare(7, "m", "e1");
     assertThat(verdict.failures()).isEmpty();
-    audit.compare(7, "m", "e2");
+    checker.compare(7, "m", "e2");
     assertThat(verdict.failures()).hasSize(1);
   }
 
@@ -65,7 +65,7 @@ class AnswerCheckerTest {
 
   private void take(Kind kind, int status, long floor, String body) {
     byte[] json = body.replace('\'', '"').getBytes(UTF_8);
-    audit.take(
+    checker.check(
         new BenchQuery(kind, "/path", MENTION),
         new AnswerChecker.ReceivedAnswer(status, 7, floor, json));
   }

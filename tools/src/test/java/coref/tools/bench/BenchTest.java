@@ -108,14 +108,14 @@ class BenchTest {
     }
   }
 
-  private BenchResult run(ServiceUnderTest service, MainJobBenchmark.Settings plan)
+  private BenchResult run(ServiceUnderTest service, MainJobBenchmark.Settings settings)
       throws Exception {
-    return job(service, plan).run();
+    return job(service, settings).run();
   }
 
-  private MainJobBenchmark job(ServiceUnderTest service, MainJobBenchmark.Settings plan)
+  private MainJobBenchmark job(ServiceUnderTest service, MainJobBenchmark.Settings settings)
       throws Exception {
     return new MainJobBenchmark(
-        service, plan, Files.createTempDirectory(folder, "run"), line -> {});
+        service, settings, Files.createTempDirectory(folder, "run"), line -> {});
   }
 }

@@ -25,7 +25,7 @@ class SearchLossTest {
   void blamesTheSearchForAnAssignmentThatNobodySearched() {
     SyntheticCorpus corpus = new SyntheticCorpus(CorpusSpec.of(CorpusProfile.ORDINARY, 3, 2000));
     List<Mention> mentions = new ArrayList<>();
-    corpus.forEach(0, CorpusPart.WHOLE, planted -> mentions.add(planted.mention()));
+    corpus.forEach(0, CorpusPart.WHOLE, labeled -> mentions.add(labeled.mention()));
     try (InMemoryResolver resolver = new InMemoryResolver(1, 1, InferenceSettings.STANDARD, null)) {
       resolver.resolve((part, parts, consumer) -> mentions.forEach(consumer));
       List<Consumer<BiConsumer<String, String>>> assignments =

@@ -51,14 +51,14 @@ class CorpusFolderTest {
     assertThat(Files.readAllLines(out.resolve("truth.tsv")))
         .isEqualTo(expected)
         .doesNotHaveDuplicates();
-    assertThat(CorpusFolder.read(out).recipe()).isEqualTo(corpus.recipe());
+    assertThat(CorpusFolder.read(out).corpusSpec()).isEqualTo(corpus.corpusSpec());
   }
 
   @Test
   void aCorpusWithFewerDaysLeavesNoneOfTheOneItReplaces() throws IOException {
-    CorpusSpec recipe = CorpusSpec.of(CorpusProfile.ORDINARY, 7, 100);
-    write(new SyntheticCorpus(recipe), CorpusPart.WHOLE, 1, "corpus");
-    Path out = write(new SyntheticCorpus(recipe.withDays(1, 3)), CorpusPart.WHOLE, 1, "corpus");
+    CorpusSpec corpusSpec = CorpusSpec.of(CorpusProfile.ORDINARY, 7, 100);
+    write(new SyntheticCorpus(corpusSpec), CorpusPart.WHOLE, 1, "corpus");
+    Path out = write(new SyntheticCorpus(corpusSpec.withDays(1, 3)), CorpusPart.WHOLE, 1, "corpus");
     assertThat(out.toFile().list((dir, name) -> name.startsWith("day")))
         .containsExactly("day1.ndjson");
   }

@@ -68,11 +68,11 @@ class SyntheticCorpusTest {
   void mentionsAreValidAndAverage250BytesOrMore(CorpusProfile profile) {
     List<LabeledMention> mentions = all(new SyntheticCorpus(CorpusSpec.of(profile, SEED, 5000)), 0);
     long bytes = 0;
-    for (LabeledMention planted : mentions) {
-      byte[] line = MentionJson.toBytes(planted.mention());
-      assertThat(MentionJson.parse(line, 0, line.length)).isEqualTo(planted.mention());
+    for (LabeledMention labeled : mentions) {
+      byte[] line = MentionJson.toBytes(labeled.mention());
+      assertThat(MentionJson.parse(line, 0, line.length)).isEqualTo(labeled.mention());
       if (!profile.isVaried()) {
-        assertThat(planted.mention().attrs().isEmpty()).isEqualTo(profile == CorpusProfile.TEXT);
+        assertThat(labeled.mention().attrs().isEmpty()).isEqualTo(profile == CorpusProfile.TEXT);
       }
       bytes += line.length;
     }
@@ -157,8 +157,8 @@ class SyntheticCorpusTest {
         base.stream().collect(groupingBy(m -> m.mention().doc())).values()) {
       assertThat(count(filing, LabeledMention::entity)).hasSameSizeAs(filing);
       Set<String> names = count(filing, m -> m.mention().name()).keySet();
-      for (LabeledMention planted : filing) {
-        String associates = planted.mention().attrs().get("associates");
+      for (LabeledMention labeled : filing) {
+        String associates = labeled.mention().attrs().get("associates");
         assertThat(associates == null || names.containsAll(List.of(associates.split(";"))))
             .isTrue();
       }
@@ -219,8 +219,8 @@ class SyntheticCorpusTest {
 
   @Test
   void theSkewHasTheSharesAskedFor() {
-    CorpusSpec recipe = CorpusSpec.of(CorpusProfile.SKEWED, SEED, MENTIONS).withSkew(0.25, 0.1);
-    List<LabeledMention> mentions = all(new SyntheticCorpus(recipe), 0);
+    CorpusSpec corpusSpec = CorpusSpec.of(CorpusProfile.SKEWED, SEED, MENTIONS).withSkew(0.25, 0.1);
+    List<LabeledMention> mentions = all(new SyntheticCorpus(corpusSpec), 0);
     List<LabeledMention> hot =
         mentions.stream().filter(m -> SyntheticCorpus.hasHotName(m.entity())).toList();
     assertThat(hot.size() / (double) MENTIONS).isCloseTo(0.25, within(0.01));
@@ -269,9 +269,9 @@ class SyntheticCorpusTest {
 
   @Test
   void theBaseDependsOnTheSeedAndNotOnTheDays() {
-    CorpusSpec recipe = CorpusSpec.of(CorpusProfile.ORDINARY, SEED, 2000);
-    List<LabeledMention> mentions = all(new SyntheticCorpus(recipe), 0);
-    assertThat(all(new SyntheticCorpus(recipe.withDays(2, 777)), 0)).isEqualTo(mentions);
+    CorpusSpec corpusSpec = CorpusSpec.of(CorpusProfile.ORDINARY, SEED, 2000);
+    List<LabeledMention> mentions = all(new SyntheticCorpus(corpusSpec), 0);
+    assertThat(all(new SyntheticCorpus(corpusSpec.withDays(2, 777)), 0)).isEqualTo(mentions);
     assertThat(all(new SyntheticCorpus(CorpusSpec.of(CorpusProfile.ORDINARY, SEED + 1, 2000)), 0))
         .doesNotContainAnyElementsOf(mentions);
   }

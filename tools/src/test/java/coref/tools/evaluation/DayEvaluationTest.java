@@ -21,11 +21,11 @@ class DayEvaluationTest {
       corpus.forEach(
           day,
           CorpusPart.WHOLE,
-          planted -> {
+          labeled -> {
             boolean apart =
-                SyntheticCorpus.isRevised(planted.entity())
-                    && !planted.mention().attrs().containsKey("phone");
-            evaluation.add(planted.mention().id(), planted.entity() + (apart ? "b" : "a"));
+                SyntheticCorpus.isRevised(labeled.entity())
+                    && !labeled.mention().attrs().containsKey("phone");
+            evaluation.add(labeled.mention().id(), labeled.entity() + (apart ? "b" : "a"));
           });
     }
     Map<EvaluationSlice, QualityScores> scores = evaluation.scores();

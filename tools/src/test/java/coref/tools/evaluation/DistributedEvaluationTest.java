@@ -35,9 +35,9 @@ class DistributedEvaluationTest {
       corpus.forEach(
           day,
           CorpusPart.WHOLE,
-          planted -> {
-            alone.add(planted.mention().id(), planted.mention().name());
-            lines.add(planted.mention().id() + "\t" + planted.mention().name());
+          labeled -> {
+            alone.add(labeled.mention().id(), labeled.mention().name());
+            lines.add(labeled.mention().id() + "\t" + labeled.mention().name());
           });
     }
   }

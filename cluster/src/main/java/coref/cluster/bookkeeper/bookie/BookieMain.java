@@ -29,7 +29,7 @@ import org.slf4j.LoggerFactory;
 public final class BookieMain {
   private static final Logger LOG = LoggerFactory.getLogger(BookieMain.class);
   private static final String CLUSTER_ID = "/coref/id";
-  private static final long CHECK_EVERY_MILLIS = 1_000;
+  private static final long CHECK_INTERVAL_MILLIS = 1_000;
 
   private BookieMain() {}
 
@@ -46,24 +46,24 @@ public final class BookieMain {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
     LedgerClient ledgers = connect(node);
     checkCluster(node, ledgers);
-    new LedgerInventory(ledgers).setRefilling(node.address(), true);
+    new LedgerInventory(ledgers).setRepairing(node.address(), true);
     LocalBookie bookie;
     try {
       bookie = LocalBookie.start(node, ledgers);
     } catch (IOException | RuntimeException e) {
-      startAfreshIfSafe(node, ledgers);
+      resetIfSafe(node, ledgers);
       throw e;
     }
     LOG.info("The bookie is up");
     CuratorFramework curator = ZooKeeperClients.connect(node);
     MembershipCache membership = new MembershipCache(curator);
-    ledgers.prefer(new PreferredBookies(new PlacementCache(curator), membership));
+    ledgers.setPreferredNodes(new PreferredBookies(new PlacementCache(curator), membership));
     Thread keeper = new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership));
     keeper.setDaemon(true);
     keeper.start();
     BookieServer server = bookie.server();
     while (server.isRunning() && keeper.isAlive()) {
-      Thread.sleep(CHECK_EVERY_MILLIS);
+      Thread.sleep(CHECK_INTERVAL_MILLIS);
     }
     Runtime.getRuntime().halt(1);
   }
@@ -72,7 +72,7 @@ public final class BookieMain {
   private static LedgerClient connect(NodeConfig node) {
     while (true) {
       try {
-        return LedgerClient.connect(node, RenewingZooKeeper.FOR_EVER);
+        return LedgerClient.connect(node, RenewingZooKeeper.NO_TIMEOUT);
       } catch (IOException e) {
         LOG.info("Waiting for ZooKeeper");
       }
@@ -94,8 +94,8 @@ public final class BookieMain {
   }
 
   /** Files that BookKeeper cannot load are of no use once their ledgers are rebuilt elsewhere. */
-  private static void startAfreshIfSafe(NodeConfig node, LedgerClient ledgers) throws IOException {
-    if (new LedgerInventory(ledgers).on(node.address()) == 0) {
+  private static void resetIfSafe(NodeConfig node, LedgerClient ledgers) throws IOException {
+    if (new LedgerInventory(ledgers).countOn(node.address()) == 0) {
       LOG.error("The bookie cannot start, and no ledger needs its files. Deleting them");
       DurableFiles.deleteTree(Bookies.folder(node));
     }

@@ -110,13 +110,13 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     settings.setProperty("dbStorage_readAheadCacheBatchSize", 0);
     settings.setProperty("dbStorage_rocksDB_blockCacheSize", 8 * MB);
     settings.setProperty("dbStorage_rocksDB_writeBufferSizeMB", 4);
-    reclaimSoon(settings);
-    keepReserve(settings, Files.getFileStore(Bookies.folder(node)).getTotalSpace());
+    configureFastGc(settings);
+    configureDiskReserve(settings, Files.getFileStore(Bookies.folder(node)).getTotalSpace());
     return settings;
   }
 
   /** Most ledgers live for minutes. Small entry logs then die whole, or are cheap to compact. */
-  private static void reclaimSoon(ServerConfiguration settings) {
+  private static void configureFastGc(ServerConfiguration settings) {
     settings.setEntryLogSizeLimit(16 * MB);
     settings.setGcWaitTime(10_000).setVerifyMetadataOnGc(true);
     settings.setGcOverreplicatedLedgerWaitTime(0, SECONDS);
@@ -126,7 +126,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
   }
 
   /** The bookie turns read-only when only the reserve is left, and back at one and a half. */
-  private static void keepReserve(ServerConfiguration settings, long diskBytes) {
+  private static void configureDiskReserve(ServerConfiguration settings, long diskBytes) {
     float reserve = (float) Math.min(0.1, (double) RESERVE_BYTES / diskBytes);
     settings.setDiskUsageThreshold(1 - reserve);
     settings.setDiskUsageWarnThreshold(1 - 2 * reserve);

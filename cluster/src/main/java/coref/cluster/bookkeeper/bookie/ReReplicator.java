@@ -32,17 +32,17 @@ final class ReReplicator {
   private static final Logger LOG = LoggerFactory.getLogger(ReReplicator.class);
 
   /** So many blobs in a row end a step: the others have no room, or are down. */
-  private static final int MOST_FAILURES = 8;
+  private static final int MAX_FAILURES = 8;
 
   /** Each blob that is refused has been sent in full, so the next steps are left out. */
-  private static final int STEPS_OF_REST = 7;
+  private static final int BACKOFF_STEPS = 7;
 
   private final LedgerClient ledgers;
   private final LocalBookie bookie;
-  private final LedgerInventory census;
+  private final LedgerInventory inventory;
   private final Supplier<Set<BookieId>> bookiesUp;
   private final BookKeeperAdmin admin;
-  private final FailureDetector<BookieId> absences;
+  private final FailureDetector<BookieId> failureDetector;
 
   /** Every bookie that was ever up, or named by one of this bookie's ledgers. */
   private final Set<BookieId> known = new HashSet<>();
@@ -50,15 +50,15 @@ final class ReReplicator {
   /** The leaving bookies that none of its ledgers named when last checked; null to check again. */
   private Set<BookieId> clearOf;
 
-  private int resting;
+  private int backoffStepsLeft;
 
   ReReplicator(LedgerClient ledgers, LocalBookie bookie, Duration lostAfter) {
     this.ledgers = ledgers;
     this.bookie = bookie;
-    this.census = new LedgerInventory(ledgers);
-    this.bookiesUp = census.watchBookiesUp();
+    this.inventory = new LedgerInventory(ledgers);
+    this.bookiesUp = inventory.watchBookiesUp();
     this.admin = new BookKeeperAdmin(ledgers.client(), LedgerClient.settings());
-    this.absences = new FailureDetector<>(lostAfter);
+    this.failureDetector = new FailureDetector<>(lostAfter);
   }
 
   void checkAllAgain() {
@@ -69,26 +69,29 @@ final class ReReplicator {
     Set<BookieId> up = bookiesUp.get();
     known.addAll(up);
     Set<BookieId> leaving = new HashSet<>(draining);
-    leaving.addAll(absences.tooLong(known.stream().filter(it -> !up.contains(it)).toList()));
-    if (resting > 0) {
-      resting--;
+    leaving.addAll(
+        failureDetector.timedOut(known.stream().filter(it -> !up.contains(it)).toList()));
+    if (backoffStepsLeft > 0) {
+      backoffStepsLeft--;
       return;
     }
     long staying = up.stream().filter(it -> !leaving.contains(it)).count();
-    if (!leaving.equals(clearOf) && staying >= NodeConfig.COPIES && up.equals(census.bookiesUp())) {
+    if (!leaving.equals(clearOf)
+        && staying >= NodeConfig.REPLICATION_FACTOR
+        && up.equals(inventory.bookiesUp())) {
       clearOf = null;
-      if (rebuild(up, leaving)) {
+      if (reReplicate(up, leaving)) {
         clearOf = leaving;
       }
     }
   }
 
   /** The log first, and blobs in any order. Returns whether no ledger named a leaving bookie. */
-  private boolean rebuild(Set<BookieId> up, Set<BookieId> leaving) throws IOException {
+  private boolean reReplicate(Set<BookieId> up, Set<BookieId> leaving) throws IOException {
     boolean clear = true;
     int rebuilt = 0;
     int failures = 0;
-    List<LedgerMetadata> mine = new ArrayList<>(census.describe(bookie.ledgers()));
+    List<LedgerMetadata> mine = new ArrayList<>(inventory.describe(bookie.ledgers()));
     Collections.shuffle(mine);
     mine.sort(Comparator.comparing(ledger -> !LedgerIds.isStream(ledger.getLedgerId())));
     for (LedgerMetadata ledger : mine) {
@@ -97,21 +100,21 @@ final class ReReplicator {
       if (replaced.contains(bookie.id())) {
         replaced.retainAll(leaving);
         clear &= replaced.isEmpty();
-        if (!replaced.isEmpty() && inChargeOf(ledger, up) && failures < MOST_FAILURES) {
-          boolean done = rebuild(ledger, replaced);
+        if (!replaced.isEmpty() && isResponsibleFor(ledger, up) && failures < MAX_FAILURES) {
+          boolean done = reReplicate(ledger, replaced);
           rebuilt += done ? 1 : 0;
           failures = done || LedgerIds.isStream(ledger.getLedgerId()) ? 0 : failures + 1;
         }
       }
     }
-    resting = failures == MOST_FAILURES ? STEPS_OF_REST : 0;
+    backoffStepsLeft = failures == MAX_FAILURES ? BACKOFF_STEPS : 0;
     if (rebuilt > 0) {
       LOG.info("Rebuilt the copies of {} ledgers that were on {}", rebuilt, leaving);
     }
     return clear;
   }
 
-  private boolean rebuild(LedgerMetadata ledger, Set<BookieId> replaced) {
+  private boolean reReplicate(LedgerMetadata ledger, Set<BookieId> replaced) {
     long id = ledger.getLedgerId();
     try {
       return ledgers.closed(ledger).isPresent()
@@ -128,7 +131,7 @@ final class ReReplicator {
   }
 
   /** The first of a ledger's bookies that is up. Ensembles are random, so the work is spread. */
-  private boolean inChargeOf(LedgerMetadata ledger, Set<BookieId> up) {
+  private boolean isResponsibleFor(LedgerMetadata ledger, Set<BookieId> up) {
     return ledger.getAllEnsembles().values().stream()
         .flatMap(List::stream)
         .filter(up::contains)

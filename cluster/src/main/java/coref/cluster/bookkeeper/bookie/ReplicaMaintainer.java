@@ -25,37 +25,37 @@ final class ReplicaMaintainer implements Runnable {
   private static final long STEP_MILLIS = 2_000;
 
   /** Both act on events. This is for any that they missed. */
-  private static final long AUDIT_EVERY_NANOS = MINUTES.toNanos(10);
+  private static final long AUDIT_INTERVAL_NANOS = MINUTES.toNanos(10);
 
   /** Every entry is read at the start, and then once a day. */
   private static final int AUDITS_PER_SCRUB = 144;
 
   private final NodeConfig node;
-  private final LedgerInventory census;
+  private final LedgerInventory inventory;
   private final LocalBookie bookie;
   private final MembershipCache membership;
-  private final ReplicaRepair refill;
-  private final ReReplicator rebuild;
+  private final ReplicaRepair repair;
+  private final ReReplicator reReplicator;
   private long auditAtNanos = System.nanoTime();
   private long audits;
-  private boolean refilled;
+  private boolean repaired;
   private boolean draining;
 
   ReplicaMaintainer(
       NodeConfig node, LedgerClient ledgers, LocalBookie bookie, MembershipCache membership) {
     this.node = node;
-    this.census = new LedgerInventory(ledgers);
+    this.inventory = new LedgerInventory(ledgers);
     this.bookie = bookie;
     this.membership = membership;
-    this.refill = new ReplicaRepair(ledgers, bookie);
-    this.rebuild = new ReReplicator(ledgers, bookie, node.lostAfter());
+    this.repair = new ReplicaRepair(ledgers, bookie);
+    this.reReplicator = new ReReplicator(ledgers, bookie, node.lostAfter());
   }
 
   /** Returns when the bookie should be started again. */
   @Override
   public void run() {
     try {
-      while (!refill.cachesDamage()) {
+      while (!repair.hasCorruptCache()) {
         try {
           step(membership.get());
         } catch (IOException e) {
@@ -72,24 +72,24 @@ final class ReplicaMaintainer implements Runnable {
   private void step(ClusterMembers members) throws IOException {
     setDraining(members.get(node.id()).filter(ClusterMember::draining).isPresent());
     if (System.nanoTime() - auditAtNanos >= 0) {
-      refill.checkAllAgain(/* scrub= */ audits % AUDITS_PER_SCRUB == 0);
+      repair.checkAllAgain(/* scrub= */ audits % AUDITS_PER_SCRUB == 0);
       audits++;
-      rebuild.checkAllAgain();
+      reReplicator.checkAllAgain();
       // At random, or all nodes that started together would ask ZooKeeper together.
       auditAtNanos =
           System.nanoTime()
-              + AUDIT_EVERY_NANOS / 2
-              + ThreadLocalRandom.current().nextLong(AUDIT_EVERY_NANOS);
+              + AUDIT_INTERVAL_NANOS / 2
+              + ThreadLocalRandom.current().nextLong(AUDIT_INTERVAL_NANOS);
     }
-    if (refill.step() > 0) {
-      rebuild.checkAllAgain();
+    if (repair.step() > 0) {
+      reReplicator.checkAllAgain();
     }
-    if (!refilled && refill.complete() && !refill.cachesDamage()) {
-      census.setRefilling(node.address(), false);
-      refilled = true;
+    if (!repaired && repair.complete() && !repair.hasCorruptCache()) {
+      inventory.setRepairing(node.address(), false);
+      repaired = true;
       LOG.info("This bookie has every entry that it should");
     }
-    rebuild.step(
+    reReplicator.step(
         members.all().stream()
             .filter(ClusterMember::draining)
             .map(member -> Bookies.id(member.address()))

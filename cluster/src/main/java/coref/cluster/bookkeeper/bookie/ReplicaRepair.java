@@ -38,11 +38,11 @@ final class ReplicaRepair {
   private final Set<BookieId> unreliable = new HashSet<>();
 
   /** Those of the unchecked whose entries are to be read, and not only looked up. */
-  private final Set<Long> doubted = new HashSet<>();
+  private final Set<Long> toScrub = new HashSet<>();
 
   private boolean listedAll;
   private boolean failed;
-  private boolean cachesDamage;
+  private boolean hasCorruptCache;
 
   ReplicaRepair(LedgerClient ledgers, LocalBookie bookie) {
     this.ledgers = ledgers;
@@ -54,11 +54,11 @@ final class ReplicaRepair {
     // Only while it was not running can a bookie have lost every trace of a shard.
     unchecked.addAll(
         listedAll
-            ? LedgerZnodes.listBeside(ledgers.zooKeeper(), bookie.ledgers())
+            ? LedgerZnodes.listSameFolders(ledgers.zooKeeper(), bookie.ledgers())
             : ledgers.list());
     listedAll = true;
     if (scrub) {
-      doubted.addAll(unchecked);
+      toScrub.addAll(unchecked);
     }
   }
 
@@ -68,14 +68,14 @@ final class ReplicaRepair {
   }
 
   /** Whether the bookie's read cache still holds a damaged entry that has been written over. */
-  boolean cachesDamage() {
-    return cachesDamage;
+  boolean hasCorruptCache() {
+    return hasCorruptCache;
   }
 
   /** Tries each unchecked ledger, and returns how many entries it copied. */
   long step() throws IOException {
-    doubted.addAll(bookie.storage().blobs().takeSuspects());
-    unchecked.addAll(doubted);
+    toScrub.addAll(bookie.storage().blobs().takeCheckRequests());
+    unchecked.addAll(toScrub);
     List<LedgerMetadata> mine = new LedgerInventory(ledgers).describe(List.copyOf(unchecked));
     mine.removeIf(ledger -> !LedgerInventory.bookiesOf(ledger).contains(bookie.id()));
     unchecked.clear();
@@ -98,7 +98,7 @@ final class ReplicaRepair {
         failed = true;
       }
     }
-    doubted.retainAll(unchecked);
+    toScrub.retainAll(unchecked);
     if (copied > 0) {
       bookie.storage().flush();
       LOG.info("Checked {} ledgers, and copied {} missing entries", mine.size(), copied);
@@ -114,7 +114,7 @@ final class ReplicaRepair {
     for (long entry = 0; entry <= ledger.getLastEntryId(); entry++) {
       List<BookieId> holders = new ArrayList<>(ledger.getEnsembleAt(entry));
       if (holders.remove(bookie.id())
-          && !(doubted.contains(id) ? isIntact(id, entry, entries) : isIndexed(id, entry))) {
+          && !(toScrub.contains(id) ? isIntact(id, entry, entries) : isIndexed(id, entry))) {
         if (bookie.server().getBookie().isReadOnly()) {
           throw new IOException("this bookie takes no entries now");
         }
@@ -130,7 +130,7 @@ final class ReplicaRepair {
     if (!replaced.isEmpty()) {
       LOG.error("Replaced {} corrupt entries of ledger {}: check the disk", replaced.size(), id);
       bookie.storage().flush();
-      cachesDamage |= replaced.stream().anyMatch(entry -> !isIntact(id, entry, entries));
+      hasCorruptCache |= replaced.stream().anyMatch(entry -> !isIntact(id, entry, entries));
     }
     return copied;
   }

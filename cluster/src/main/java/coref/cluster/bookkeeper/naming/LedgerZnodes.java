@@ -29,8 +29,8 @@ public final class LedgerZnodes {
   public static final String BOOKIES = ROOT + "/available";
 
   public static final String FOLDER = "F";
-  private static final int FOLDERS_AT_ONCE = 32;
-  private static final int LEDGERS_AT_ONCE = 256;
+  private static final int FOLDER_BATCH_SIZE = 32;
+  private static final int LEDGER_BATCH_SIZE = 256;
   private static final int SYNC_TIMEOUT_SECONDS = 30;
 
   private LedgerZnodes() {}
@@ -46,7 +46,7 @@ public final class LedgerZnodes {
   }
 
   /** The ledgers that share a folder with any of these. */
-  public static List<Long> listBeside(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
+  public static List<Long> listSameFolders(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
     return list(zooKeeper, ids.stream().map(LedgerIds::folderOf).distinct().toList());
   }
 
@@ -55,7 +55,7 @@ public final class LedgerZnodes {
     awaitQuorum(zooKeeper);
     List<Op> reads = folders.stream().map(folder -> Op.getChildren(pathOf(folder))).toList();
     List<Long> ids = new ArrayList<>();
-    for (OpResult result : ZooKeeperClients.readAll(zooKeeper, reads, FOLDERS_AT_ONCE)) {
+    for (OpResult result : ZooKeeperClients.readAll(zooKeeper, reads, FOLDER_BATCH_SIZE)) {
       if (result instanceof OpResult.GetChildrenResult folder) {
         folder.getChildren().forEach(name -> ids.add(Long.parseLong(name)));
       }
@@ -67,7 +67,7 @@ public final class LedgerZnodes {
   public static List<LedgerMetadata> describe(ZooKeeper zooKeeper, List<Long> ids)
       throws IOException {
     List<Op> reads = ids.stream().map(id -> Op.getData(znodeOf(id))).toList();
-    List<OpResult> results = ZooKeeperClients.readAll(zooKeeper, reads, LEDGERS_AT_ONCE);
+    List<OpResult> results = ZooKeeperClients.readAll(zooKeeper, reads, LEDGER_BATCH_SIZE);
     LedgerMetadataSerDe format = new LedgerMetadataSerDe();
     List<LedgerMetadata> found = new ArrayList<>();
     for (int i = 0; i < ids.size(); i++) {

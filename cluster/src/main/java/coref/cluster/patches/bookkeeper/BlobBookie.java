@@ -29,12 +29,12 @@ import org.slf4j.LoggerFactory;
  */
 public final class BlobBookie extends BookieImpl {
   private static final Logger LOG = LoggerFactory.getLogger(BlobBookie.class);
-  private static final int SYNCS_AT_ONCE = 4;
+  private static final int MAX_CONCURRENT_SYNCS = 4;
 
   private final BlobFiles blobs;
-  private final ReReplicationThrottle rebuildRoom;
+  private final ReReplicationThrottle throttle;
   private final AtomicBoolean sentRebuiltCopies = new AtomicBoolean();
-  private final Executor syncs = Executors.newFixedThreadPool(SYNCS_AT_ONCE);
+  private final Executor syncs = Executors.newFixedThreadPool(MAX_CONCURRENT_SYNCS);
 
   /** The blobs whose first entry this process wrote. An earlier one's writes may have been lost. */
   private final Set<Long> begun = ConcurrentHashMap.newKeySet();
@@ -58,7 +58,7 @@ public final class BlobBookie extends BookieImpl {
         allocator,
         BookieServiceInfo.NO_INFO);
     blobs = storage.blobs();
-    rebuildRoom = new ReReplicationThrottle(blobs::room, System::nanoTime);
+    throttle = new ReReplicationThrottle(blobs::freeBytes, System::nanoTime);
     storage.registerLedgerDeletionListener(begun::remove);
   }
 
@@ -75,9 +75,9 @@ public final class BlobBookie extends BookieImpl {
       throws IOException, BookieException, InterruptedException {
     long ledger = BlobFiles.ledgerOf(entry);
     if (!sentRebuiltCopies.getAndSet(true)) {
-      LOG.info("Taking rebuilt copies, with {} MiB of room", blobs.room() >> 20);
+      LOG.info("Taking rebuilt copies, with {} MiB of room", blobs.freeBytes() >> 20);
     }
-    if (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !rebuildRoom.admitsABlob()) {
+    if (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !throttle.admitsBlob()) {
       long number = BlobFiles.numberOf(entry);
       entry.release();
       callback.writeComplete(BookieProtocol.EIO, ledger, number, null, context);

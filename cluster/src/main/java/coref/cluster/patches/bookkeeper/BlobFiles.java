@@ -41,7 +41,7 @@ public final class BlobFiles {
   /** Ledger, entry, last confirmed entry, length of the ledger, and CRC-32C. */
   static final int HEADER_BYTES = 4 * Long.BYTES + Integer.BYTES;
 
-  private static final long MOST_ENTRIES = 1 << 20;
+  private static final long MAX_ENTRIES = 1 << 20;
   private static final String SUSPECT = ".suspect";
 
   private final Path folder;
@@ -56,12 +56,12 @@ public final class BlobFiles {
   }
 
   /** Asks the node's bookie to check its copy of the blob soon. Any process may call it. */
-  public static void suspect(NodeConfig node, long blob) throws IOException {
+  public static void requestCheck(NodeConfig node, long blob) throws IOException {
     Files.write(folder(node).resolve(blob + SUSPECT), new byte[0]);
   }
 
   /** The blobs that have come under suspicion since the last call. */
-  public List<Long> takeSuspects() throws IOException {
+  public List<Long> takeCheckRequests() throws IOException {
     List<Long> suspects = new ArrayList<>();
     for (String name : names("[0-9]+\\" + SUSPECT)) {
       suspects.add(Long.parseLong(name.replace(SUSPECT, "")));
@@ -75,7 +75,7 @@ public final class BlobFiles {
     return entry.readableBytes() >= HEADER_BYTES
         && !LedgerIds.isStream(ledgerOf(entry))
         && numberOf(entry) >= 0
-        && numberOf(entry) < MOST_ENTRIES;
+        && numberOf(entry) < MAX_ENTRIES;
   }
 
   /** Whether a blob's entry has more than its header. A full one's stub has not. */
@@ -162,8 +162,8 @@ public final class BlobFiles {
     return Files.exists(fileOf(blob));
   }
 
-  long room() {
-    return DiskReserve.room(folder);
+  long freeBytes() {
+    return DiskReserve.usableBytes(folder);
   }
 
   List<Long> list() throws IOException {

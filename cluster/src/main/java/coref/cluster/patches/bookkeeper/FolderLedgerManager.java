@@ -74,7 +74,7 @@ public final class FolderLedgerManager extends AbstractZkLedgerManager {
       @Override
       public boolean hasNext() throws IOException {
         if (left == null) {
-          left = LedgerZnodes.listBeside(zk, ZooKeeperClients.call(ofInterest));
+          left = LedgerZnodes.listSameFolders(zk, ZooKeeperClients.call(ofInterest));
         }
         return !left.isEmpty();
       }

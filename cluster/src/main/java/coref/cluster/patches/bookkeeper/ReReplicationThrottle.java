@@ -13,35 +13,35 @@ import java.util.function.LongSupplier;
  */
 final class ReReplicationThrottle {
   /** No backlog needs more. */
-  static final long AMPLE = 3L << 30;
+  static final long AMPLE_FREE_BYTES = 3L << 30;
 
   /** For small epochs, and for the compaction that makes more. */
-  static final long LEAST = 512 << 20;
+  static final long MIN_FREE_BYTES = 512 << 20;
 
   /** Two large epochs. */
   static final Duration PAUSE = Duration.ofMinutes(3);
 
   private static final double PROMISED = 0.8;
 
-  private final LongSupplier room;
+  private final LongSupplier freeBytes;
   private final LongSupplier clock;
   private long mark;
   private long markedAt;
 
   /** The room is in bytes. The clock is monotonic, in nanoseconds. */
-  ReReplicationThrottle(LongSupplier room, LongSupplier clock) {
-    this.room = room;
+  ReReplicationThrottle(LongSupplier freeBytes, LongSupplier clock) {
+    this.freeBytes = freeBytes;
     this.clock = clock;
     this.markedAt = clock.getAsLong();
   }
 
-  synchronized boolean admitsABlob() {
-    long left = room.getAsLong();
+  synchronized boolean admitsBlob() {
+    long left = freeBytes.getAsLong();
     long now = clock.getAsLong();
     if (left > mark || now - markedAt >= PAUSE.toNanos()) {
       mark = left;
       markedAt = now;
     }
-    return left >= Math.max(LEAST, Math.min(AMPLE, PROMISED * mark));
+    return left >= Math.max(MIN_FREE_BYTES, Math.min(AMPLE_FREE_BYTES, PROMISED * mark));
   }
 }

@@ -22,7 +22,7 @@ import org.slf4j.LoggerFactory;
 /** BookKeeper's ZooKeeper client, with sessions that choose their voter as all of ours do. */
 public final class RenewingZooKeeper extends ZooKeeperClient {
   private static final Logger LOG = LoggerFactory.getLogger(RenewingZooKeeper.class);
-  public static final Duration FOR_EVER = Duration.ofMillis(Long.MAX_VALUE);
+  public static final Duration NO_TIMEOUT = Duration.ofMillis(Long.MAX_VALUE);
 
   /** Each lasts a session's timeout. A process that starts on a busy core needs several. */
   private static final int FIRST_SESSION_WAITS = 5;
@@ -33,10 +33,10 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
   private volatile boolean closed;
 
   /** A repeated request waits in the client for its session, so it loads no voter. */
-  private record RetryUntilTimeout(Duration patience) implements RetryPolicy {
+  private record RetryUntilTimeout(Duration timeout) implements RetryPolicy {
     @Override
     public boolean allowRetry(int attempts, long elapsedMillis) {
-      return elapsedMillis < patience.toMillis();
+      return elapsedMillis < timeout.toMillis();
     }
 
     @Override
@@ -46,19 +46,18 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
   }
 
   /** A request that loses its connection is repeated for as long as the patience lasts. */
-  public RenewingZooKeeper(NodeConfig node, Duration patience) throws IOException {
-    this(
-        node, patience, new ZooKeeperWatcherBase(ZooKeeperClients.shortSessionMillis(node), false));
+  public RenewingZooKeeper(NodeConfig node, Duration timeout) throws IOException {
+    this(node, timeout, new ZooKeeperWatcherBase(ZooKeeperClients.shortSessionMillis(node), false));
   }
 
-  private RenewingZooKeeper(NodeConfig node, Duration patience, ZooKeeperWatcherBase watchers)
+  private RenewingZooKeeper(NodeConfig node, Duration timeout, ZooKeeperWatcherBase watchers)
       throws IOException {
     super(
         ZooKeeperClients.servingVoter(node),
         ZooKeeperClients.shortSessionMillis(node),
         watchers,
-        new RetryUntilTimeout(FOR_EVER),
-        new RetryUntilTimeout(patience),
+        new RetryUntilTimeout(NO_TIMEOUT),
+        new RetryUntilTimeout(timeout),
         NullStatsLogger.INSTANCE,
         /* retryExecThreadCount= */ 1,
         /* rate= */ 0,

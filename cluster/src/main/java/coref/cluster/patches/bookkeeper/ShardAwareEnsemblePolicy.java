@@ -36,7 +36,7 @@ public final class ShardAwareEnsemblePolicy extends RackawareEnsemblePlacementPo
     return Map.of(SHARD, Integer.toString(shard).getBytes(UTF_8));
   }
 
-  public void prefer(IntFunction<List<NodeAddress>> serversOfShard) {
+  public void setPreferredNodes(IntFunction<List<NodeAddress>> serversOfShard) {
     servers = serversOfShard;
   }
 

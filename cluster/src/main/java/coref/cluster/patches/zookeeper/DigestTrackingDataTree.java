@@ -16,7 +16,7 @@ import org.apache.zookeeper.txn.TxnHeader;
  */
 final class DigestTrackingDataTree extends DataTree {
   /** An idle cluster logs so many transactions in a few seconds. */
-  private static final int EVERY = 16;
+  private static final int INTERVAL = 16;
 
   /** Enough for voters that are asked at once to have one in common. */
   private static final int KEPT = 32;
@@ -35,7 +35,7 @@ final class DigestTrackingDataTree extends DataTree {
         agreement = firstOfTerm ? DigestAgreement.DISPUTED : DigestAgreement.STRAYED;
       }
     }
-    if (header.getZxid() % EVERY == 0) {
+    if (header.getZxid() % INTERVAL == 0) {
       note(header.getZxid());
     }
     return super.compareDigest(header, transaction, leaders);

@@ -41,7 +41,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
             tree,
             sessions,
             (header, transaction, digest) -> {
-              requireNoHole(last[0], header.getZxid());
+              requireNoGap(last[0], header.getZxid());
               last[0] = Math.max(last[0], header.getZxid());
               listener.onTxnLoaded(header, transaction, digest);
             });
@@ -50,7 +50,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   }
 
   /** Each leader counts its transactions from 1. */
-  private static void requireNoHole(long last, long next) {
+  private static void requireNoGap(long last, long next) {
     if (next > last + 1 && ZxidUtils.getCounterFromZxid(next) != 1) {
       throw new UncheckedIOException(
           new IOException(

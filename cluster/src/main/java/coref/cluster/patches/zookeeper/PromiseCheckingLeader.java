@@ -27,7 +27,7 @@ final class PromiseCheckingLeader extends Leader {
 
   /**
    * The leader's own thread and each follower's wait here for a quorum's promises, before anybody's
-   * history is changed. They now also wait until {@link RecoveryQuorum#keepPromisesTo} holds.
+   * history is changed. They now also wait until {@link RecoveryQuorum#hasPromiseQuorum} holds.
    */
   @Override
   public void waitForEpochAck(long id, StateSummary history)
@@ -61,10 +61,10 @@ final class PromiseCheckingLeader extends Leader {
     return new QuorumAuthServer() {
       @Override
       public void authenticate(Socket socket, DataInputStream in) throws IOException {
-        int patience = socket.getSoTimeout();
+        int timeout = socket.getSoTimeout();
         socket.setSoTimeout(LOGIN_MILLIS);
         usual.authenticate(socket, in);
-        socket.setSoTimeout(patience);
+        socket.setSoTimeout(timeout);
       }
 
       @Override

@@ -32,26 +32,26 @@ final class ReachableLeaderElection implements Election {
   private final QuorumPeer peer;
   private final Supplier<VoterEnsemble> voters;
   private final ClusterSecret secret;
-  private final long sitOutMillis;
+  private final long abstainMillis;
 
   ReachableLeaderElection(
       Election election,
       QuorumPeer peer,
       Supplier<VoterEnsemble> voters,
       ClusterSecret secret,
-      long sitOutMillis) {
+      long abstainMillis) {
     this.election = election;
     this.peer = peer;
     this.voters = voters;
     this.secret = secret;
-    this.sitOutMillis = sitOutMillis;
+    this.abstainMillis = abstainMillis;
   }
 
   @Override
   public Vote lookForLeader() throws InterruptedException {
-    if (sitOutMillis > 0) {
+    if (abstainMillis > 0) {
       LOG.warn("This voter has lost its followers, and lets the others vote first");
-      Thread.sleep(sitOutMillis);
+      Thread.sleep(abstainMillis);
     }
     while (true) {
       while (!hearsQuorum()) {
@@ -73,7 +73,7 @@ final class ReachableLeaderElection implements Election {
     CountDownLatch missing = new CountDownLatch(ensemble.quorum());
     for (NodeAddress voter : ensemble.voters()) {
       var unused =
-          StatusPort.askSoon(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
+          StatusPort.askAsync(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
               .thenAccept(status -> status.ifPresent(heard -> missing.countDown()));
     }
     return missing.await(ASK_AGAIN_MILLIS, MILLISECONDS);

@@ -59,14 +59,14 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   /**
    * How long a voter that has made its roll call holds its ballot for the others to make theirs.
    */
-  private static final long ROLL_CALL_TIMEOUT_NANOS = SECONDS.toNanos(15);
+  private static final long FULL_POLL_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
   private static final long LOG_AGAIN_NANOS = SECONDS.toNanos(30);
   private static final long ASK_AGAIN_MILLIS = 250;
   private static final int GATHER_TICKS = 5;
 
   /** For the others to notice the loss and elect one of themselves. Longer if packets are lost. */
-  private static final long SIT_OUT_MILLIS = 2_500;
+  private static final long ABSTAIN_MILLIS = 2_500;
 
   private final NodeConfig node;
   private final ClusterSecret secret;
@@ -75,14 +75,14 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   private volatile boolean caughtUp;
   private volatile boolean resigned;
 
-  /** Empty until it has made a {@link RecoveryQuorum#rollCall}. */
-  private volatile Optional<LogPosition> rollCall = Optional.empty();
+  /** Empty until it has made a {@link RecoveryQuorum#fullPoll}. */
+  private volatile Optional<LogPosition> fullPoll = Optional.empty();
 
-  private long rollCallNanos;
+  private long fullPollNanos;
   private boolean hasVoted;
 
   /** Null until the disk has been read. */
-  private volatile PeerState role;
+  private volatile PeerState peerState;
 
   /** Replaced as a whole, so that no status mixes two leaders. */
   private record PeerState(LogPosition history, long promisedBefore, long leader, boolean level) {}
@@ -132,10 +132,10 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
 
   public Optional<VoterStatus> status() {
     while (true) {
-      PeerState now = role;
+      PeerState now = peerState;
       Optional<VoterStatus> status = Optional.ofNullable(now).map(this::status);
       // Or else it could tell a promise to its next leader as one to its last.
-      if (Objects.equals(now, role)) {
+      if (Objects.equals(now, peerState)) {
         return status;
       }
     }
@@ -152,7 +152,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
         promised > now.promisedBefore ? promised : 0,
         now.leader,
         caughtUp,
-        rollCall.isPresent(),
+        fullPoll.isPresent(),
         now.level,
         tree.agreement(),
         now.level ? tree.digests() : new TreeMap<>());
@@ -175,10 +175,13 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
       caughtUp = true;
       LOG.info("Level with the leader, voter {}", getCurrentVote().getId());
     }
-    if (role != null) {
-      role =
+    if (peerState != null) {
+      peerState =
           new PeerState(
-              role.history, role.promisedBefore, role.leader, state == ZabState.BROADCAST);
+              peerState.history,
+              peerState.promisedBefore,
+              peerState.leader,
+              state == ZabState.BROADCAST);
     }
   }
 
@@ -207,7 +210,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   }
 
   private void noteLeader(long leader) {
-    role =
+    peerState =
         new PeerState(
             new LogPosition(term(), getLastLoggedZxid()),
             read(this::getAcceptedEpoch),
@@ -217,8 +220,8 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
 
   @Override
   protected Election makeLEStrategy() {
-    boolean lostFollowers = caughtUp && role.leader == getMyId();
-    long sitOutMillis = !lostFollowers ? 0 : resigned ? 3 * SIT_OUT_MILLIS : SIT_OUT_MILLIS;
+    boolean lostFollowers = caughtUp && peerState.leader == getMyId();
+    long sitOutMillis = !lostFollowers ? 0 : resigned ? 3 * ABSTAIN_MILLIS : ABSTAIN_MILLIS;
     Election election =
         new ReachableLeaderElection(
             super.makeLEStrategy(), this, this::newestEnsemble, secret, sitOutMillis);
@@ -239,23 +242,23 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     noteLeader(NOBODY);
     if (!caughtUp) {
       folder.sync();
-      awaitWitnesses();
+      awaitRecoveryQuorum();
     }
-    standDownIfStrayed();
+    withdrawIfDiverged();
     Vote vote = election.lookForLeader();
-    if (vote == null || caughtUp || isVouchedFor(vote.getId())) {
+    if (vote == null || caughtUp || mayJoinLeader(vote.getId())) {
       return vote;
     }
     LOG.warn("Voter {} was elected, but may lack writes: voting again", vote.getId());
     setPeerState(ServerState.LOOKING);
     Thread.sleep(ASK_AGAIN_MILLIS);
-    return new Vote(getMyId(), role.history.zxid(), role.history.term());
+    return new Vote(getMyId(), peerState.history.zxid(), peerState.history.term());
   }
 
   /** Elected, it would hand its tree to every follower that needs a snapshot. */
-  private void standDownIfStrayed() {
-    if (tree().agreement() == STRAYED && witnesses().canDoWithoutSelf()) {
-      folder.setAsideAndHalt("its own log");
+  private void withdrawIfDiverged() {
+    if (tree().agreement() == STRAYED && pollVoters().canDiscardOwnDisk()) {
+      folder.discardDataAndHalt("its own log");
     }
   }
 
@@ -264,25 +267,25 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   }
 
   /** Returns when a ballot can be of use, however long that takes. */
-  private void awaitWitnesses() throws InterruptedException {
+  private void awaitRecoveryQuorum() throws InterruptedException {
     List<NodeAddress> logged = List.of();
     long loggedNanos = System.nanoTime();
     while (true) {
-      RecoveryQuorum heard = witnesses();
-      if (rollCall.isEmpty()) {
-        rollCallNanos = System.nanoTime();
+      RecoveryQuorum heard = pollVoters();
+      if (fullPoll.isEmpty()) {
+        fullPollNanos = System.nanoTime();
       }
       // Each roll call is enough by itself, so the one that asks least of a leader is kept.
-      rollCall = Stream.concat(rollCall.stream(), heard.rollCall().stream()).min(naturalOrder());
-      if (heard.offerLeader(status(role), rollCall)
-          && (rollCall.isEmpty()
+      fullPoll = Stream.concat(fullPoll.stream(), heard.fullPoll().stream()).min(naturalOrder());
+      if (heard.hasJoinableLeader(status(peerState), fullPoll)
+          && (fullPoll.isEmpty()
               || hasVoted
-              || heard.readyAfterRollCall()
-              || System.nanoTime() - rollCallNanos > ROLL_CALL_TIMEOUT_NANOS)) {
-        hasVoted = rollCall.isPresent();
+              || heard.isReadyAfterFullPoll()
+              || System.nanoTime() - fullPollNanos > FULL_POLL_TIMEOUT_NANOS)) {
+        hasVoted = fullPoll.isPresent();
         return;
       }
-      List<NodeAddress> awaited = heard.awaited();
+      List<NodeAddress> awaited = heard.missingVoters();
       if (!awaited.isEmpty()
           && (!awaited.equals(logged) || System.nanoTime() - loggedNanos > LOG_AGAIN_NANOS)) {
         logWaiting(heard);
@@ -299,25 +302,25 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
             + " copy of acknowledged writes. Start them. If one is gone for good, see \"A voter"
             + " waits\" in docs/operations.md",
         heard.others().size(),
-        heard.others().size() + heard.awaited().size(),
-        heard.awaited());
+        heard.others().size() + heard.missingVoters().size(),
+        heard.missingVoters());
   }
 
-  private boolean isVouchedFor(long leaderId) {
-    RecoveryQuorum witnesses = witnesses();
+  private boolean mayJoinLeader(long leaderId) {
+    RecoveryQuorum quorum = pollVoters();
     Optional<VoterStatus> elected =
         leaderId == getMyId()
             ? status()
-            : witnesses.others().stream().filter(it -> it.id() == leaderId).findAny();
+            : quorum.others().stream().filter(it -> it.id() == leaderId).findAny();
     return elected
-        .filter(it -> witnesses.vouchFor(it, rollCall))
+        .filter(it -> quorum.allowsJoining(it, fullPoll))
         // A voter that has been replaced must not come back under its old id.
         .filter(it -> node.address().equals(it.ensemble().all().get(getMyId())))
         .isPresent();
   }
 
   /**
-   * One round of questions for {@link RecoveryQuorum#keepPromisesTo}. It does not wait for the
+   * One round of questions for {@link RecoveryQuorum#hasPromiseQuorum}. It does not wait for the
    * silent once enough have answered, since the last leader is often one of them.
    */
   boolean hasPromises() throws InterruptedException {
@@ -325,21 +328,21 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     BlockingQueue<Optional<VoterStatus>> answers = new LinkedBlockingQueue<>();
     for (NodeAddress voter : ensemble.voters()) {
       var unused =
-          StatusPort.askSoon(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
+          StatusPort.askAsync(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
               .handle(
                   (status, failure) -> answers.add(failure == null ? status : Optional.empty()));
     }
     List<VoterStatus> heard = new ArrayList<>();
     for (int left = ensemble.size(); left > 0; left--) {
       answers.take().ifPresent(heard::add);
-      if (RecoveryQuorum.of(ensemble, getMyId(), heard, lost).keepPromisesTo(status(role))) {
+      if (RecoveryQuorum.of(ensemble, getMyId(), heard, lost).hasPromiseQuorum(status(peerState))) {
         return true;
       }
     }
     return false;
   }
 
-  private RecoveryQuorum witnesses() {
+  private RecoveryQuorum pollVoters() {
     VoterEnsemble ensemble = newestEnsemble();
     return RecoveryQuorum.of(
         ensemble, getMyId(), VoterStatus.askAll(ensemble, secret).values(), lost);

@@ -27,8 +27,8 @@ import java.util.Set;
  *       from a loss of power.
  * </ol>
  *
- * <p>And a new leader begins its term only once it has {@linkplain #keepPromisesTo asked again} for
- * the promises that it was given. No timeout weakens any of this. An acknowledged write then
+ * <p>And a new leader begins its term only once it has {@linkplain #hasPromiseQuorum asked again}
+ * for the promises that it was given. No timeout weakens any of this. An acknowledged write then
  * survives for as long as fewer voters than a quorum have old or empty disks at once. {@code
  * RecoveryModelTest} checks that.
  *
@@ -53,9 +53,9 @@ public record RecoveryQuorum(
   /**
    * Whether a voter that has not caught up since it started may join this leader, or be it.
    *
-   * @param rollCall the result of its {@link #rollCall}, if it has made one
+   * @param rollCall the result of its {@link #fullPoll}, if it has made one
    */
-  boolean vouchFor(VoterStatus leader, Optional<LogPosition> rollCall) {
+  boolean allowsJoining(VoterStatus leader, Optional<LogPosition> rollCall) {
     return isServedByQuorum(leader.id())
         || rollCall.filter(leader.history()::isAtLeast).isPresent();
   }
@@ -64,8 +64,8 @@ public record RecoveryQuorum(
    * The newest history, if all have answered and none has a leader. No write is under way then, so
    * it covers all that this voter ever acknowledged, and still does when one of them is lost later.
    */
-  Optional<LogPosition> rollCall() {
-    return awaited().isEmpty() && others.stream().allMatch(voter -> voter.leader() == NOBODY)
+  Optional<LogPosition> fullPoll() {
+    return missingVoters().isEmpty() && others.stream().allMatch(voter -> voter.leader() == NOBODY)
         ? Optional.of(
             others.stream()
                 .map(VoterStatus::history)
@@ -79,7 +79,7 @@ public record RecoveryQuorum(
    * they come, so the first may have been forgotten when the last arrives, and its sender may be
    * acknowledging the old leader's writes again.
    */
-  boolean keepPromisesTo(VoterStatus leader) {
+  boolean hasPromiseQuorum(VoterStatus leader) {
     long keeping =
         others.stream()
             .filter(it -> it.leader() == self && it.promised() == leader.promised())
@@ -89,7 +89,7 @@ public record RecoveryQuorum(
   }
 
   /** Those that a roll call lacks. */
-  List<NodeAddress> awaited() {
+  List<NodeAddress> missingVoters() {
     return ensemble.byId().entrySet().stream()
         .filter(voter -> voter.getKey() != self && !lost.contains(voter.getValue()))
         .filter(voter -> others.stream().noneMatch(other -> other.id() == voter.getKey()))
@@ -101,21 +101,22 @@ public record RecoveryQuorum(
    * Whether an election could end in a leader that this voter would join. If not, its ballot would
    * only help to elect one that it must then refuse.
    */
-  boolean offerLeader(VoterStatus self, Optional<LogPosition> rollCall) {
-    return vouchFor(self, rollCall) || others.stream().anyMatch(it -> vouchFor(it, rollCall));
+  boolean hasJoinableLeader(VoterStatus self, Optional<LogPosition> rollCall) {
+    return allowsJoining(self, rollCall)
+        || others.stream().anyMatch(it -> allowsJoining(it, rollCall));
   }
 
   /**
    * Whether an election now would leave no voter in need of all the others. A cluster that began to
    * serve earlier could be stalled by the loss of one node.
    */
-  boolean readyAfterRollCall() {
+  boolean isReadyAfterFullPoll() {
     return others.stream().anyMatch(VoterStatus::caughtUp)
-        || (awaited().isEmpty() && others.stream().allMatch(VoterStatus::heardAll));
+        || (missingVoters().isEmpty() && others.stream().allMatch(VoterStatus::heardAll));
   }
 
   /** Whether this voter's disk can go: all that it acknowledged is in the sound tree of another. */
-  public boolean canDoWithoutSelf() {
+  public boolean canDiscardOwnDisk() {
     return others.stream().filter(it -> it.history().term() > 0 && it.agreement() == SAME).count()
         > ensemble.size() - ensemble.quorum();
   }

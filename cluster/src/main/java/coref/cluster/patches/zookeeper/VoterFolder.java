@@ -131,7 +131,7 @@ public final class VoterFolder {
   }
 
   /** In one step, so that the next start finds all of the voter's data or none. */
-  public void setAsideAndHalt(String differsFrom) {
+  public void discardDataAndHalt(String differsFrom) {
     Path kept = dir.resolve("differed");
     LOG.error(
         "This voter's tree differs from {}. It will copy the leader's. Its files are kept in {}: please report this",

@@ -12,7 +12,7 @@ final class ReReplicationThrottleTest {
   private final ReReplicationThrottle rule = new ReReplicationThrottle(() -> room, () -> now);
 
   private void rebuild() {
-    while (rule.admitsABlob()) {
+    while (rule.admitsBlob()) {
       room -= BLOB;
     }
   }
@@ -26,13 +26,13 @@ final class ReReplicationThrottleTest {
       now += ReReplicationThrottle.PAUSE.toNanos();
       rebuild();
     }
-    assertThat(room).isEqualTo(ReReplicationThrottle.LEAST - BLOB);
+    assertThat(room).isEqualTo(ReReplicationThrottle.MIN_FREE_BYTES - BLOB);
   }
 
   @Test
   void onALargeDiskItDoesNotWait() {
     room = 100L << 30;
     rebuild();
-    assertThat(room).isEqualTo(ReReplicationThrottle.AMPLE - BLOB);
+    assertThat(room).isEqualTo(ReReplicationThrottle.AMPLE_FREE_BYTES - BLOB);
   }
 }

@@ -30,7 +30,7 @@ final class RenewingZooKeeperTest {
     NodeConfig node =
         new NodeConfig(
             "a", dir.toString(), dead.get(0), dead, secret.toString(), 4, 1, 4096, 60, Map.of());
-    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, RenewingZooKeeper.FOR_EVER);
+    RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, RenewingZooKeeper.NO_TIMEOUT);
     try {
       assertThatThrownBy(zooKeeper::connect).isInstanceOf(KeeperException.class);
     } finally {

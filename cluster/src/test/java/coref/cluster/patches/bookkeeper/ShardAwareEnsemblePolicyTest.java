@@ -37,7 +37,7 @@ class ShardAwareEnsemblePolicyTest {
         NullStatsLogger.INSTANCE,
         BookieSocketAddress.LEGACY_BOOKIEID_RESOLVER);
     ensembles.onClusterChanged(Set.copyOf(bookies), Set.of());
-    ensembles.prefer(shard -> nodes.subList(shard, shard + 2));
+    ensembles.setPreferredNodes(shard -> nodes.subList(shard, shard + 2));
   }
 
   private List<BookieId> ensemble(Set<BookieId> excluded) throws BKException {

@@ -180,7 +180,7 @@ final class RecoveryModel {
     this.rule = rule;
     this.bounds = bounds;
     this.ensemble =
-        VoterEnsemble.founders(
+        VoterEnsemble.initial(
             IntStream.range(0, bounds.voters)
                 .mapToObj(i -> new NodeAddress("h" + i, 100))
                 .toList());
@@ -216,17 +216,17 @@ final class RecoveryModel {
     return new Result(fewestRestarts.size(), List.of());
   }
 
-  private Allowed decide(RuleInput question) {
-    List<VoterStatus> all = statuses(question.answers);
-    long self = question.asker + 1L;
+  private Allowed decide(RuleInput input) {
+    List<VoterStatus> all = statuses(input.answers);
+    long self = input.asker + 1L;
     Allowed allowed = new Allowed(new HashSet<>(), new HashSet<>());
     for (int subset = 0; subset < 1 << all.size(); subset++) {
       int bits = subset;
-      if (has(bits, question.asker)) {
+      if (has(bits, input.asker)) {
         List<VoterStatus> heard = all.stream().filter(it -> has(bits, (int) it.id() - 1)).toList();
         rule.rollCall(ensemble, self, heard).ifPresent(allowed.rollCalls::add);
         for (VoterStatus leader : heard) {
-          if (rule.mayJoin(self, leader, heard, question.rollCall)) {
+          if (rule.mayJoin(self, leader, heard, input.rollCall)) {
             allowed.leaders.add((int) leader.id() - 1);
           }
         }

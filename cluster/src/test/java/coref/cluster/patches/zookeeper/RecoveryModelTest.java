@@ -23,19 +23,20 @@ class RecoveryModelTest {
     @Override
     public Optional<LogPosition> rollCall(
         VoterEnsemble ensemble, long self, List<VoterStatus> heard) {
-      return RecoveryQuorum.of(ensemble, self, heard, Set.of()).rollCall();
+      return RecoveryQuorum.of(ensemble, self, heard, Set.of()).fullPoll();
     }
 
     @Override
     public boolean mayJoin(
         long self, VoterStatus leader, List<VoterStatus> heard, Optional<LogPosition> rollCall) {
-      return RecoveryQuorum.of(leader.ensemble(), self, heard, Set.of()).vouchFor(leader, rollCall);
+      return RecoveryQuorum.of(leader.ensemble(), self, heard, Set.of())
+          .allowsJoining(leader, rollCall);
     }
 
     @Override
     public boolean mayBeginTerm(VoterStatus leader, List<VoterStatus> heard) {
       return RecoveryQuorum.of(leader.ensemble(), leader.id(), heard, Set.of())
-          .keepPromisesTo(leader);
+          .hasPromiseQuorum(leader);
     }
   }
 

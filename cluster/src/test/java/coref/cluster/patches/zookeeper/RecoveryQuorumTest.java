@@ -20,7 +20,7 @@ import org.junit.jupiter.api.Test;
 /** As heard by voter 1 of five. {@link RecoveryModelTest} checks that the rule is safe. */
 class RecoveryQuorumTest {
   private static final VoterEnsemble FIVE =
-      VoterEnsemble.founders(
+      VoterEnsemble.initial(
           IntStream.range(0, 5).mapToObj(i -> new NodeAddress("h" + i, 100)).toList());
   private static final LogPosition WRITTEN = new LogPosition(3, 30);
   private static final Optional<LogPosition> NO_ROLL_CALL = Optional.empty();
@@ -54,15 +54,15 @@ class RecoveryQuorumTest {
 
   @Test
   void aLeaderAndTwoOtherFollowersAreEnoughAndOneIsNot() {
-    assertThat(heard(running(3), running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+    assertThat(heard(running(3), running(4), running(5)).allowsJoining(running(5), NO_ROLL_CALL))
         .isTrue();
-    assertThat(heard(running(1), running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+    assertThat(heard(running(1), running(4), running(5)).allowsJoining(running(5), NO_ROLL_CALL))
         .isFalse();
   }
 
   @Test
   void aNewcomerWithoutAVoteIsNoWitness() {
-    assertThat(heard(running(4), running(5), running(77)).vouchFor(running(5), NO_ROLL_CALL))
+    assertThat(heard(running(4), running(5), running(77)).allowsJoining(running(5), NO_ROLL_CALL))
         .isFalse();
   }
 
@@ -70,7 +70,7 @@ class RecoveryQuorumTest {
   void aFollowerOfAnotherLeaderIsNoWitness() {
     VoterStatus elsewhere =
         new VoterStatus(3, FIVE, WRITTEN, 3, 2, true, false, true, SAME, new TreeMap<>());
-    assertThat(heard(elsewhere, running(4), running(5)).vouchFor(running(5), NO_ROLL_CALL))
+    assertThat(heard(elsewhere, running(4), running(5)).allowsJoining(running(5), NO_ROLL_CALL))
         .isFalse();
   }
 
@@ -78,53 +78,54 @@ class RecoveryQuorumTest {
   void aLeaderBehindAnyWitnessIsNotVouchedFor() {
     VoterStatus laterWrite = looking(2, new LogPosition(3, 31), false, SAME);
     RecoveryQuorum ahead = heard(laterWrite, restarted(3), restarted(4), restarted(5));
-    assertThat(ahead.vouchFor(restarted(5), ahead.rollCall())).isFalse();
+    assertThat(ahead.allowsJoining(restarted(5), ahead.fullPoll())).isFalse();
     RecoveryQuorum behind = heard(empty(2), restarted(3), restarted(4), restarted(5));
-    assertThat(behind.vouchFor(restarted(5), behind.rollCall())).isTrue();
+    assertThat(behind.allowsJoining(restarted(5), behind.fullPoll())).isTrue();
   }
 
   @Test
   void aRollCallNeedsAllAndNoLeader() {
-    assertThat(heard(empty(2), empty(3), empty(4), empty(5)).rollCall())
+    assertThat(heard(empty(2), empty(3), empty(4), empty(5)).fullPoll())
         .contains(LogPosition.EMPTY);
-    assertThat(heard(empty(2), restarted(3), empty(4), empty(5)).rollCall()).contains(WRITTEN);
-    assertThat(heard(empty(2), empty(3), empty(4), running(5)).rollCall()).isEmpty();
+    assertThat(heard(empty(2), restarted(3), empty(4), empty(5)).fullPoll()).contains(WRITTEN);
+    assertThat(heard(empty(2), empty(3), empty(4), running(5)).fullPoll()).isEmpty();
 
     RecoveryQuorum three = heard(restarted(3), restarted(4), restarted(5));
-    assertThat(three.rollCall()).isEmpty();
-    assertThat(three.awaited()).containsExactly(FIVE.byId().get(2L));
+    assertThat(three.fullPoll()).isEmpty();
+    assertThat(three.missingVoters()).containsExactly(FIVE.byId().get(2L));
   }
 
   @Test
   void aVoterThatIsDeclaredLostIsNotAwaitedButIsBelievedIfItAnswers() {
     Set<NodeAddress> lost = Set.of(FIVE.byId().get(2L));
-    assertThat(RecoveryQuorum.of(FIVE, 1, List.of(empty(3), empty(4), empty(5)), lost).rollCall())
+    assertThat(RecoveryQuorum.of(FIVE, 1, List.of(empty(3), empty(4), empty(5)), lost).fullPoll())
         .contains(LogPosition.EMPTY);
     List<VoterStatus> all = List.of(restarted(2), empty(3), empty(4), empty(5));
-    assertThat(RecoveryQuorum.of(FIVE, 1, all, lost).rollCall()).contains(WRITTEN);
+    assertThat(RecoveryQuorum.of(FIVE, 1, all, lost).fullPoll()).contains(WRITTEN);
   }
 
   @Test
   void noBallotIsCastWhileTheVoterWithTheNewestHistoryIsAway() {
     Optional<LogPosition> rollCall = Optional.of(WRITTEN);
-    assertThat(heard(empty(2), empty(3), empty(4)).offerLeader(empty(1), rollCall)).isFalse();
-    assertThat(heard(empty(2), restarted(5)).offerLeader(empty(1), rollCall)).isTrue();
-    assertThat(heard(empty(2), empty(3)).offerLeader(restarted(1), rollCall)).isTrue();
+    assertThat(heard(empty(2), empty(3), empty(4)).hasJoinableLeader(empty(1), rollCall)).isFalse();
+    assertThat(heard(empty(2), restarted(5)).hasJoinableLeader(empty(1), rollCall)).isTrue();
+    assertThat(heard(empty(2), empty(3)).hasJoinableLeader(restarted(1), rollCall)).isTrue();
   }
 
   @Test
   void foundersVoteOnlyOnceEachHasHeardAll() {
     VoterStatus[] three = {afterRollCall(3), afterRollCall(4), afterRollCall(5)};
-    assertThat(heard(three).readyAfterRollCall()).isFalse();
-    assertThat(heard(empty(2), three[0], three[1], three[2]).readyAfterRollCall()).isFalse();
-    assertThat(heard(afterRollCall(2), three[0], three[1], three[2]).readyAfterRollCall()).isTrue();
-    assertThat(heard(running(5)).readyAfterRollCall()).isTrue();
+    assertThat(heard(three).isReadyAfterFullPoll()).isFalse();
+    assertThat(heard(empty(2), three[0], three[1], three[2]).isReadyAfterFullPoll()).isFalse();
+    assertThat(heard(afterRollCall(2), three[0], three[1], three[2]).isReadyAfterFullPoll())
+        .isTrue();
+    assertThat(heard(running(5)).isReadyAfterFullPoll()).isTrue();
   }
 
   @Test
   void aDiskCanGoOnlyIfThreeOthersHaveSoundTrees() {
     VoterStatus strayed = looking(3, WRITTEN, true, STRAYED);
-    assertThat(heard(restarted(3), restarted(4), running(5)).canDoWithoutSelf()).isTrue();
-    assertThat(heard(empty(2), strayed, restarted(4), running(5)).canDoWithoutSelf()).isFalse();
+    assertThat(heard(restarted(3), restarted(4), running(5)).canDiscardOwnDisk()).isTrue();
+    assertThat(heard(empty(2), strayed, restarted(4), running(5)).canDiscardOwnDisk()).isFalse();
   }
 }

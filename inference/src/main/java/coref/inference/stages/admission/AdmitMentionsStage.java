@@ -42,20 +42,20 @@ public record AdmitMentionsStage(int generation) implements Stage {
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
-    mail.byKey(
+    exchange.forEachKey(
         MessageChannels.MENTIONS,
         ByteReader::bytes,
-        (key, group) -> admitAll(key, group, shard, lookup, tally));
+        (key, group) -> admitAll(key, group, shard, lookup, counters));
   }
 
   /** Rivals are ranked among themselves, so that a stored body is read once and not for each. */
   public static void admitAll(
-      long key, List<byte[]> bodies, Shard shard, ShardLookup lookup, Counters tally) {
+      long key, List<byte[]> bodies, Shard shard, ShardLookup lookup, Counters counters) {
     if (bodies.size() == 1
         || bodies.stream().allMatch(body -> Arrays.equals(body, bodies.get(0)))) {
-      admit(key, bodies.get(0), shard, lookup, tally);
+      admit(key, bodies.get(0), shard, lookup, counters);
       return;
     }
     long handle = key;
@@ -63,11 +63,11 @@ public record AdmitMentionsStage(int generation) implements Stage {
     for (RankedBody sent :
         bodies.stream().map(RankedBody::of).sorted(RankedBody.WINNER_FIRST).toList()) {
       if (better == null || !sent.id.equals(better.id)) {
-        handle = admit(key, sent.body, shard, lookup, tally);
+        handle = admit(key, sent.body, shard, lookup, counters);
       } else if (sent.revision != better.revision) {
-        keepSuperseded(handle, sent.body, shard, tally);
+        keepSuperseded(handle, sent.body, shard, counters);
       } else if (!Arrays.equals(sent.body, better.body)) {
-        keepConflict(handle, sent.body, shard, tally);
+        keepConflict(handle, sent.body, shard, counters);
       }
       better = sent;
     }
@@ -75,7 +75,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
 
   /** Returns the handle. */
   private static long admit(
-      long key, byte[] body, Shard shard, ShardLookup lookup, Counters tally) {
+      long key, byte[] body, Shard shard, ShardLookup lookup, Counters counters) {
     long handle = key;
     byte[] stored = shard.get(InferenceTables.MENTIONS, key);
     if (stored != null && !ShardLookup.idOf(stored).equals(ShardLookup.idOf(body))) {
@@ -85,27 +85,27 @@ public record AdmitMentionsStage(int generation) implements Stage {
     if (stored == null) {
       shard.put(InferenceTables.MENTIONS, handle, body);
       shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
-      tally.add(CounterNames.ADDED, 1);
-      tally.add(CounterNames.COMPANIES, companies(body));
+      counters.add(CounterNames.ADDED, 1);
+      counters.add(CounterNames.COMPANIES, companies(body));
     } else if (!Arrays.equals(stored, body)) {
       Mention held = ShardLookup.mentionOf(stored);
       Mention sent = ShardLookup.mentionOf(body);
       boolean replaces = wins(body, stored);
       if (replaces) {
         shard.put(InferenceTables.MENTIONS, handle, body);
-        tally.add(CounterNames.COMPANIES, companies(body) - companies(stored));
+        counters.add(CounterNames.COMPANIES, companies(body) - companies(stored));
         if (shard.get(InferenceTables.CHANGES, handle) == null) {
           shard.put(
               InferenceTables.CHANGES,
               handle,
               new MentionChange(lookup.assignment(handle), held).toRow());
-          tally.add(CounterNames.REVISED, 1);
+          counters.add(CounterNames.REVISED, 1);
         }
       }
       if (sent.revision() == held.revision()) {
-        keepConflict(handle, replaces ? stored : body, shard, tally);
+        keepConflict(handle, replaces ? stored : body, shard, counters);
       } else {
-        keepSuperseded(handle, replaces ? stored : body, shard, tally);
+        keepSuperseded(handle, replaces ? stored : body, shard, counters);
       }
     }
     return handle;
@@ -119,13 +119,13 @@ public record AdmitMentionsStage(int generation) implements Stage {
     return RankedBody.WINNER_FIRST.compare(RankedBody.of(one), RankedBody.of(other)) < 0;
   }
 
-  public static void keepSuperseded(long handle, byte[] body, Shard shard, Counters tally) {
+  public static void keepSuperseded(long handle, byte[] body, Shard shard, Counters counters) {
     Mention mention = ShardLookup.mentionOf(body);
     long key =
         find(
             shard,
             InferenceTables.SUPERSEDED,
-            Sharding.beside(handle, Hashes.of(handle, mention.revision())),
+            Sharding.colocatedKey(handle, Hashes.of(handle, mention.revision())),
             row ->
                 ShardLookup.idOf(row).equals(mention.id())
                     && ShardLookup.mentionOf(row).revision() == mention.revision());
@@ -135,23 +135,23 @@ public record AdmitMentionsStage(int generation) implements Stage {
       shard.put(InferenceTables.SUPERSEDED, key, body);
     }
     if (rival != null && !Arrays.equals(rival, body)) {
-      keepConflict(handle, replaces ? rival : body, shard, tally);
+      keepConflict(handle, replaces ? rival : body, shard, counters);
     }
   }
 
-  public static void keepConflict(long handle, byte[] body, Shard shard, Counters tally) {
-    long first = Sharding.beside(handle, Hashes.of(body));
+  public static void keepConflict(long handle, byte[] body, Shard shard, Counters counters) {
+    long first = Sharding.colocatedKey(handle, Hashes.of(body));
     long key = find(shard, InferenceTables.CONFLICTS, first, row -> Arrays.equals(row, body));
     if (shard.get(InferenceTables.CONFLICTS, key) == null) {
       shard.put(InferenceTables.CONFLICTS, key, body);
-      tally.add(CounterNames.CONFLICTS, 1);
+      counters.add(CounterNames.CONFLICTS, 1);
     }
   }
 
   /** The first key from this one on whose row is the one sought, or is free. */
   private static long find(Shard shard, Table table, long key, Predicate<byte[]> sought) {
     for (byte[] row; (row = shard.get(table, key)) != null && !sought.test(row); ) {
-      key = Sharding.beside(key, key + 1);
+      key = Sharding.colocatedKey(key, key + 1);
     }
     return key;
   }

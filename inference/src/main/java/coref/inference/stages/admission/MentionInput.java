@@ -57,11 +57,11 @@ public interface MentionInput extends Serializable {
 
   /** The same mentions, with this {@link #namePass}. */
   default MentionInput as(NamePass namePass) {
-    record ByName(MentionInput source, NamePass namePass) implements WithDecisions {
+    record ByName(MentionInput input, NamePass namePass) implements WithDecisions {
       @Override
       public void read(
           int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
-        source.read(part, parts, mentions, rulings);
+        input.read(part, parts, mentions, rulings);
       }
     }
     return new ByName(this, namePass);
@@ -74,11 +74,11 @@ public interface MentionInput extends Serializable {
 
   /** The same mentions, for a pass of an epoch that has kept failing. */
   default MentionInput during(RecoveryPass recovery) {
-    record Recovering(MentionInput source, RecoveryPass recovery) implements WithDecisions {
+    record Recovering(MentionInput input, RecoveryPass recovery) implements WithDecisions {
       @Override
       public void read(
           int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
-        source.read(part, parts, mentions, rulings);
+        input.read(part, parts, mentions, rulings);
       }
     }
     return new Recovering(this, recovery);
@@ -93,7 +93,7 @@ public interface MentionInput extends Serializable {
                 part,
                 parts,
                 onlyIf(mention -> keys.contains(keyOf(mention)), mentions),
-                onlyIf(ruling -> keys.contains(keyOf(ruling)), rulings));
+                onlyIf(event -> keys.contains(keyOf(event)), rulings));
           }
         };
   }
@@ -103,17 +103,17 @@ public interface MentionInput extends Serializable {
     return ShardLookup.keyOf(mention.id());
   }
 
-  static long keyOf(DecisionEvent ruling) {
-    return ShardLookup.keyOf(ruling.decision().first());
+  static long keyOf(DecisionEvent event) {
+    return ShardLookup.keyOf(event.decision().first());
   }
 
   /** The same mentions, with this {@link #expectedCorpus}. */
   default MentionInput beginningLoad(long expectedCorpus) {
-    record Beginning(MentionInput source, long expectedCorpus) implements WithDecisions {
+    record Beginning(MentionInput input, long expectedCorpus) implements WithDecisions {
       @Override
       public void read(
           int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
-        source.read(part, parts, mentions, rulings);
+        input.read(part, parts, mentions, rulings);
       }
     }
     return new Beginning(this, expectedCorpus);
@@ -123,7 +123,7 @@ public interface MentionInput extends Serializable {
    * One of so many sources that together hold what this one does. Items are dealt by a hash of
    * their part and place, so that halving a share again and again parts any two.
    */
-  default MentionInput share(long index, long of) {
+  default MentionInput split(long index, long of) {
     return (WithDecisions)
         (part, parts, mentions, rulings) -> {
           long[] dealt = {0};
@@ -147,7 +147,7 @@ public interface MentionInput extends Serializable {
 
     @Override
     default void read(int part, int parts, Consumer<Mention> consumer) {
-      read(part, parts, consumer, ruling -> {});
+      read(part, parts, consumer, event -> {});
     }
   }
 }

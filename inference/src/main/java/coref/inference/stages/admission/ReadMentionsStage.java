@@ -16,50 +16,52 @@ import coref.model.codec.ByteWriter;
 
 /** Sends each mention of the source to the shard of its id. */
 public record ReadMentionsStage(
-    MentionInput source, long taskBytes, DetectCommonValuesStage.ModelToCheck watch)
+    MentionInput input, long taskBytes, DetectCommonValuesStage.ModelToCheck modelToCheck)
     implements Stage {
   /** About what a ruling may bring to one shard: two mentions and their entities. */
-  private static final long RULING_BYTES = 8 << 10;
+  private static final long DECISION_EVENT_BYTES = 8 << 10;
 
   public static final String READ = "read";
 
   /** Runs the stage, whose tally says how many mentions are on their way. */
   public Counters runOn(Workers workers) {
-    Counters tally = workers.run(this);
-    if (tally.get(DecisionStages.RULINGS) > Math.max(1, taskBytes / RULING_BYTES)) {
+    Counters counters = workers.run(this);
+    if (counters.get(DecisionStages.DECISION_EVENTS)
+        > Math.max(1, taskBytes / DECISION_EVENT_BYTES)) {
       throw new ShardOverflowException(
-          tally.get(DecisionStages.RULINGS) + " rulings are for one shard");
+          counters.get(DecisionStages.DECISION_EVENTS) + " rulings are for one shard");
     }
-    return tally;
+    return counters;
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     Sharding sharding = shard.sharding();
     ByteWriter body = new ByteWriter();
     long[] read = {0};
-    DetectCommonValuesStage.OccurrenceSender uses = watch == null ? null : watch.sender();
-    source.read(
+    DetectCommonValuesStage.OccurrenceSender uses =
+        modelToCheck == null ? null : modelToCheck.sender();
+    input.read(
         shard.index(),
         sharding.shards(),
         mention -> {
           long key = ShardLookup.keyOf(mention.id());
           mention.writeTo(body.clear());
-          mail.post(MessageChannels.MENTIONS, key).bytes(body);
+          exchange.send(MessageChannels.MENTIONS, key).bytes(body);
           read[0]++;
           if (uses != null) {
             uses.offer(key, mention);
           }
         },
-        ruling -> {
-          SendDecisionsStage.keep(ruling, shard, tally);
-          if (source.recovery() != null && source.recovery().quarantines()) {
-            UpdateQuarantineStage.sendMentionsOf(ruling, mail);
+        event -> {
+          SendDecisionsStage.keep(event, shard, counters);
+          if (input.recovery() != null && input.recovery().quarantines()) {
+            UpdateQuarantineStage.sendMentionsOf(event, exchange);
           }
         });
     if (uses != null) {
-      uses.send(mail);
+      uses.send(exchange);
     }
-    tally.add(READ, read[0]);
+    counters.add(READ, read[0]);
   }
 }

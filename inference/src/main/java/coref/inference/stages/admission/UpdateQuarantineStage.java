@@ -41,9 +41,9 @@ public record UpdateQuarantineStage(
   public static final String PENDING = "quarantine_pending";
 
   /** A ruling is quarantined by way of its mentions: decisions on those are not enforced. */
-  static void sendMentionsOf(DecisionEvent ruling, Exchange mail) {
-    for (String id : ruling.decision().mentions()) {
-      mail.post(MessageChannels.SUSPECTS, ShardLookup.keyOf(id)).string(id);
+  static void sendMentionsOf(DecisionEvent event, Exchange exchange) {
+    for (String id : event.decision().mentions()) {
+      exchange.send(MessageChannels.SUSPECTS, ShardLookup.keyOf(id)).string(id);
     }
   }
 
@@ -61,31 +61,31 @@ public record UpdateQuarantineStage(
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    QuarantineWriter editor = new QuarantineWriter(shard, tally);
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    QuarantineWriter writer = new QuarantineWriter(shard, counters);
     if (previous.quarantine().mentions() > 0) {
-      editor.changed().forEach(editor::releaseIfRevised);
+      writer.changed().forEach(writer::releaseIfRevised);
     }
     if (previous.quarantine().pending() > 0) {
-      editor.separateAfterRebuild();
+      writer.separateAfterRebuild();
     }
     if (recovery == null) {
       return;
     }
     SubEntityExpander.clear(shard);
-    shard.clear(InferenceTables.RESTLESS);
+    shard.clear(InferenceTables.UNSETTLED);
     if (recovery.quarantines()) {
-      mail.each(
+      exchange.forEach(
           MessageChannels.SUSPECTS,
-          (key, in) -> editor.markChanged(editor.lookup.handleOf(in.string())));
-      editor.changed().forEach(editor::quarantine);
+          (key, in) -> writer.markChanged(writer.lookup.handleOf(in.string())));
+      writer.changed().forEach(writer::quarantine);
     } else if (recovery.action() == RecoveryAction.CONFIRM) {
-      editor.pending().forEach(editor::quarantine);
+      writer.pending().forEach(writer::quarantine);
     } else if (recovery.action() == RecoveryAction.RETRY) {
-      editor.pending().forEach(editor::release);
+      writer.pending().forEach(writer::release);
     }
     if (recovery.action() == RecoveryAction.RESOLVE || recovery.action() == RecoveryAction.RETRY) {
-      editor.changed().forEach(editor::screen);
+      writer.changed().forEach(writer::quarantineIfUnreadable);
     }
   }
 
@@ -93,13 +93,13 @@ public record UpdateQuarantineStage(
   private final class QuarantineWriter {
     private final Shard shard;
     private final ShardLookup lookup;
-    private final Counters tally;
+    private final Counters counters;
     private final long requests = previous.quarantine().retryRequests();
 
-    QuarantineWriter(Shard shard, Counters tally) {
+    QuarantineWriter(Shard shard, Counters counters) {
       this.shard = shard;
       this.lookup = new ShardLookup(shard, previous);
-      this.tally = tally;
+      this.counters = counters;
     }
 
     LongList changed() {
@@ -131,7 +131,7 @@ public record UpdateQuarantineStage(
     void markChanged(long handle) {
       if (shard.get(InferenceTables.CHANGES, handle) == null && lookup.assignment(handle) != null) {
         MentionChange change =
-            new MentionChange(lookup.assignment(handle), lookup.evidence(handle));
+            new MentionChange(lookup.assignment(handle), lookup.effectiveMention(handle));
         shard.put(InferenceTables.CHANGES, handle, change.toRow());
       }
     }
@@ -164,7 +164,7 @@ public record UpdateQuarantineStage(
      * Quarantines a mention that the model cannot read. Such a bug tends to hit many mentions, and
      * this finds them all in one pass, where bisection would take several passes for each.
      */
-    void screen(long handle) {
+    void quarantineIfUnreadable(long handle) {
       Model model = previous.model() == null ? null : models.load(previous.model().address());
       try {
         read(lookup.mention(handle), model);
@@ -194,8 +194,8 @@ public record UpdateQuarantineStage(
     }
 
     private void count(QuarantineEntry entry, int sign) {
-      tally.add(MENTIONS, sign);
-      tally.add(PENDING, entry.isPending(requests) ? sign : 0);
+      counters.add(MENTIONS, sign);
+      counters.add(PENDING, entry.isPending(requests) ? sign : 0);
     }
   }
 }

@@ -49,9 +49,9 @@ final class HomeShards {
     return hot[arrival];
   }
 
-  void sendAll(Exchange mail) {
+  void sendAll(Exchange exchange) {
     for (int i = 0; i < homes.length; i++) {
-      arrivals.get(i).send(homes[i], mail);
+      arrivals.get(i).send(homes[i], exchange);
     }
   }
 
@@ -62,7 +62,7 @@ final class HomeShards {
     Long2IntOpenHashMap counts = count(homes);
     for (int i = 0; i < homes.length; i++) {
       if (counts.get(homes[i]) > limit) {
-        homes[i] = Hashes.of(homes[i], arrivals.get(i).furtherKey());
+        homes[i] = Hashes.of(homes[i], arrivals.get(i).secondaryKey());
       }
     }
     counts = count(homes);

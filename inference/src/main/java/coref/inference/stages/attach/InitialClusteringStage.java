@@ -41,53 +41,53 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
   private static final long[] RESAMPLE = {};
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
-    Long2ObjectMap<long[]> restless = restless(shard);
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+    Long2ObjectMap<long[]> restless = unsettled(shard);
     LongSet reworked = new LongOpenHashSet();
     SubEntityExpander.clear(shard);
-    mail.byKey(
+    exchange.forEachKey(
         MessageChannels.REVISIONS,
         SummaryRevision::read,
         (entity, revisions) -> {
           restless.remove(entity);
           reworked.add(entity);
-          revise(owner.load(entity), revisions, owner, mail);
+          revise(worker.load(entity), revisions, worker, exchange);
         });
-    mail.byKey(
-        MessageChannels.VISITS,
+    exchange.forEachKey(
+        MessageChannels.SUPER_ENTITY_MEMBERS,
         SuperEntityMember::read,
         (host, visits) -> {
           long[] keys = restless.get(host);
           if (reworked.contains(host) || (keys != null && keys.length == 0)) {
             // It will not be what they were scored against. They meet it in the next round, which
             // pairs no entities that were sampled under one key.
-            long home = Sharding.beside(host, ~host);
-            resolve(home, visits.stream().map(SuperEntityMember::toArrival).toList(), owner);
+            long home = Sharding.colocatedKey(host, ~host);
+            resolve(home, visits.stream().map(SuperEntityMember::toNewMention).toList(), worker);
           } else {
             restless.remove(host);
-            new MentionAttacher(host, visits, owner).run(keys == null ? new long[0] : keys);
+            new MentionAttacher(host, visits, worker).run(keys == null ? new long[0] : keys);
           }
         });
-    restless.long2ObjectEntrySet().forEach(e -> revisit(e.getLongKey(), e.getValue(), owner));
-    mail.byKey(
-        MessageChannels.ARRIVALS,
+    restless.long2ObjectEntrySet().forEach(e -> revisit(e.getLongKey(), e.getValue(), worker));
+    exchange.forEachKey(
+        MessageChannels.NEW_MENTIONS,
         NewMention::read,
-        (home, arrivals) -> resolve(home, arrivals, owner));
-    owner.report(tally);
+        (home, arrivals) -> resolve(home, arrivals, worker));
+    worker.report(counters);
   }
 
   /** The entities to look at again, and by which keys. */
-  private Long2ObjectMap<long[]> restless(Shard shard) {
+  private Long2ObjectMap<long[]> unsettled(Shard shard) {
     Long2ObjectMap<long[]> restless = new Long2ObjectRBTreeMap<>();
     shard.scan(
-        InferenceTables.RESTLESS,
+        InferenceTables.UNSETTLED,
         (entity, row) -> {
           restless.put(entity, row.length == 0 ? RESAMPLE : new ByteReader(row).longs());
           return true;
         });
     if (!restless.isEmpty()) {
-      shard.clear(InferenceTables.RESTLESS);
+      shard.clear(InferenceTables.UNSETTLED);
     }
     if (review != null) {
       long first = shard.sharding().firstKey(shard.index());
@@ -106,48 +106,48 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
 
   /** A revised mention starts alone, since it may have become someone else's. */
   private static void revise(
-      StoredEntity entity, List<SummaryRevision> all, SuperEntityWorker owner, Exchange mail) {
-    owner.discount(entity);
-    List<MoveUnit> remaining = SummaryRevision.remaining(entity, all, owner.model(), mail);
+      StoredEntity entity, List<SummaryRevision> all, SuperEntityWorker worker, Exchange exchange) {
+    worker.subtractScore(entity);
+    List<MoveUnit> remaining = SummaryRevision.remaining(entity, all, worker.model(), exchange);
     List<UnpackedEntity> start = new ArrayList<>();
     if (!remaining.isEmpty()) {
-      start.add(UnpackedEntity.of(remaining, owner.model()));
+      start.add(UnpackedEntity.of(remaining, worker.model()));
     }
-    List<MoveUnit> placed = SummaryRevision.placed(entity, all, owner.model(), mail);
-    placed.forEach(part -> start.add(UnpackedEntity.of(part)));
+    List<MoveUnit> placed = SummaryRevision.added(entity, all, worker.model(), exchange);
+    placed.forEach(unit -> start.add(UnpackedEntity.of(unit)));
     SuperEntity group =
         new SuperEntity(entity.id(), List.of(entity), start, true, SuperEntityWorker.ALL_KEYS);
-    if (placed.stream().anyMatch(part -> part.summary().isBlank())) {
-      owner.keep(
+    if (placed.stream().anyMatch(unit -> unit.summary().isPlaceholder())) {
+      worker.storeUnchanged(
           group); // A mention enters the quarantine, perhaps since sampling this entity fails.
     } else {
-      owner.sample(group, Sampler::reconsiderAll);
+      worker.sample(group, Sampler::enqueueAll);
     }
   }
 
-  private void revisit(long id, long[] keys, SuperEntityWorker owner) {
-    StoredEntity entity = owner.load(id);
+  private void revisit(long id, long[] keys, SuperEntityWorker worker) {
+    StoredEntity entity = worker.load(id);
     if (entity == null) {
       return; // A decision has retired it after it was left restless.
     }
     if (keys.length > 0) {
-      owner.probe(entity, id, new LongOpenHashSet(keys)::contains);
+      worker.probe(entity, id, new LongOpenHashSet(keys)::contains);
       return;
     }
-    if (review != null && SubEntityExpander.isDoubtfulAfterRefit(entity.parts())) {
-      owner.unseal(entity.parts());
+    if (review != null && SubEntityExpander.isDoubtfulAfterRefit(entity.units())) {
+      worker.markForExpansion(entity.units());
     }
-    owner.sample(
-        SuperEntity.of(id, List.of(entity), SuperEntityWorker.ALL_KEYS), Sampler::reconsiderAll);
+    worker.sample(
+        SuperEntity.of(id, List.of(entity), SuperEntityWorker.ALL_KEYS), Sampler::enqueueAll);
   }
 
-  private static void resolve(long home, List<NewMention> arrivals, SuperEntityWorker owner) {
+  private static void resolve(long home, List<NewMention> arrivals, SuperEntityWorker worker) {
     List<MoveUnit> mentions = new ArrayList<>(arrivals.size());
-    arrivals.forEach(arrival -> mentions.add(arrival.toPart(owner.model())));
+    arrivals.forEach(newMention -> mentions.add(newMention.toUnit(worker.model())));
     mentions.sort(Comparator.comparingLong(MoveUnit::handle));
-    List<UnpackedEntity> singletons = Sampler.lineUp(mentions);
-    owner.sample(
+    List<UnpackedEntity> singletons = Sampler.initializationOrder(mentions);
+    worker.sample(
         new SuperEntity(home, List.of(), singletons, false, SuperEntityWorker.ALL_KEYS),
-        Sampler::place);
+        Sampler::initialize);
   }
 }

@@ -31,87 +31,87 @@ final class MentionAttacher {
           .thenComparingLong(SuperEntityMember::entity);
 
   /** If every part would cost this much to take away, the sampler hardly ever finds a split. */
-  private static final long FIRM_HOLD = 5L * FixedPoint.NAT;
+  private static final long MIN_COHESION = 5L * FixedPoint.NAT;
 
-  private final StoredEntity host;
-  private final List<SuperEntityMember> visits;
+  private final StoredEntity center;
+  private final List<SuperEntityMember> members;
   private final List<MoveUnit> mentions = new ArrayList<>();
-  private final SuperEntityWorker owner;
+  private final SuperEntityWorker worker;
 
   /** The keys of the mentions' other edges: the host may now want to merge with their ends. */
-  private final LongSet probes = new LongOpenHashSet(4);
+  private final LongSet probeKeys = new LongOpenHashSet(4);
 
-  MentionAttacher(long host, List<SuperEntityMember> visits, SuperEntityWorker owner) {
-    this.host = owner.load(host);
-    this.visits = visits;
-    this.owner = owner;
-    visits.sort(BEST_FIRST);
-    for (SuperEntityMember visit : visits) {
-      mentions.add(visit.toArrival().toPart(owner.model()));
-      probes.addAll(LongArrayList.wrap(visit.otherKeys()));
+  MentionAttacher(long center, List<SuperEntityMember> members, SuperEntityWorker worker) {
+    this.center = worker.load(center);
+    this.members = members;
+    this.worker = worker;
+    members.sort(BEST_FIRST);
+    for (SuperEntityMember member : members) {
+      mentions.add(member.toNewMention().toUnit(worker.model()));
+      probeKeys.addAll(LongArrayList.wrap(member.otherKeys()));
     }
   }
 
   /** Afterwards the host also probes by these keys, if it still holds them. */
   void run(long[] carriedOver) {
-    probes.addAll(LongArrayList.wrap(carriedOver));
-    if (carriedOver.length > 0 || !joinAll()) {
+    probeKeys.addAll(LongArrayList.wrap(carriedOver));
+    if (carriedOver.length > 0 || !attachAll()) {
       sample();
     }
   }
 
-  private boolean joinAll() {
-    List<MoveUnit> parts = new ArrayList<>(host.parts());
+  private boolean attachAll() {
+    List<MoveUnit> parts = new ArrayList<>(center.units());
     parts.addAll(mentions);
-    long size = host.size() + mentions.size();
-    if (!SubEntityCollapser.areFew(parts)) {
+    long size = center.size() + mentions.size();
+    if (!SubEntityCollapser.areBelowLimit(parts)) {
       return false;
     }
-    Summary sum = host.ownSum();
-    long dissent = sum.dissent();
+    Summary sum = center.mutableSummary();
+    long dissent = sum.conflictingMentions();
     for (MoveUnit mention : mentions) {
       long apart = sum.score();
       sum.add(mention.summary());
-      if (sum.score() <= apart || sum.dissent() > dissent) {
+      if (sum.score() <= apart || sum.conflictingMentions() > dissent) {
         return false;
       }
     }
-    boolean resized = size > 2 && Long.highestOneBit(size) != Long.highestOneBit(host.size());
-    if (resized && !holdsFirmly(sum, parts)) {
+    boolean resized = size > 2 && Long.highestOneBit(size) != Long.highestOneBit(center.size());
+    if (resized && !isCohesive(sum, parts)) {
       return false;
     }
-    owner.attach(host, mentions, new UnpackedEntity(parts, sum, false));
+    worker.attach(center, mentions, new UnpackedEntity(parts, sum, false));
     // The index lists its rank under each key, so a new rank goes to all of them.
-    boolean reranked = BlockingKeyUpdates.rank(size) != BlockingKeyUpdates.rank(host.size());
+    boolean reranked = BlockingKeyUpdates.rank(size) != BlockingKeyUpdates.rank(center.size());
     LongSet keys = new LongOpenHashSet(MoveUnit.keysOf(reranked ? parts : mentions));
     if (!reranked) {
-      visits.forEach(visit -> keys.removeAll(LongArrayList.wrap(visit.keys())));
+      members.forEach(member -> keys.removeAll(LongArrayList.wrap(member.keys())));
     }
-    keys.addAll(probes);
-    owner
-        .postings(host.id(), host.id(), sum.signature())
-        .tell(
-            BlockingKeyUpdates.Operation.HOLDS,
+    keys.addAll(probeKeys);
+    worker
+        .keyUpdates(center.id(), center.id(), sum.signature())
+        .sendAll(
+            BlockingKeyUpdates.Operation.UPSERT,
             keys.toLongArray(),
             BlockingKeyUpdates.rank(size),
-            probes::contains);
+            probeKeys::contains);
     return true;
   }
 
-  private static boolean holdsFirmly(Summary sum, List<MoveUnit> parts) {
-    return parts.stream().allMatch(part -> sum.hold(part.summary()) >= FIRM_HOLD);
+  private static boolean isCohesive(Summary sum, List<MoveUnit> parts) {
+    return parts.stream().allMatch(part -> sum.gainOfSubset(part.summary()) >= MIN_COHESION);
   }
 
   private void sample() {
-    List<UnpackedEntity> start = new ArrayList<>(List.of(host.whole()));
+    List<UnpackedEntity> start = new ArrayList<>(List.of(center.unpacked()));
     mentions.forEach(mention -> start.add(UnpackedEntity.of(mention)));
-    owner.sample(
-        new SuperEntity(host.id(), List.of(host), start, false, probes::contains),
+    worker.sample(
+        new SuperEntity(center.id(), List.of(center), start, false, probeKeys::contains),
         sampler -> {
-          for (int i = 0; i < visits.size(); i++) {
-            int part = host.parts().size() + i;
-            if (!sampler.follow(part, 0, visits.get(i).keys()[0])) {
-              sampler.reconsider(part);
+          for (int i = 0; i < members.size(); i++) {
+            int part = center.units().size() + i;
+            if (!sampler.tryEdgeMoves(part, 0, members.get(i).keys()[0])) {
+              sampler.enqueue(part);
             }
           }
         });

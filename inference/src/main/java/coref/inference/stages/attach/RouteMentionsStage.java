@@ -25,7 +25,7 @@ import java.util.List;
  * coref.inference.superentities.FormSuperEntitiesStage} does for entities.
  */
 public record RouteMentionsStage(RoundContext context) implements Stage {
-  /** A row of {@link InferenceTables#ARRIVALS}. */
+  /** A row of {@link InferenceTables#PENDING_MENTIONS}. */
   public record PendingMention(long home, byte[] summary) {
     public static PendingMention of(byte[] row) {
       ByteReader in = new ByteReader(row);
@@ -38,15 +38,15 @@ public record RouteMentionsStage(RoundContext context) implements Stage {
 
     /** As an entity of its own, which is how it is scored. */
     public byte[] asEntity(long handle, RoundContext context) {
-      MoveUnit part = MoveUnit.arrival(handle, summary, null);
-      return StoredEntity.row(List.of(part), null, false, context.epoch());
+      MoveUnit unit = MoveUnit.newMention(handle, summary, null);
+      return StoredEntity.row(List.of(unit), null, false, context.epoch());
     }
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     LongSet attached = new LongOpenHashSet();
-    mail.byKey(
+    exchange.forEachKey(
         MessageChannels.EDGES,
         CandidateEdge::read,
         (handle, edges) -> {
@@ -54,22 +54,22 @@ public record RouteMentionsStage(RoundContext context) implements Stage {
           if (best.gain() > 0) {
             edges.remove(best);
             byte[] summary =
-                PendingMention.of(shard.get(InferenceTables.ARRIVALS, handle)).summary();
+                PendingMention.of(shard.get(InferenceTables.PENDING_MENTIONS, handle)).summary();
             new SuperEntityMember(
-                    handle, summary, best.keys(), best.gain(), CandidateEdge.firstKeys(edges))
-                .send(best.host(), mail);
+                    handle, summary, best.keys(), best.gain(), CandidateEdge.reprobeKeys(edges))
+                .send(best.center(), exchange);
             attached.add(handle);
           }
         });
     shard.scan(
-        InferenceTables.ARRIVALS,
+        InferenceTables.PENDING_MENTIONS,
         (handle, row) -> {
           if (!attached.contains(handle)) {
             PendingMention waiting = PendingMention.of(row);
-            new NewMention(handle, waiting.summary()).send(waiting.home(), mail);
+            new NewMention(handle, waiting.summary()).send(waiting.home(), exchange);
           }
           return true;
         });
-    shard.clear(InferenceTables.ARRIVALS);
+    shard.clear(InferenceTables.PENDING_MENTIONS);
   }
 }

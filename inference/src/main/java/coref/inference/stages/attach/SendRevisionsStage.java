@@ -36,28 +36,28 @@ import java.util.List;
  * SubEntityExpander} has marked.
  *
  * @param storedUnder the address of the model under which the entities were stored
- * @param unsealing false to drop the marks, which might be what made an epoch fail
+ * @param expanding false to drop the marks, which might be what made an epoch fail
  */
-public record SendRevisionsStage(RoundContext context, String storedUnder, boolean unsealing)
+public record SendRevisionsStage(RoundContext context, String storedUnder, boolean expanding)
     implements Stage {
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     Model former = context.models().load(storedUnder);
     ShardLookup lookup = new ShardLookup(shard, context.tables());
-    RevisionSender departures = new RevisionSender(lookup, shard, mail, tally);
+    RevisionSender sender = new RevisionSender(lookup, shard, exchange, counters);
     shard.scan(
         InferenceTables.CHANGES,
         (handle, row) -> {
           if (!MentionChange.isNew(row)) {
             Summary stored = former.summarize(MentionChange.fromRow(row).replaced());
-            departures.revise(handle, stored, model.summarize(lookup.evidence(handle)));
+            sender.revise(handle, stored, model.summarize(lookup.effectiveMention(handle)));
           }
           return true;
         });
     LongSortedSet again =
-        unsealing
-            ? SubEntityExpander.affordable(shard, lookup, context.settings())
+        expanding
+            ? SubEntityExpander.markedWithinBudget(shard, lookup, context.settings())
             : new LongRBTreeSet();
     if (!storedUnder.equals(context.modelAddress())) {
       shard.scan(
@@ -74,38 +74,41 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
     }
     for (long handle : again) {
       if (shard.get(InferenceTables.CHANGES, handle) == null) {
-        Mention mention = lookup.evidence(handle);
-        departures.revise(handle, former.summarize(mention), model.summarize(mention));
+        Mention mention = lookup.effectiveMention(handle);
+        sender.revise(handle, former.summarize(mention), model.summarize(mention));
       }
     }
-    new HomeShards(departures.afresh, context, shard.sharding()).sendAll(mail);
+    new HomeShards(sender.restarted, context, shard.sharding()).sendAll(exchange);
   }
 
   /** One shard's revised mentions on their way to be sampled. */
   private static final class RevisionSender {
-    final List<NewMention> afresh = new ArrayList<>();
+    final List<NewMention> restarted = new ArrayList<>();
     private final Long2IntOpenHashMap revised = new Long2IntOpenHashMap();
     private final ShardLookup lookup;
     private final Shard shard;
-    private final Exchange mail;
-    private final Counters tally;
+    private final Exchange exchange;
+    private final Counters counters;
 
-    RevisionSender(ShardLookup lookup, Shard shard, Exchange mail, Counters tally) {
+    RevisionSender(ShardLookup lookup, Shard shard, Exchange exchange, Counters counters) {
       this.lookup = lookup;
       this.shard = shard;
-      this.mail = mail;
-      this.tally = tally;
+      this.exchange = exchange;
+      this.counters = counters;
     }
 
     void revise(long handle, Summary stored, Summary summary) {
       Assignment now = lookup.assignment(handle);
-      SummaryRevision.withdraw(
-          now, handle, stored.tie(MentionConstraints.release(shard, handle, tally)), mail);
+      SummaryRevision.sendRemoval(
+          now,
+          handle,
+          stored.withConstraints(MentionConstraints.release(shard, handle, counters)),
+          exchange);
       long most = Math.max(4, HomeShards.GROUP / shard.sharding().shards());
       if (now.page() == EntityIds.NONE || revised.addTo(now.entity(), 1) < most) {
-        SummaryRevision.place(now.entity(), handle, summary, mail);
+        SummaryRevision.sendAddition(now.entity(), handle, summary, exchange);
       } else {
-        afresh.add(NewMention.held(handle, summary, mail.budget()));
+        restarted.add(NewMention.chargedTo(handle, summary, exchange.budget()));
       }
     }
   }

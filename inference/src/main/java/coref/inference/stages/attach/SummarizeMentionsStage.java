@@ -34,7 +34,7 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
   private record BlockingProbe(long[] keys, int signature) {}
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     ShardLookup lookup = new ShardLookup(shard, context.tables());
     List<NewMention> arrivals = new ArrayList<>();
@@ -43,32 +43,34 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
         InferenceTables.CHANGES,
         (handle, row) -> {
           if (MentionChange.isNew(row)) {
-            Mention mention = lookup.evidence(handle);
+            Mention mention = lookup.effectiveMention(handle);
             Summary summary = model.summarize(mention);
-            NewSourceDetector.count(handle, mention, model, tally);
-            arrivals.add(NewMention.held(handle, summary, mail.budget()));
+            NewSourceDetector.count(handle, mention, model, counters);
+            arrivals.add(NewMention.chargedTo(handle, summary, exchange.budget()));
             if (context.attaching()) {
               queries.add(
-                  new BlockingProbe(MoveUnit.arrival(handle, summary).keys(), summary.signature()));
+                  new BlockingProbe(
+                      MoveUnit.newMention(handle, summary).keys(), summary.signature()));
             }
           }
           return true;
         });
-    HomeShards homes = new HomeShards(arrivals, context, shard.sharding());
+    HomeShards partitioner = new HomeShards(arrivals, context, shard.sharding());
     if (!context.attaching()) {
-      homes.sendAll(mail);
+      partitioner.sendAll(exchange);
       return;
     }
     for (int i = 0; i < arrivals.size(); i++) {
-      NewMention arrival = arrivals.get(i);
+      NewMention newMention = arrivals.get(i);
       shard.put(
-          InferenceTables.ARRIVALS,
-          arrival.handle(),
-          new PendingMention(homes.of(i), arrival.summary()).toRow());
-      if (!homes.isHot(i)) {
+          InferenceTables.PENDING_MENTIONS,
+          newMention.handle(),
+          new PendingMention(partitioner.of(i), newMention.summary()).toRow());
+      if (!partitioner.isHot(i)) {
         BlockingProbe query = queries.get(i);
-        new BlockingKeyUpdates(context, mail, arrival.handle(), arrival.handle(), query.signature())
-            .tell(Operation.LOOKS, query.keys(), 0, SuperEntityWorker.ALL_KEYS);
+        new BlockingKeyUpdates(
+                context, exchange, newMention.handle(), newMention.handle(), query.signature())
+            .sendAll(Operation.LOOKUP, query.keys(), 0, SuperEntityWorker.ALL_KEYS);
       }
     }
   }

@@ -20,38 +20,38 @@ final class ConstraintRebuild {
   /** Counts and indexes the verdicts, and tells the mentions of each that stands. */
   record SendConstraintsStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      shard.clear(DecisionStore.DECIDED);
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.clear(DecisionStore.BY_MENTION);
       shard.clear(DecisionStore.CONTRADICTED);
-      DecisionStoreWriter clerk = new DecisionStoreWriter(shard, tally);
+      DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
       shard.scan(
-          DecisionStore.VERDICTS,
+          DecisionStore.STATES,
           (key, row) -> {
-            DecisionState verdict = DecisionState.fromRow(row);
-            clerk.index(key, verdict);
-            if (verdict.stands()) {
+            DecisionState state = DecisionState.fromRow(row);
+            writer.index(key, state);
+            if (state.isActive()) {
 
-              verdict.decision().mentions().forEach(id -> send(id, verdict, mail));
+              state.decision().mentions().forEach(id -> send(id, state, exchange));
             }
             return true;
           });
-      clerk.finish();
+      writer.finish();
     }
 
     /** Without a tie the mention still gets a row, by which a revision has it judged again. */
-    private static void send(String id, DecisionState verdict, Exchange mail) {
-      long[] ties = verdict.inForce() ? new long[] {verdict.decision().tie(id)} : new long[0];
-      mail.post(DecisionStages.TIES, ShardLookup.keyOf(id)).string(id).longs(ties);
+    private static void send(String id, DecisionState state, Exchange exchange) {
+      long[] ties = state.inForce() ? new long[] {state.decision().constraintEnd(id)} : new long[0];
+      exchange.send(DecisionStages.CONSTRAINTS, ShardLookup.keyOf(id)).string(id).longs(ties);
     }
   }
 
   record StoreConstraintsStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
       Long2ObjectMap<LongArrayList> ties = new Long2ObjectRBTreeMap<>();
-      mail.each(
-          DecisionStages.TIES,
+      exchange.forEach(
+          DecisionStages.CONSTRAINTS,
           (key, in) ->
               ties.computeIfAbsent(lookup.handleOf(in.string()), absent -> new LongArrayList(1))
                   .addAll(LongArrayList.wrap(in.longs())));

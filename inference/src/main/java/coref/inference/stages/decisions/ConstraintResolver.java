@@ -18,14 +18,14 @@ import java.util.Set;
  * oldest first, joins two groups of mentions, unless a "different" lies between them.
  */
 final class ConstraintResolver {
-  private static final int MOST_LISTED = 16;
+  private static final int MAX_LISTED = 16;
 
   private final List<LocatedMention> mentions;
   private final Map<String, Integer> numbers = new HashMap<>();
   private final UnionFind groups;
 
   /** For the root of each group, the "different" decisions on its mentions. */
-  private final List<List<Decision>> fences = new ArrayList<>();
+  private final List<List<Decision>> cannotLinks = new ArrayList<>();
 
   private final Set<Decision> overruled = new HashSet<>();
   private final Map<Decision, List<Decision>> against = new HashMap<>();
@@ -38,8 +38,8 @@ final class ConstraintResolver {
     this.mentions = mentions;
     this.groups = new UnionFind(mentions.size());
     for (LocatedMention mention : mentions) {
-      numbers.put(mention.id(), fences.size());
-      fences.add(new ArrayList<>(0));
+      numbers.put(mention.id(), cannotLinks.size());
+      cannotLinks.add(new ArrayList<>(0));
     }
     List<Decision> same = new ArrayList<>();
     List<Decision> different = new ArrayList<>();
@@ -50,12 +50,15 @@ final class ConstraintResolver {
         overruled.add(decision);
       }
     }
-    different.forEach(fence -> fence.mentions().forEach(id -> fences.get(group(id)).add(fence)));
+    different.forEach(
+        fence -> fence.mentions().forEach(id -> cannotLinks.get(group(id)).add(fence)));
     same.forEach(this::join);
     if (!against.isEmpty()) {
-      MustLinkPaths chains = new MustLinkPaths(same);
+      MustLinkPaths paths = new MustLinkPaths(same);
       for (Decision fence : different) {
-        chains.between(fence.first(), fence.second(), MOST_LISTED).forEach(l -> oppose(fence, l));
+        paths
+            .between(fence.first(), fence.second(), MAX_LISTED)
+            .forEach(l -> addContradiction(fence, l));
       }
     }
   }
@@ -74,27 +77,27 @@ final class ConstraintResolver {
     if (one == other) {
       return;
     }
-    int few = fences.get(one).size() < fences.get(other).size() ? one : other;
+    int few = cannotLinks.get(one).size() < cannotLinks.get(other).size() ? one : other;
     int many = one + other - few;
-    for (Decision fence : fences.get(few)) {
+    for (Decision fence : cannotLinks.get(few)) {
       if (group(fence.first()) == many || group(fence.second()) == many) {
         overruled.add(same);
-        oppose(fence, same);
+        addContradiction(fence, same);
         return;
       }
     }
-    fences.get(many).addAll(fences.set(few, List.of()));
-    groups.join(few, many);
+    cannotLinks.get(many).addAll(cannotLinks.set(few, List.of()));
+    groups.union(few, many);
   }
 
-  private void oppose(Decision different, Decision same) {
+  private void addContradiction(Decision different, Decision same) {
     list(different, same);
     list(same, different);
   }
 
   private void list(Decision decision, Decision opponent) {
     List<Decision> opponents = against.computeIfAbsent(decision, absent -> new ArrayList<>());
-    if (opponents.size() < MOST_LISTED && !opponents.contains(opponent)) {
+    if (opponents.size() < MAX_LISTED && !opponents.contains(opponent)) {
       opponents.add(opponent);
     }
   }
@@ -105,7 +108,7 @@ final class ConstraintResolver {
 
   /** By their places in the list, a mention that stands for all that must be with this one. */
   int groupOf(int mention) {
-    return groups.root(mention);
+    return groups.find(mention);
   }
 
   boolean isInForce(Decision decision) {

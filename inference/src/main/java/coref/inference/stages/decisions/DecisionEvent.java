@@ -5,7 +5,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 
 /** One request to make a decision, or to revoke it, as the log holds it. */
-public record DecisionEvent(Decision decision, boolean revokes, Attribution signature) {
+public record DecisionEvent(Decision decision, boolean revokes, Attribution attribution) {
   /**
    * Who asked, and when.
    *
@@ -27,7 +27,7 @@ public record DecisionEvent(Decision decision, boolean revokes, Attribution sign
 
   public void writeTo(ByteWriter out) {
     decision.writeTo(out);
-    signature.writeTo(out.varint(revokes ? 1 : 0));
+    attribution.writeTo(out.varint(revokes ? 1 : 0));
   }
 
   public static DecisionEvent readFrom(ByteReader in) {

@@ -8,57 +8,57 @@ import java.util.List;
 /** Runs the stages that bring the docket up to date, and names what they tally. */
 public final class DecisionStages {
   /** Rulings that the epoch read. */
-  public static final String RULINGS = "rulings";
+  public static final String DECISION_EVENTS = "rulings";
 
   /** Mentions with decisions that the epoch revised. */
   public static final String RELEASED = "released";
 
   /** Mentions whose decisions are judged again. */
-  public static final String SUMMONED = "summoned";
+  public static final String RECHECKED = "summoned";
 
   /** The change in the number of decisions that stand. */
-  public static final String STANDING = "decisions";
+  public static final String ACTIVE = "decisions";
 
   /** The change in the number of those that are contradicted. */
   public static final String CONTRADICTED = "contradicted";
 
   /** How many an epoch can summon. One ruling concerns two circles, which always fit. */
-  public static final int MOST_SUMMONED = 3 * MustLinkComponents.MOST_ENDS / 2;
+  public static final int MAX_RECHECKED = 3 * MustLinkComponents.MAX_DEGREE_SUM / 2;
 
   // The channels.
-  static final int TO_HEAR = 16;
-  static final int TO_REHEAR = 17;
+  static final int EVENTS_TO_STORE = 16;
+  static final int MENTIONS_TO_RECHECK = 17;
   static final int TO_LOCATE = 18;
   static final int LOCATED = 19;
-  static final int MENTION_ORDERS = 20;
-  static final int ENTITY_ORDERS = 21;
+  static final int MENTION_REQUESTS = 20;
+  static final int ENTITY_REQUESTS = 21;
   static final int QUARANTINED = 25;
   static final int MISSING = 26;
-  static final int TIES = 31;
+  static final int CONSTRAINTS = 31;
 
   private DecisionStages() {}
 
   /** Takes up the epoch's rulings and revisions, once every mention has its entity. */
-  public static Counters hear(Workers workers) {
-    Counters tally = workers.run(new SendDecisionsStage());
-    tally.add(workers.run(new StoreDecisionsStage()));
-    return tally;
+  public static Counters storeDecisions(Workers workers) {
+    Counters counters = workers.run(new SendDecisionsStage());
+    counters.add(workers.run(new StoreDecisionsStage()));
+    return counters;
   }
 
   /**
-   * Judges the mentions that {@link #hear} summoned, and sends the next stage their {@link
-   * RegroupRequest}s.
+   * Judges the mentions that {@link #storeDecisions} summoned, and sends the next stage their
+   * {@link RegroupRequest}s.
    */
-  public static Counters rule(Workers workers, int generation) {
+  public static Counters resolveConstraints(Workers workers, int generation) {
     workers.run(new LocateMentionsStage(generation));
     return workers.run(new ResolveConstraintsStage());
   }
 
   /** Derives the mentions' ties from the verdicts, and counts those that stand. */
   public static Counters rebuild(Workers workers) {
-    Counters tally = workers.run(new ConstraintRebuild.SendConstraintsStage());
+    Counters counters = workers.run(new ConstraintRebuild.SendConstraintsStage());
     workers.run(new ConstraintRebuild.StoreConstraintsStage());
-    return tally;
+    return counters;
   }
 
   /**
@@ -66,13 +66,13 @@ public final class DecisionStages {
    * ticket. A decision on mentions of two slices comes twice, and is entered once.
    */
   public static long restore(List<DecisionState> verdicts, Shard shard) {
-    DecisionStoreWriter clerk = new DecisionStoreWriter(shard, new Counters());
+    DecisionStoreWriter writer = new DecisionStoreWriter(shard, new Counters());
     long highest = 0;
-    for (DecisionState verdict : verdicts) {
-      clerk.enter(clerk.verdictOn(verdict.decision()), verdict, verdict.made().ticket());
-      highest = Math.max(highest, Math.max(verdict.lastMade(), verdict.revoked().ticket()));
+    for (DecisionState state : verdicts) {
+      writer.put(writer.stateOf(state.decision()), state, state.made().ticket());
+      highest = Math.max(highest, Math.max(state.lastMade(), state.revoked().ticket()));
     }
-    clerk.finish();
+    writer.finish();
     return highest;
   }
 

@@ -41,18 +41,18 @@ public record DecisionState(
   }
 
   /** The highest ticket holds, in whatever order the rulings come. */
-  DecisionState after(DecisionEvent ruling) {
-    Attribution signed = ruling.signature();
-    if (signed.ticket() <= (ruling.revokes() ? revoked.ticket() : lastMade)) {
+  DecisionState apply(DecisionEvent event) {
+    Attribution signed = event.attribution();
+    if (signed.ticket() <= (event.revokes() ? revoked.ticket() : lastMade)) {
       return this;
     }
-    return ruling.revokes()
+    return event.revokes()
         ? new DecisionState(decision, made, lastMade, signed, inForce, contradicts)
         : new DecisionState(
-            decision, stands() ? made : signed, signed.ticket(), revoked, inForce, contradicts);
+            decision, isActive() ? made : signed, signed.ticket(), revoked, inForce, contradicts);
   }
 
-  DecisionState judged(boolean inForce, List<Decision> contradicts) {
+  DecisionState withOutcome(boolean inForce, List<Decision> contradicts) {
     return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts);
   }
 
@@ -62,12 +62,12 @@ public record DecisionState(
   }
 
   /** Whether it was made, and not revoked since. */
-  public boolean stands() {
+  public boolean isActive() {
     return lastMade > revoked.ticket();
   }
 
   public Status status() {
-    if (!stands()) {
+    if (!isActive()) {
       return Status.REVOKED;
     }
     return inForce && contradicts.isEmpty() ? Status.HELD : Status.CONTRADICTED;
@@ -85,7 +85,7 @@ public record DecisionState(
 
   public static DecisionState fromRow(byte[] row) {
     ByteReader in = new ByteReader(row);
-    DecisionState verdict =
+    DecisionState state =
         new DecisionState(
             Decision.readFrom(in),
             Attribution.readFrom(in),
@@ -94,8 +94,8 @@ public record DecisionState(
             in.varint() == 1,
             new ArrayList<>(0));
     while (in.hasMore()) {
-      verdict.contradicts.add(Decision.readFrom(in));
+      state.contradicts.add(Decision.readFrom(in));
     }
-    return verdict;
+    return state;
   }
 }

@@ -13,31 +13,31 @@ import coref.model.codec.Hashes;
  */
 public record DecisionStore(RowReader rows) {
   /** The first key of the docket's bucket. Whatever concerns the docket is sent here. */
-  public static final long HOME = 0;
+  public static final long FIRST_KEY = 0;
 
   /** The last key of that bucket. */
-  public static final long END = Sharding.beside(HOME, -1);
+  public static final long LAST_KEY = Sharding.colocatedKey(FIRST_KEY, -1);
 
   /** The {@link DecisionState}s, newest first. */
-  public static final Table VERDICTS = new Table(8, "verdicts", Kind.PACKED);
+  public static final Table STATES = new Table(8, "verdicts", Kind.PACKED);
 
   /** The keys of the contradicted verdicts, with empty rows. */
   public static final Table CONTRADICTED = new Table(9, "contradicted", Kind.PACKED);
 
   /** A hash of a mention's id to the keys of the verdicts on it. Two mentions may share a row. */
-  static final Table DECIDED = new Table(10, "decided", Kind.PACKED);
+  static final Table BY_MENTION = new Table(10, "decided", Kind.PACKED);
 
   static long keyOf(String mention) {
-    return Sharding.beside(HOME, Hashes.of(mention));
+    return Sharding.colocatedKey(FIRST_KEY, Hashes.of(mention));
   }
 
-  public DecisionState verdict(long key) {
-    return DecisionState.fromRow(rows.get(VERDICTS, key));
+  public DecisionState state(long key) {
+    return DecisionState.fromRow(rows.get(STATES, key));
   }
 
   /** The keys of all verdicts on the mention, and perhaps of others, ascending. */
   public long[] keysOn(String mention) {
-    byte[] row = rows.get(DECIDED, keyOf(mention));
+    byte[] row = rows.get(BY_MENTION, keyOf(mention));
     return row == null ? new long[0] : new ByteReader(row).longs();
   }
 }

@@ -12,35 +12,37 @@ import java.util.Map;
 
 /** Writes the {@link DecisionStore}, and tallies how its counts change. */
 final class DecisionStoreWriter {
-  private final DecisionStore docket;
+  private final DecisionStore store;
   private final Shard shard;
-  private final Counters tally;
+  private final Counters counters;
 
-  /** The rows of {@link DecisionStore#DECIDED} in use. That of a much decided mention is long. */
+  /**
+   * The rows of {@link DecisionStore#BY_MENTION} in use. That of a much decided mention is long.
+   */
   private final Map<Long, LongSortedSet> lists = new HashMap<>();
 
-  DecisionStoreWriter(Shard shard, Counters tally) {
-    this.docket = new DecisionStore(shard);
+  DecisionStoreWriter(Shard shard, Counters counters) {
+    this.store = new DecisionStore(shard);
     this.shard = shard;
-    this.tally = tally;
+    this.counters = counters;
   }
 
   /** Before {@link #finish}, it lists no new verdict under its mentions. */
-  DecisionStore docket() {
-    return docket;
+  DecisionStore store() {
+    return store;
   }
 
-  DecisionState verdictOn(Decision decision) {
+  DecisionState stateOf(Decision decision) {
     long key = find(decision);
-    return key < 0 ? DecisionState.none(decision) : docket.verdict(key);
+    return key < 0 ? DecisionState.none(decision) : store.state(key);
   }
 
   /** Writes a verdict, which is placed by the ticket if it is new. */
-  void enter(DecisionState before, DecisionState after, long ticket) {
+  void put(DecisionState before, DecisionState after, long ticket) {
     long key = find(after.decision());
     if (key < 0) {
-      key = DecisionStore.END - ticket;
-      while (shard.get(DecisionStore.VERDICTS, key) != null) {
+      key = DecisionStore.LAST_KEY - ticket;
+      while (shard.get(DecisionStore.STATES, key) != null) {
         key--; // Only if tickets were given out again, as after a restore from a backup.
       }
       list(key, after.decision());
@@ -49,9 +51,9 @@ final class DecisionStoreWriter {
   }
 
   /** Lists and counts a verdict that is stored already. */
-  void index(long key, DecisionState verdict) {
-    list(key, verdict.decision());
-    count(key, DecisionState.none(verdict.decision()), verdict);
+  void index(long key, DecisionState state) {
+    list(key, state.decision());
+    count(key, DecisionState.none(state.decision()), state);
   }
 
   private void list(long key, Decision decision) {
@@ -59,16 +61,16 @@ final class DecisionStoreWriter {
   }
 
   void replace(long key, DecisionState before, DecisionState after) {
-    shard.put(DecisionStore.VERDICTS, key, after.toRow());
+    shard.put(DecisionStore.STATES, key, after.toRow());
     count(key, before, after);
   }
 
   private void count(long key, DecisionState before, DecisionState after) {
-    tally.add(DecisionStages.STANDING, Boolean.compare(after.stands(), before.stands()));
+    counters.add(DecisionStages.ACTIVE, Boolean.compare(after.isActive(), before.isActive()));
     int contradicted =
         Boolean.compare(
             after.status() == Status.CONTRADICTED, before.status() == Status.CONTRADICTED);
-    tally.add(DecisionStages.CONTRADICTED, contradicted);
+    counters.add(DecisionStages.CONTRADICTED, contradicted);
     if (contradicted > 0) {
       shard.put(DecisionStore.CONTRADICTED, key, new byte[0]);
     } else if (contradicted < 0) {
@@ -80,7 +82,9 @@ final class DecisionStoreWriter {
     lists.forEach(
         (row, keys) ->
             shard.put(
-                DecisionStore.DECIDED, row, new ByteWriter().longs(keys.toLongArray()).toBytes()));
+                DecisionStore.BY_MENTION,
+                row,
+                new ByteWriter().longs(keys.toLongArray()).toBytes()));
   }
 
   /** The key of the decision's verdict, or -1. */
@@ -90,7 +94,7 @@ final class DecisionStoreWriter {
     for (long key : first.size() < second.size() ? first : second) {
       if (first.contains(key)
           && second.contains(key)
-          && docket.verdict(key).decision().equals(decision)) {
+          && store.state(key).decision().equals(decision)) {
         return key;
       }
     }
@@ -99,6 +103,6 @@ final class DecisionStoreWriter {
 
   private LongSortedSet listOf(String mention) {
     return lists.computeIfAbsent(
-        DecisionStore.keyOf(mention), row -> new LongRBTreeSet(docket.keysOn(mention)));
+        DecisionStore.keyOf(mention), row -> new LongRBTreeSet(store.keysOn(mention)));
   }
 }

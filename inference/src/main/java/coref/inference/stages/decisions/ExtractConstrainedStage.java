@@ -20,7 +20,8 @@ import coref.model.codec.ByteReader;
  */
 public record ExtractConstrainedStage(RoundContext context) implements Stage {
   /** A mention that is taken out of its entity, and put into a group. */
-  record ExtractedMention(long entity, int group, SummaryRevision out, SummaryRevision in) {
+  record ExtractedMention(
+      long entity, int group, SummaryRevision oldSummary, SummaryRevision newSummary) {
     static ExtractedMention read(ByteReader in) {
       long handle = in.fixed64();
       Assignment from = Assignment.fromRow(in.bytes());
@@ -33,25 +34,29 @@ public record ExtractConstrainedStage(RoundContext context) implements Stage {
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, context.tables());
     RegroupRequest.receive(
-        mail,
+        exchange,
         order -> {
           Summary summary = context.model().summarize(lookup.mention(order.handle()));
-          long[] old = MentionConstraints.replace(shard, order.handle(), order.ties());
-          mail.post(MessageChannels.LIFTED, order.host())
+          long[] old = MentionConstraints.replace(shard, order.handle(), order.constraints());
+          exchange
+              .send(MessageChannels.EXTRACTED_MENTIONS, order.center())
               .fixed64(order.handle())
               .bytes(lookup.assignment(order.handle()).toRow())
               .varint(order.group())
-              .bytes(MoveUnit.pack(summary.tie(old)))
-              .bytes(MoveUnit.pack(summary.tie(order.ties())));
+              .bytes(MoveUnit.pack(summary.withConstraints(old)))
+              .bytes(MoveUnit.pack(summary.withConstraints(order.constraints())));
         });
     RegroupRequest.EntityRequest.receive(
-        mail,
+        exchange,
         escort -> {
           byte[] row = shard.get(context.tables().entities(), escort.entity());
-          mail.post(MessageChannels.ESCORTS, escort.host()).fixed64(escort.entity()).bytes(row);
+          exchange
+              .send(MessageChannels.EXTRACTED_ENTITIES, escort.center())
+              .fixed64(escort.entity())
+              .bytes(row);
         });
   }
 }

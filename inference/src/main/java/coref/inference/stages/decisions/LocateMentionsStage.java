@@ -14,9 +14,9 @@ import java.util.List;
 /** Tells the docket what each summoned mention is, and where. */
 record LocateMentionsStage(int generation) implements Stage {
   record LocatedMention(String id, long handle, boolean person, long entity) {
-    static List<LocatedMention> receive(Exchange mail) {
+    static List<LocatedMention> receive(Exchange exchange) {
       List<LocatedMention> all = new ArrayList<>();
-      mail.each(
+      exchange.forEach(
           DecisionStages.LOCATED,
           (docket, in) ->
               all.add(
@@ -26,24 +26,26 @@ record LocateMentionsStage(int generation) implements Stage {
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
-    mail.each(DecisionStages.TO_LOCATE, (key, in) -> locate(in.string(), lookup, shard, mail));
+    exchange.forEach(
+        DecisionStages.TO_LOCATE, (key, in) -> locate(in.string(), lookup, shard, exchange));
   }
 
-  private static void locate(String id, ShardLookup lookup, Shard shard, Exchange mail) {
+  private static void locate(String id, ShardLookup lookup, Shard shard, Exchange exchange) {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
     if (lookup.isQuarantined(handle)) {
       // It stays alone. The row of ties has its decisions judged again when it is released.
       MentionConstraints.replace(shard, handle, new long[0]);
-      mail.post(DecisionStages.QUARANTINED, DecisionStore.HOME).string(id);
+      exchange.send(DecisionStages.QUARANTINED, DecisionStore.FIRST_KEY).string(id);
     } else if (assignment == null) {
       // A gateway lets no unknown mention through, but a salvage may have given this one up since.
-      mail.post(DecisionStages.MISSING, DecisionStore.HOME).string(id);
+      exchange.send(DecisionStages.MISSING, DecisionStore.FIRST_KEY).string(id);
     } else {
       boolean person = lookup.mention(handle).type() == Mention.Type.PERSON;
-      mail.post(DecisionStages.LOCATED, DecisionStore.HOME)
+      exchange
+          .send(DecisionStages.LOCATED, DecisionStore.FIRST_KEY)
           .string(id)
           .fixed64(handle)
           .varint(person ? 1 : 0)

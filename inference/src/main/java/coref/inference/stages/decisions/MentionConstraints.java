@@ -13,33 +13,33 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 /** The ties in each mention's summary, kept at the mention's shard. */
 public final class MentionConstraints {
   /** Handle to ties, for each mention that was ever decided on. */
-  private static final Table TIES = new Table(11, "ties", Kind.PACKED);
+  private static final Table CONSTRAINTS = new Table(11, "ties", Kind.PACKED);
 
   /** Handle to its ties in the snapshot before, for each mention that this epoch tied anew. */
-  static final Table RETIED = new Table(12, "retied", Kind.SCRATCH);
+  static final Table PREVIOUS_CONSTRAINTS = new Table(12, "retied", Kind.SCRATCH);
 
   private static final long[] NONE = {};
 
   private MentionConstraints() {}
 
-  public static long[] now(RowReader rows, long handle) {
-    byte[] row = rows.get(TIES, handle);
+  public static long[] current(RowReader rows, long handle) {
+    byte[] row = rows.get(CONSTRAINTS, handle);
     return row == null ? NONE : new ByteReader(row).longs();
   }
 
   /** The ties that the mention had when this epoch began, or null if it has left them alone. */
-  public static long[] before(RowReader rows, long handle) {
-    byte[] row = rows.get(RETIED, handle);
+  public static long[] previous(RowReader rows, long handle) {
+    byte[] row = rows.get(PREVIOUS_CONSTRAINTS, handle);
     return row == null ? null : new ByteReader(row).longs();
   }
 
   /** Returns the ties that these replace. */
   public static long[] replace(Shard shard, long handle, long[] ties) {
-    long[] old = now(shard, handle);
-    if (shard.get(RETIED, handle) == null) {
-      shard.put(RETIED, handle, new ByteWriter().longs(old).toBytes());
+    long[] old = current(shard, handle);
+    if (shard.get(PREVIOUS_CONSTRAINTS, handle) == null) {
+      shard.put(PREVIOUS_CONSTRAINTS, handle, new ByteWriter().longs(old).toBytes());
     }
-    shard.put(TIES, handle, new ByteWriter().longs(ties).toBytes());
+    shard.put(CONSTRAINTS, handle, new ByteWriter().longs(ties).toBytes());
     return old;
   }
 
@@ -47,20 +47,20 @@ public final class MentionConstraints {
    * Takes a revised mention's ties off until its decisions are judged again, and returns them. It
    * starts alone, and a tie that waits to be mended could pay for a move that breaks another.
    */
-  public static long[] release(Shard shard, long handle, Counters tally) {
-    if (shard.get(TIES, handle) == null) {
+  public static long[] release(Shard shard, long handle, Counters counters) {
+    if (shard.get(CONSTRAINTS, handle) == null) {
       return NONE;
     }
-    tally.add(DecisionStages.RELEASED, 1);
+    counters.add(DecisionStages.RELEASED, 1);
     replace(shard, handle, NONE);
-    return before(shard, handle);
+    return previous(shard, handle);
   }
 
   /** Replaces the ties of all of the shard's mentions, in a rebuild. */
   static void replaceAll(Shard shard, Long2ObjectMap<LongArrayList> ties) {
-    shard.clear(TIES);
+    shard.clear(CONSTRAINTS);
     ties.forEach(
         (handle, ends) ->
-            shard.put(TIES, handle, new ByteWriter().longs(ends.toLongArray()).toBytes()));
+            shard.put(CONSTRAINTS, handle, new ByteWriter().longs(ends.toLongArray()).toBytes()));
   }
 }

@@ -14,40 +14,40 @@ import java.util.Set;
  */
 final class MustLinkComponents {
   /** How many standing decisions a circle's mentions may have, counted at each of their ends. */
-  static final int MOST_ENDS = 20_000;
+  static final int MAX_DEGREE_SUM = 20_000;
 
-  private final DecisionStore docket;
-  private final Map<String, Component> circles = new LinkedHashMap<>();
+  private final DecisionStore store;
+  private final Map<String, Component> components = new LinkedHashMap<>();
 
   private static final class Component {
-    int ends;
+    int degreeSum;
     Component joined;
   }
 
-  MustLinkComponents(DecisionStore docket) {
-    this.docket = docket;
+  MustLinkComponents(DecisionStore store) {
+    this.store = store;
   }
 
   /** Every mention of the circles that were looked at. */
   Set<String> mentions() {
-    return circles.keySet();
+    return components.keySet();
   }
 
   void add(String mention) {
-    if (circles.containsKey(mention)) {
+    if (components.containsKey(mention)) {
       return;
     }
-    Component circle = new Component();
-    circles.put(mention, circle);
+    Component component = new Component();
+    components.put(mention, component);
     Queue<String> reached = new ArrayDeque<>(List.of(mention));
     for (String member; (member = reached.poll()) != null; ) {
-      for (long key : docket.keysOn(member)) {
-        DecisionState verdict = docket.verdict(key);
-        Decision decision = verdict.decision();
-        if (verdict.stands() && decision.mentions().contains(member)) {
-          circle.ends++;
+      for (long key : store.keysOn(member)) {
+        DecisionState state = store.state(key);
+        Decision decision = state.decision();
+        if (state.isActive() && decision.mentions().contains(member)) {
+          component.degreeSum++;
           if (decision.kind() == Decision.Kind.SAME
-              && circles.putIfAbsent(decision.other(member), circle) == null) {
+              && components.putIfAbsent(decision.other(member), component) == null) {
             reached.add(decision.other(member));
           }
         }
@@ -56,28 +56,29 @@ final class MustLinkComponents {
   }
 
   /** Counts in a new decision on mentions that were added, unless a circle has no room for it. */
-  boolean admit(Decision decision) {
-    Component one = circleOf(decision.first());
-    Component other = circleOf(decision.second());
+  boolean tryAdd(Decision decision) {
+    Component one = componentOf(decision.first());
+    Component other = componentOf(decision.second());
     boolean joins = decision.kind() == Decision.Kind.SAME && one != other;
-    if ((joins ? one.ends + other.ends : Math.max(one.ends, other.ends)) + 2 > MOST_ENDS) {
+    if ((joins ? one.degreeSum + other.degreeSum : Math.max(one.degreeSum, other.degreeSum)) + 2
+        > MAX_DEGREE_SUM) {
       return false;
     }
-    one.ends++;
-    other.ends++;
+    one.degreeSum++;
+    other.degreeSum++;
     if (joins) {
-      Component larger = one.ends > other.ends ? one : other;
+      Component larger = one.degreeSum > other.degreeSum ? one : other;
       (larger == one ? other : one).joined = larger;
-      larger.ends = one.ends + other.ends;
+      larger.degreeSum = one.degreeSum + other.degreeSum;
     }
     return true;
   }
 
-  private Component circleOf(String mention) {
-    Component circle = circles.get(mention);
-    while (circle.joined != null) {
-      circle = circle.joined;
+  private Component componentOf(String mention) {
+    Component component = components.get(mention);
+    while (component.joined != null) {
+      component = component.joined;
     }
-    return circle;
+    return component;
   }
 }

@@ -15,12 +15,15 @@ final class OrphanDecisionCleanup {
 
   record AskForMentionsStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
-          DecisionStore.VERDICTS,
+          DecisionStore.STATES,
           (key, row) -> {
             for (String id : DecisionState.fromRow(row).decision().mentions()) {
-              mail.post(DecisionStages.TO_LOCATE, ShardLookup.keyOf(id)).string(id).fixed64(key);
+              exchange
+                  .send(DecisionStages.TO_LOCATE, ShardLookup.keyOf(id))
+                  .string(id)
+                  .fixed64(key);
             }
             return true;
           });
@@ -29,16 +32,16 @@ final class OrphanDecisionCleanup {
 
   record ReportMissingStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
-      mail.each(
+      exchange.forEach(
           DecisionStages.TO_LOCATE,
           (key, in) -> {
             boolean missing =
                 shard.get(InferenceTables.MENTIONS, lookup.handleOf(in.string())) == null;
             long verdict = in.fixed64();
             if (missing) {
-              mail.post(DecisionStages.LOCATED, DecisionStore.HOME).fixed64(verdict);
+              exchange.send(DecisionStages.LOCATED, DecisionStore.FIRST_KEY).fixed64(verdict);
             }
           });
     }
@@ -46,20 +49,20 @@ final class OrphanDecisionCleanup {
 
   record DeleteOrphansStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
-      mail.each(
+      exchange.forEach(
           DecisionStages.LOCATED,
           (home, in) -> {
             long key = in.fixed64();
-            byte[] row = shard.get(DecisionStore.VERDICTS, key);
-            if (row != null && DecisionState.fromRow(row).stands()) {
+            byte[] row = shard.get(DecisionStore.STATES, key);
+            if (row != null && DecisionState.fromRow(row).isActive()) {
               Decision decision = DecisionState.fromRow(row).decision();
               lost.add("decision", decision.kind().label(), decision.first(), decision.second());
             }
-            shard.delete(DecisionStore.VERDICTS, key);
+            shard.delete(DecisionStore.STATES, key);
           });
-      lost.addTo(tally);
+      lost.addTo(counters);
     }
   }
 }

@@ -46,37 +46,37 @@ import java.util.function.Predicate;
  * entities.
  */
 public record RegroupConstrainedStage(RoundContext context) implements Stage {
-  private static final int MOST_SOURCES = 8;
+  private static final int MAX_SOURCES = 8;
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
-    WorkCounter effort = new WorkCounter();
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+    WorkCounter work = new WorkCounter();
     Long2ObjectMap<byte[]> rows = new Long2ObjectOpenHashMap<>();
-    mail.each(
-        MessageChannels.ESCORTS,
+    exchange.forEach(
+        MessageChannels.EXTRACTED_ENTITIES,
         (host, in) -> {
           long id = in.fixed64();
           byte[] row = in.bytes();
-          mail.budget().reserve(row.length);
+          exchange.budget().reserve(row.length);
           rows.put(id, row);
         });
-    mail.byKey(
-        MessageChannels.LIFTED,
+    exchange.forEachKey(
+        MessageChannels.EXTRACTED_MENTIONS,
         ExtractedMention::read,
-        (host, lifted) -> regroup(host, lifted, rows, owner, mail, effort));
-    owner.report(tally);
-    CounterNames.add(effort, tally);
+        (host, lifted) -> regroup(host, lifted, rows, worker, exchange, work));
+    worker.report(counters);
+    CounterNames.add(work, counters);
   }
 
   private void regroup(
       long host,
       List<ExtractedMention> lifted,
       Long2ObjectMap<byte[]> rows,
-      SuperEntityWorker owner,
-      Exchange mail,
-      WorkCounter effort) {
-    Model model = owner.model();
+      SuperEntityWorker worker,
+      Exchange exchange,
+      WorkCounter work) {
+    Model model = worker.model();
     Map<Long, AffectedEntity> affected = new TreeMap<>();
     Map<Integer, List<MoveUnit>> groups = new TreeMap<>();
     for (ExtractedMention mention : lifted) {
@@ -87,10 +87,11 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
         from = new AffectedEntity(entity, row.length, new ArrayList<>());
         affected.put(mention.entity(), from);
       }
-      from.withdrawals.add(mention.out());
+      from.withdrawals.add(mention.oldSummary());
       groups
           .computeIfAbsent(mention.group(), absent -> new ArrayList<>())
-          .addAll(SummaryRevision.placed(from.entity, List.of(mention.in()), model, mail));
+          .addAll(
+              SummaryRevision.added(from.entity, List.of(mention.newSummary()), model, exchange));
     }
     List<UnpackedEntity> loose = new ArrayList<>();
     groups.values().forEach(group -> loose.add(UnpackedEntity.of(group, model)));
@@ -99,46 +100,46 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     Deque<AffectedEntity> unsampled = removeTooLarge(affected);
     while (!unsampled.isEmpty()) {
       AffectedEntity large = unsampled.removeFirst();
-      UnpackedEntity whole = ownSum(large.remaining(owner, mail));
+      UnpackedEntity unpacked = ownSum(large.remaining(worker, exchange));
       // Before the sampling, which might attach them to a group that belongs elsewhere.
-      absorb(whole, loose, part -> part.entity() == large.entity.id());
+      absorb(unpacked, loose, unit -> unit.entity() == large.entity.id());
       if (unsampled.isEmpty()) {
-        largest = whole;
+        largest = unpacked;
         before.add(large.entity);
       } else {
-        owner.keep(
+        worker.storeUnchanged(
             new SuperEntity(
-                host, List.of(large.entity), List.of(whole), true, SuperEntityWorker.ALL_KEYS));
+                host, List.of(large.entity), List.of(unpacked), true, SuperEntityWorker.ALL_KEYS));
       }
     }
     List<List<MoveUnit>> intact =
-        new ArrayList<>(loose.stream().map(UnpackedEntity::parts).toList());
+        new ArrayList<>(loose.stream().map(UnpackedEntity::units).toList());
     List<List<MoveUnit>> inPieces = new ArrayList<>(intact);
     for (AffectedEntity one : affected.values()) {
       before.add(one.entity);
-      List<MoveUnit> remaining = one.remaining(owner, mail);
+      List<MoveUnit> remaining = one.remaining(worker, exchange);
       intact.add(remaining);
-      remaining.forEach(part -> inPieces.add(List.of(part)));
+      remaining.forEach(unit -> inPieces.add(List.of(unit)));
     }
     intact.removeIf(List::isEmpty);
     List<UnpackedEntity> after = new ArrayList<>();
     if (!intact.isEmpty()) {
-      OwnedEntities one = search(intact, false, host, effort);
-      OwnedEntities other = search(inPieces, true, host, effort);
+      OwnedEntities one = search(intact, false, host, work);
+      OwnedEntities other = search(inPieces, true, host, work);
       after.addAll((other.score() > one.score() ? other : one).entities());
     }
     if (largest != null) {
-      absorb(largest, after, part -> true);
+      absorb(largest, after, unit -> true);
       after.add(largest);
     }
-    owner.keep(new SuperEntity(host, before, after, true, SuperEntityWorker.ALL_KEYS));
+    worker.storeUnchanged(new SuperEntity(host, before, after, true, SuperEntityWorker.ALL_KEYS));
   }
 
   /** An entity that holds mentions which the decisions name. */
   private record AffectedEntity(StoredEntity entity, int bytes, List<SummaryRevision> withdrawals) {
-    List<MoveUnit> remaining(SuperEntityWorker owner, Exchange mail) {
-      owner.discount(entity);
-      return SummaryRevision.remaining(entity, withdrawals, owner.model(), mail);
+    List<MoveUnit> remaining(SuperEntityWorker worker, Exchange exchange) {
+      worker.subtractScore(entity);
+      return SummaryRevision.remaining(entity, withdrawals, worker.model(), exchange);
     }
   }
 
@@ -173,7 +174,7 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     Summary sum = entity.summary();
     List<UnpackedEntity> bestFirst =
         candidates.stream()
-            .filter(candidate -> candidate.parts().stream().allMatch(mayJoin))
+            .filter(candidate -> candidate.units().stream().allMatch(mayJoin))
             .map(candidate -> Map.entry(-sum.gain(candidate.summary()), candidate))
             .sorted(Map.Entry.comparingByKey())
             .map(Map.Entry::getValue)
@@ -181,43 +182,43 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     for (UnpackedEntity candidate : bestFirst) {
       if (sum.gain(candidate.summary()) > 0) {
         sum.add(candidate.summary());
-        entity.parts().addAll(candidate.parts());
+        entity.units().addAll(candidate.units());
         candidates.remove(candidate);
       }
     }
   }
 
   private OwnedEntities search(
-      List<List<MoveUnit>> start, boolean anneal, long host, WorkCounter effort) {
+      List<List<MoveUnit>> start, boolean anneal, long host, WorkCounter work) {
     Model model = context.model();
     OwnedEntities entities =
         new OwnedEntities(
             model, start.stream().map(parts -> UnpackedEntity.of(parts, model)).toList());
     Sampler sampler =
-        new Sampler(entities, context.settings().tactics(), context.seed(host), effort);
+        new Sampler(entities, context.settings().samplerSettings(), context.seed(host), work);
     if (anneal) {
       sampler.anneal();
     } else {
-      sampler.reconsiderAll();
+      sampler.enqueueAll();
     }
-    sampler.settle();
-    tryTheWayBack(start, entities, sampler);
-    sampler.settle();
+    sampler.finishGreedily();
+    tryOriginalEntities(start, entities, sampler);
+    sampler.finishGreedily();
     return entities;
   }
 
   /** A sealed entity keeps few of its keys, so the sampler may never propose to go back to it. */
-  private static void tryTheWayBack(
+  private static void tryOriginalEntities(
       List<List<MoveUnit>> start, OwnedEntities entities, Sampler sampler) {
     Long2IntMap lastPart = new Long2IntOpenHashMap();
-    for (int part = 0; part < entities.parts(); part++) {
-      lastPart.put(entities.part(part).entity(), part);
+    for (int part = 0; part < entities.units(); part++) {
+      lastPart.put(entities.unit(part).entity(), part);
     }
     int first = 0;
     for (List<MoveUnit> parts : start) {
       for (long source :
-          parts.stream().mapToLong(MoveUnit::entity).distinct().limit(MOST_SOURCES).toArray()) {
-        sampler.follow(first, lastPart.get(source), 0);
+          parts.stream().mapToLong(MoveUnit::entity).distinct().limit(MAX_SOURCES).toArray()) {
+        sampler.tryEdgeMoves(first, lastPart.get(source), 0);
       }
       first += parts.size();
     }

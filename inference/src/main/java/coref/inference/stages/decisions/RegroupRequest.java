@@ -6,29 +6,33 @@ import java.util.function.Consumer;
 /**
  * Tells a mention to leave its entity, with these ties, and to start anew in a group.
  *
- * @param host the entity at whose home the group is sampled, with all that its mentions came from
+ * @param center the entity at whose home the group is sampled, with all that its mentions came from
  */
-public record RegroupRequest(long handle, long[] ties, int group, long host) {
+public record RegroupRequest(long handle, long[] constraints, int group, long center) {
   /** Tells an entity that some of its mentions have an order, and that it goes with them. */
-  public record EntityRequest(long entity, long host) {
-    void send(Exchange mail) {
-      mail.post(DecisionStages.ENTITY_ORDERS, entity).fixed64(host);
+  public record EntityRequest(long entity, long center) {
+    void send(Exchange exchange) {
+      exchange.send(DecisionStages.ENTITY_REQUESTS, entity).fixed64(center);
     }
 
-    public static void receive(Exchange mail, Consumer<EntityRequest> reader) {
-      mail.each(
-          DecisionStages.ENTITY_ORDERS,
+    public static void receive(Exchange exchange, Consumer<EntityRequest> reader) {
+      exchange.forEach(
+          DecisionStages.ENTITY_REQUESTS,
           (entity, in) -> reader.accept(new EntityRequest(entity, in.fixed64())));
     }
   }
 
-  void send(Exchange mail) {
-    mail.post(DecisionStages.MENTION_ORDERS, handle).longs(ties).varint(group).fixed64(host);
+  void send(Exchange exchange) {
+    exchange
+        .send(DecisionStages.MENTION_REQUESTS, handle)
+        .longs(constraints)
+        .varint(group)
+        .fixed64(center);
   }
 
-  public static void receive(Exchange mail, Consumer<RegroupRequest> reader) {
-    mail.each(
-        DecisionStages.MENTION_ORDERS,
+  public static void receive(Exchange exchange, Consumer<RegroupRequest> reader) {
+    exchange.forEach(
+        DecisionStages.MENTION_REQUESTS,
         (handle, in) ->
             reader.accept(new RegroupRequest(handle, in.longs(), in.count(), in.fixed64())));
   }

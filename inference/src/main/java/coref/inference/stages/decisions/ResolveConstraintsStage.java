@@ -28,54 +28,53 @@ record ResolveConstraintsStage() implements Stage {
   private record ActiveDecision(long key, long ticket, Decision decision) {}
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    List<LocatedMention> mentions = LocatedMention.receive(mail);
-    DecisionStoreWriter clerk = new DecisionStoreWriter(shard, tally);
-    mail.each(DecisionStages.MISSING, (docket, in) -> revokeAllOn(in.string(), clerk));
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    List<LocatedMention> mentions = LocatedMention.receive(exchange);
+    DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
+    exchange.forEach(DecisionStages.MISSING, (docket, in) -> revokeAllOn(in.string(), writer));
     List<String> ids = new ArrayList<>(mentions.stream().map(LocatedMention::id).toList());
-    mail.each(DecisionStages.QUARANTINED, (docket, in) -> ids.add(in.string()));
-    List<ActiveDecision> standing = standingOn(ids, clerk.docket());
-    ConstraintResolver judgement =
+    exchange.forEach(DecisionStages.QUARANTINED, (docket, in) -> ids.add(in.string()));
+    List<ActiveDecision> standing = activeOn(ids, writer.store());
+    ConstraintResolver resolver =
         new ConstraintResolver(mentions, standing.stream().map(ActiveDecision::decision).toList());
     Map<String, LongArrayList> ties = new LinkedHashMap<>();
     mentions.forEach(mention -> ties.put(mention.id(), new LongArrayList(1)));
     for (ActiveDecision one : standing) {
       Decision decision = one.decision;
-      DecisionState before = clerk.docket().verdict(one.key);
+      DecisionState before = writer.store().state(one.key);
       DecisionState after =
-          before.judged(judgement.isInForce(decision), judgement.against(decision));
+          before.withOutcome(resolver.isInForce(decision), resolver.against(decision));
       if (!after.equals(before)) {
-        clerk.replace(one.key, before, after);
+        writer.replace(one.key, before, after);
       }
       for (String mention : decision.mentions()) {
         if (after.inForce() && ties.containsKey(mention)) {
-          ties.get(mention).add(decision.tie(mention));
+          ties.get(mention).add(decision.constraintEnd(mention));
         }
       }
     }
-    sendOrders(mentions, judgement, ties, mail);
+    sendRequests(mentions, resolver, ties, exchange);
   }
 
   /** No export would verify while a decision stands on a mention that it does not have. */
-  private static void revokeAllOn(String missing, DecisionStoreWriter clerk) {
-    for (ActiveDecision one : standingOn(List.of(missing), clerk.docket())) {
-      DecisionState before = clerk.docket().verdict(one.key);
-      Attribution signature =
+  private static void revokeAllOn(String missing, DecisionStoreWriter writer) {
+    for (ActiveDecision one : activeOn(List.of(missing), writer.store())) {
+      DecisionState before = writer.store().state(one.key);
+      Attribution attribution =
           new Attribution(before.lastMade(), before.made().time(), "coref", LOST);
-      DecisionState after = before.after(new DecisionEvent(one.decision, true, signature));
-      clerk.replace(one.key, before, after.judged(false, List.of()));
+      DecisionState after = before.apply(new DecisionEvent(one.decision, true, attribution));
+      writer.replace(one.key, before, after.withOutcome(false, List.of()));
     }
   }
 
   /** The oldest first. */
-  private static List<ActiveDecision> standingOn(List<String> mentions, DecisionStore docket) {
+  private static List<ActiveDecision> activeOn(List<String> mentions, DecisionStore store) {
     Map<Long, ActiveDecision> found = new LinkedHashMap<>();
     for (String mention : mentions) {
-      for (long key : docket.keysOn(mention)) {
-        DecisionState verdict = docket.verdict(key);
-        if (verdict.stands() && verdict.decision().mentions().contains(mention)) {
-          found.putIfAbsent(
-              key, new ActiveDecision(key, verdict.made().ticket(), verdict.decision()));
+      for (long key : store.keysOn(mention)) {
+        DecisionState state = store.state(key);
+        if (state.isActive() && state.decision().mentions().contains(mention)) {
+          found.putIfAbsent(key, new ActiveDecision(key, state.made().ticket(), state.decision()));
         }
       }
     }
@@ -85,25 +84,25 @@ record ResolveConstraintsStage() implements Stage {
   }
 
   /** An entity has one owner, so groups that draw on the same entity have the same host. */
-  private static void sendOrders(
+  private static void sendRequests(
       List<LocatedMention> mentions,
-      ConstraintResolver judgement,
+      ConstraintResolver resolver,
       Map<String, LongArrayList> ties,
-      Exchange mail) {
+      Exchange exchange) {
     UnionFind hosts = new UnionFind(mentions.size());
     Long2IntMap entities = new Long2IntLinkedOpenHashMap();
     for (int i = 0; i < mentions.size(); i++) {
       entities.putIfAbsent(mentions.get(i).entity(), i);
-      hosts.join(i, entities.get(mentions.get(i).entity()));
-      hosts.join(i, judgement.groupOf(i));
+      hosts.union(i, entities.get(mentions.get(i).entity()));
+      hosts.union(i, resolver.groupOf(i));
     }
     for (int i = 0; i < mentions.size(); i++) {
       LocatedMention mention = mentions.get(i);
-      long host = mentions.get(hosts.root(i)).entity();
+      long host = mentions.get(hosts.find(i)).entity();
       long[] ends = ties.get(mention.id()).toLongArray();
-      new RegroupRequest(mention.handle(), ends, judgement.groupOf(i), host).send(mail);
+      new RegroupRequest(mention.handle(), ends, resolver.groupOf(i), host).send(exchange);
       if (entities.get(mention.entity()) == i) {
-        new RegroupRequest.EntityRequest(mention.entity(), host).send(mail);
+        new RegroupRequest.EntityRequest(mention.entity(), host).send(exchange);
       }
     }
   }

@@ -14,27 +14,30 @@ public record SendDecisionsStage() implements Stage {
   private static final Table WAITING = new Table(13, "rulings", Table.Kind.SCRATCH);
 
   /** Keeps a ruling at the shard that read it, until the search is over. */
-  public static void keep(DecisionEvent ruling, Shard shard, Counters tally) {
+  public static void keep(DecisionEvent event, Shard shard, Counters counters) {
     ByteWriter row = new ByteWriter();
-    ruling.writeTo(row);
-    long key = shard.sharding().firstKey(shard.index()) + tally.get(DecisionStages.RULINGS);
+    event.writeTo(row);
+    long key =
+        shard.sharding().firstKey(shard.index()) + counters.get(DecisionStages.DECISION_EVENTS);
     shard.put(WAITING, key, row.toBytes());
-    tally.add(DecisionStages.RULINGS, 1);
+    counters.add(DecisionStages.DECISION_EVENTS, 1);
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     shard.scan(
         WAITING,
         (key, row) -> {
-          mail.post(DecisionStages.TO_HEAR, DecisionStore.HOME).raw(row, 0, row.length);
+          exchange
+              .send(DecisionStages.EVENTS_TO_STORE, DecisionStore.FIRST_KEY)
+              .raw(row, 0, row.length);
           return true;
         });
     shard.scan(
-        MentionConstraints.RETIED,
+        MentionConstraints.PREVIOUS_CONSTRAINTS,
         (handle, row) -> {
           String id = ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle));
-          mail.post(DecisionStages.TO_REHEAR, DecisionStore.HOME).string(id);
+          exchange.send(DecisionStages.MENTIONS_TO_RECHECK, DecisionStore.FIRST_KEY).string(id);
           return true;
         });
   }

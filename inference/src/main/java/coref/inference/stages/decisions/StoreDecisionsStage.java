@@ -15,53 +15,56 @@ import java.util.List;
  * again: the {@link MustLinkComponents} of those that something happened to.
  */
 record StoreDecisionsStage() implements Stage {
-  private static final String NO_ROOM =
+  private static final String COMPONENT_TOO_LARGE =
       "The mentions that \"same\" joins to these already have about "
-          + MustLinkComponents.MOST_ENDS / 2
+          + MustLinkComponents.MAX_DEGREE_SUM / 2
           + " decisions. Revoke some, or give the mentions one identifier instead.";
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    DecisionStoreWriter clerk = new DecisionStoreWriter(shard, tally);
-    MustLinkComponents circles = new MustLinkComponents(clerk.docket());
-    mail.each(DecisionStages.TO_REHEAR, (docket, in) -> addIfRoom(in.string(), circles));
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
+    MustLinkComponents components = new MustLinkComponents(writer.store());
+    exchange.forEach(
+        DecisionStages.MENTIONS_TO_RECHECK, (docket, in) -> addIfFits(in.string(), components));
     List<DecisionEvent> rulings = new ArrayList<>();
-    mail.each(DecisionStages.TO_HEAR, (docket, in) -> rulings.add(DecisionEvent.readFrom(in)));
-    rulings.sort(Comparator.comparingLong(ruling -> ruling.signature().ticket()));
-    for (int i = 0; i < rulings.size() && !isFull(circles); i++) {
-      hear(rulings.get(i), clerk, circles);
+    exchange.forEach(
+        DecisionStages.EVENTS_TO_STORE, (docket, in) -> rulings.add(DecisionEvent.readFrom(in)));
+    rulings.sort(Comparator.comparingLong(event -> event.attribution().ticket()));
+    for (int i = 0; i < rulings.size() && !isFull(components); i++) {
+      store(rulings.get(i), writer, components);
     }
-    clerk.finish();
-    circles
+    writer.finish();
+    components
         .mentions()
-        .forEach(id -> mail.post(DecisionStages.TO_LOCATE, ShardLookup.keyOf(id)).string(id));
-    tally.add(DecisionStages.SUMMONED, circles.mentions().size());
+        .forEach(id -> exchange.send(DecisionStages.TO_LOCATE, ShardLookup.keyOf(id)).string(id));
+    counters.add(DecisionStages.RECHECKED, components.mentions().size());
   }
 
-  private static void addIfRoom(String mention, MustLinkComponents circles) {
-    if (!isFull(circles)) {
-      circles.add(mention);
+  private static void addIfFits(String mention, MustLinkComponents components) {
+    if (!isFull(components)) {
+      components.add(mention);
     }
   }
 
   /** Then the stage is void, and the cut is taken in shares. */
-  private static boolean isFull(MustLinkComponents circles) {
-    return circles.mentions().size() > DecisionStages.MOST_SUMMONED;
+  private static boolean isFull(MustLinkComponents components) {
+    return components.mentions().size() > DecisionStages.MAX_RECHECKED;
   }
 
-  private static void hear(
-      DecisionEvent ruling, DecisionStoreWriter clerk, MustLinkComponents circles) {
-    DecisionState before = clerk.verdictOn(ruling.decision());
-    DecisionState after = before.after(ruling);
-    if (after.stands() != before.stands()) {
-      ruling.decision().mentions().forEach(circles::add);
-      if (after.stands() && !circles.admit(ruling.decision())) {
-        Attribution made = ruling.signature();
-        Attribution refusal = new Attribution(made.ticket(), made.time(), "coref", NO_ROOM);
-        after = after.after(new DecisionEvent(ruling.decision(), true, refusal));
+  private static void store(
+      DecisionEvent event, DecisionStoreWriter writer, MustLinkComponents components) {
+    DecisionState before = writer.stateOf(event.decision());
+    DecisionState after = before.apply(event);
+    if (after.isActive() != before.isActive()) {
+      event.decision().mentions().forEach(components::add);
+      if (after.isActive() && !components.tryAdd(event.decision())) {
+        Attribution made = event.attribution();
+        Attribution refusal =
+            new Attribution(made.ticket(), made.time(), "coref", COMPONENT_TOO_LARGE);
+        after = after.apply(new DecisionEvent(event.decision(), true, refusal));
       }
-      after = after.judged(after.stands(), List.of());
+      after = after.withOutcome(after.isActive(), List.of());
     }
-    clerk.enter(before, after, ruling.signature().ticket());
+    writer.put(before, after, event.attribution().ticket());
   }
 }

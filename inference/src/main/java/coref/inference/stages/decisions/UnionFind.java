@@ -11,7 +11,7 @@ final class UnionFind {
   }
 
   /** The member that stands for the set. */
-  int root(int member) {
+  int find(int member) {
     while (parents[member] != member) {
       parents[member] = parents[parents[member]];
       member = parents[member];
@@ -20,7 +20,7 @@ final class UnionFind {
   }
 
   /** The second one's root stands for both. */
-  void join(int member, int other) {
-    parents[root(member)] = root(other);
+  void union(int member, int other) {
+    parents[find(member)] = find(other);
   }
 }

@@ -26,7 +26,7 @@ public final class CollectTrainingSampleStage implements Stage {
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     TrainingSampleBySource sample =
         new TrainingSampleBySource(
             SourceClassifier.read(new ByteReader(sources)), shard.sharding().shards());
@@ -40,7 +40,7 @@ public final class CollectTrainingSampleStage implements Stage {
           }
           return true;
         });
-    tally.add(BYTES, bytes[0]);
-    tally.note(sample.toBytes());
+    counters.add(BYTES, bytes[0]);
+    counters.addPayload(sample.toBytes());
   }
 }

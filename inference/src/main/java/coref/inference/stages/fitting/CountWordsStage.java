@@ -21,14 +21,14 @@ record CountWordsStage() implements Stage {
   /** Runs both stages. */
   static WordCounts runOn(Workers workers) {
     WordCounts all = new WordCounts();
-    workers.run(new CountWordsStage()).notes().forEach(all::merge);
-    workers.run(new SumWordCountsStage()).notes().forEach(all::merge);
+    workers.run(new CountWordsStage()).payloads().forEach(all::merge);
+    workers.run(new SumWordCountsStage()).payloads().forEach(all::merge);
     return all;
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    send(ofStored(shard), mail, tally);
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    send(ofStored(shard), exchange, counters);
   }
 
   static WordCounter ofStored(Shard shard) {
@@ -45,25 +45,26 @@ record CountWordsStage() implements Stage {
   }
 
   /** Leaves one note, for {@link WordCounts#merge}. */
-  static void send(WordCounter counter, Exchange mail, Counters tally) {
+  static void send(WordCounter counter, Exchange exchange, Counters counters) {
     counter
         .counts()
         .forEach(
             (word, count) ->
-                mail.post(MessageChannels.WORDS, Sharding.key(word))
+                exchange
+                    .send(MessageChannels.WORDS, Sharding.key(word))
                     .varint(word >>> 63)
                     .varint(count));
     counter.counts().clear();
-    tally.note(counter.commonest(1));
+    counters.addPayload(counter.commonest(1));
   }
 
   record SumWordCountsStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       WordCounter counter = new WordCounter();
-      mail.each(
+      exchange.forEach(
           MessageChannels.WORDS, (key, in) -> counter.add(key | in.varint() << 63, in.varint()));
-      tally.note(counter.commonest(shard.sharding().shards()));
+      counters.addPayload(counter.commonest(shard.sharding().shards()));
     }
   }
 }

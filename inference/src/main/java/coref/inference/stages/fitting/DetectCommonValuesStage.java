@@ -46,13 +46,13 @@ import java.util.stream.Stream;
  */
 public record DetectCommonValuesStage(long before, long mentions, double growth) implements Stage {
   /** Value to its {@link History}. No score depends on it, so it may be lost or cleared. */
-  private static final Table SAMPLES = new Table(14, "bearers", Table.Kind.PACKED);
+  private static final Table SKETCHES = new Table(14, "bearers", Table.Kind.PACKED);
 
   /** One mention in so many is looked at. A value is found at about 64 mentions. */
-  private static final int ONE_IN = 4;
+  private static final int SAMPLING_INTERVAL = 4;
 
   /** A name is reported if it has this many times more mentions than it should have bearers. */
-  private static final int SURPRISE = 64;
+  private static final int MIN_EXCESS_FACTOR = 64;
 
   /** A share of the arriving mentions. The names that a fit underrates are mostly far rarer. */
   private static final double BACKGROUND_RATE = 1e-5;
@@ -61,11 +61,11 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
   private static final int MAX_REPORTED = 20_000;
 
   /** What one shard has read of a value. */
-  private record PartialSketch(long expected, ValueSketch sample) {
+  private record PartialSketch(long expected, ValueSketch sketch) {
     static PartialSketch read(ByteReader in) {
-      PartialSketch uses = new PartialSketch(in.varint(), new ValueSketch());
-      uses.sample.addAll(in.bytes());
-      return uses;
+      PartialSketch partial = new PartialSketch(in.varint(), new ValueSketch());
+      partial.sketch.addAll(in.bytes());
+      return partial;
     }
   }
 
@@ -116,20 +116,21 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
 
     /** The key is that of the mention's id. */
     public void offer(long key, Mention mention) {
-      long hash = Hashes.of(key, ONE_IN);
-      if (hash % ONE_IN == 0) {
-        for (ValueOccurrence use : usesOf(mention)) {
+      long hash = Hashes.of(key, SAMPLING_INTERVAL);
+      if (hash % SAMPLING_INTERVAL == 0) {
+        for (ValueOccurrence use : occurrencesOf(mention)) {
           byValue
               .computeIfAbsent(
-                  use.value(), absent -> new PartialSketch(use.expected(), new ValueSketch()))
-              .sample
-              .add(hash, use.bearer());
+                  use.value(),
+                  absent -> new PartialSketch(use.expectedEntities(), new ValueSketch()))
+              .sketch
+              .add(hash, use.entityHint());
         }
       }
     }
 
     /** A body that the model cannot read must still be stored. It fails when it is summarized. */
-    private List<ValueOccurrence> usesOf(Mention mention) {
+    private List<ValueOccurrence> occurrencesOf(Mention mention) {
       try {
         return ValueOccurrence.of(mention, model);
       } catch (RuntimeException unreadable) {
@@ -137,12 +138,13 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
       }
     }
 
-    public void send(Exchange mail) {
+    public void send(Exchange exchange) {
       byValue.forEach(
-          (value, uses) ->
-              mail.post(MessageChannels.USES, value)
-                  .varint(uses.expected)
-                  .bytes(uses.sample.toBytes()));
+          (value, partial) ->
+              exchange
+                  .send(MessageChannels.VALUE_SKETCHES, value)
+                  .varint(partial.expected)
+                  .bytes(partial.sketch.toBytes()));
     }
   }
 
@@ -153,20 +155,20 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     List<long[]> common = new ArrayList<>();
-    mail.byKey(
-        MessageChannels.USES,
+    exchange.forEachKey(
+        MessageChannels.VALUE_SKETCHES,
         PartialSketch::read,
         (value, sent) -> {
-          byte[] stored = shard.get(SAMPLES, value);
+          byte[] stored = shard.get(SKETCHES, value);
           History past = History.fromRow(stored);
           ValueSketch sample = past.sample;
           long lowest = Math.min(past.lowest.orElse(0), surplus(sample, before));
-          sent.forEach(uses -> sample.addAll(uses.sample.toBytes()));
+          sent.forEach(partial -> sample.addAll(partial.sketch.toBytes()));
           long expected = sent.stream().mapToLong(PartialSketch::expected).max().orElseThrow();
-          double uses = sample.mentions() * ONE_IN;
-          boolean underrated = sample.isShared() && uses >= SURPRISE * expected * growth;
+          double uses = sample.estimatedMentions() * SAMPLING_INTERVAL;
+          boolean underrated = sample.isShared() && uses >= MIN_EXCESS_FACTOR * expected * growth;
           if (underrated && surplus(sample, mentions) - lowest >= uses / 2) {
             common.add(new long[] {value, (long) Math.ceil(uses / growth)});
           }
@@ -174,22 +176,22 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
               new History(sample, underrated ? OptionalLong.of(lowest) : OptionalLong.empty())
                   .toRow();
           if (!Arrays.equals(row, stored)) {
-            shard.put(SAMPLES, value, row);
+            shard.put(SKETCHES, value, row);
           }
         });
-    report(common, shard, tally);
+    report(common, shard, counters);
   }
 
-  private static void report(List<long[]> common, Shard shard, Counters tally) {
+  private static void report(List<long[]> common, Shard shard, Counters counters) {
     common.stream()
         .sorted(Comparator.comparingLong(found -> -found[1]))
         .limit(1 + MAX_REPORTED / shard.sharding().shards())
-        .forEach(found -> tally.note(new ByteWriter().longs(found).toBytes()));
+        .forEach(found -> counters.addPayload(new ByteWriter().longs(found).toBytes()));
   }
 
   /** A value's mentions, less those that the background rate gives in a corpus of this size. */
   private static long surplus(ValueSketch sample, long corpus) {
-    return Math.round(sample.mentions() * ONE_IN - BACKGROUND_RATE * corpus);
+    return Math.round(sample.estimatedMentions() * SAMPLING_INTERVAL - BACKGROUND_RATE * corpus);
   }
 
   /**
@@ -202,8 +204,8 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
     Map<Long, Long> bearers = new HashMap<>();
     uses.byValue.forEach(
         (value, found) -> {
-          if (found.sample.isShared()) {
-            bearers.put(value, (long) (found.sample.mentions() * ONE_IN));
+          if (found.sketch.isShared()) {
+            bearers.put(value, (long) (found.sketch.estimatedMentions() * SAMPLING_INTERVAL));
           }
         });
     return CommonValues.NONE.with(bearers);
@@ -213,27 +215,30 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
   public static CommonValues underrated(Workers workers) {
     record ListUnderratedValuesStage() implements Stage {
       @Override
-      public void run(Shard shard, Exchange mail, Counters tally) {
+      public void run(Shard shard, Exchange exchange, Counters counters) {
         List<long[]> common = new ArrayList<>();
         shard.scan(
-            SAMPLES,
+            SKETCHES,
             (value, row) -> {
               History history = History.fromRow(row);
               if (history.lowest.isPresent()) {
-                common.add(new long[] {value, (long) (history.sample.mentions() * ONE_IN)});
+                common.add(
+                    new long[] {
+                      value, (long) (history.sample.estimatedMentions() * SAMPLING_INTERVAL)
+                    });
               }
               return true;
             });
-        report(common, shard, tally);
+        report(common, shard, counters);
       }
     }
     return CommonValues.NONE.with(reported(workers.run(new ListUnderratedValuesStage())));
   }
 
   /** The values that the stage reported, each with a high estimate of its bearers. */
-  public static Map<Long, Long> reported(Counters tally) {
+  public static Map<Long, Long> reported(Counters counters) {
     Map<Long, Long> bearers = new HashMap<>();
-    for (byte[] note : tally.notes()) {
+    for (byte[] note : counters.payloads()) {
       long[] found = new ByteReader(note).longs();
       bearers.put(found[0], found[1]);
     }

@@ -23,17 +23,17 @@ public final class ModelFitter {
 
   /** A first sample shows the sources. Only if there are several is each of them sampled anew. */
   private static TrainingSampleBySource surveyStored(Workers workers, Counters counts) {
-    List<TrainingSample> pooled = survey(workers, SourceClassifier.ONE, counts).samples();
+    List<TrainingSample> pooled = collectSample(workers, SourceClassifier.ONE, counts).samples();
     SourceClassifier sources = pooled.get(0).sources();
     return sources.count() == 1
         ? new TrainingSampleBySource(sources, pooled)
-        : survey(workers, sources, new Counters());
+        : collectSample(workers, sources, new Counters());
   }
 
   /** Of the stored mentions. */
-  public static TrainingSampleBySource survey(Workers workers, Counters counts) {
+  public static TrainingSampleBySource collectSample(Workers workers, Counters counts) {
     TrainingSampleBySource sample = surveyStored(workers, counts);
-    List<TrainingSample> thin = sample.samples().stream().filter(TrainingSample::isThin).toList();
+    List<TrainingSample> thin = sample.samples().stream().filter(TrainingSample::isSparse).toList();
     if (!thin.isEmpty()) {
       WordCounts words = CountWordsStage.runOn(workers);
       thin.forEach(own -> own.setWords(words));
@@ -42,19 +42,19 @@ public final class ModelFitter {
   }
 
   /** Of the stored mentions and these, which are taken to be of the same kinds of source. */
-  public static TrainingSampleBySource survey(Workers workers, MentionInput unread) {
+  public static TrainingSampleBySource collectSample(Workers workers, MentionInput unread) {
     TrainingSampleBySource sample = surveyStored(workers, new Counters());
     WordCounts words = SurveyUnread.addTo(sample, unread, workers);
-    sample.samples().stream().filter(TrainingSample::isThin).forEach(own -> own.setWords(words));
+    sample.samples().stream().filter(TrainingSample::isSparse).forEach(own -> own.setWords(words));
     return sample;
   }
 
-  private static TrainingSampleBySource survey(
+  private static TrainingSampleBySource collectSample(
       Workers workers, SourceClassifier sources, Counters counts) {
     TrainingSampleBySource sample = new TrainingSampleBySource(sources, 1);
-    Counters tally = workers.run(new CollectTrainingSampleStage(sources));
-    tally.notes().forEach(sample::merge);
-    tally.sums().forEach(counts::add);
+    Counters counters = workers.run(new CollectTrainingSampleStage(sources));
+    counters.payloads().forEach(sample::merge);
+    counters.sums().forEach(counts::add);
     return sample;
   }
 
@@ -62,7 +62,7 @@ public final class ModelFitter {
     return Model.fit(sample, ModelFitter::partition)
         .with(
             DetectCommonValuesStage.sharedIn(
-                sample.samples().stream().flatMap(own -> own.drawn().stream())));
+                sample.samples().stream().flatMap(own -> own.uniformMentions().stream())));
   }
 
   public static Model fit(TrainingSample sample) {
@@ -72,16 +72,16 @@ public final class ModelFitter {
   /** One worker owns every mention. */
   public static int[] partition(Model model, List<Summary> mentions) {
     List<MoveUnit> parts = new ArrayList<>(mentions.size());
-    mentions.forEach(mention -> parts.add(MoveUnit.arrival(parts.size(), mention)));
-    OwnedEntities entities = new OwnedEntities(model, Sampler.lineUp(parts));
+    mentions.forEach(mention -> parts.add(MoveUnit.newMention(parts.size(), mention)));
+    OwnedEntities entities = new OwnedEntities(model, Sampler.initializationOrder(parts));
     Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, 0, new WorkCounter());
-    sampler.place();
-    sampler.settle();
+    sampler.initialize();
+    sampler.finishGreedily();
     int[] entityOf = new int[mentions.size()];
     int entity = 0;
     for (int[] members : entities.partition()) {
       for (int member : members) {
-        entityOf[(int) entities.part(member).handle()] = entity;
+        entityOf[(int) entities.unit(member).handle()] = entity;
       }
       entity++;
     }

@@ -28,7 +28,7 @@ public final class NewSourceDetector {
   private static final double USUALLY_UNSEEN = 0.1;
 
   /** One new mention in so many is classified. */
-  private static final int ONE_IN = 8;
+  private static final int SAMPLING_INTERVAL = 8;
 
   /** A smaller source would not be found in the sample, and is no reason to rescore the rest. */
   private static final double MIN_SHARE = 1e-3;
@@ -38,22 +38,22 @@ public final class NewSourceDetector {
   private NewSourceDetector() {}
 
   /** Tallies a new mention. */
-  public static void count(long handle, Mention mention, Model model, Counters tally) {
-    if (Hashes.of(handle, ONE_IN) % ONE_IN == 0) {
+  public static void count(long handle, Mention mention, Model model, Counters counters) {
+    if (Hashes.of(handle, SAMPLING_INTERVAL) % SAMPLING_INTERVAL == 0) {
       int kind = model.kindOf(mention);
       if (kind != Model.MAIN_SOURCE) {
-        tally.add(ARRIVED + kind, ONE_IN);
+        counters.add(ARRIVED + kind, SAMPLING_INTERVAL);
       }
       if (!model.sources().hasSeen(mention)) {
-        tally.add(ARRIVED + UNSEEN, ONE_IN);
+        counters.add(ARRIVED + UNSEEN, SAMPLING_INTERVAL);
       }
     }
   }
 
   /** Adds an epoch's tally, of so many new mentions, to what has arrived since the fit. */
-  public static ModelRef add(ModelRef fitted, Counters tally, long added, ModelStore models) {
+  public static ModelRef add(ModelRef fitted, Counters counters, long added, ModelStore models) {
     Map<Integer, Long> all = new TreeMap<>(fitted.arrived());
-    tally
+    counters
         .sums()
         .forEach(
             (name, count) -> {
@@ -75,7 +75,7 @@ public final class NewSourceDetector {
   }
 
   /** Whether that is so, or may be, or a lesser source has at least doubled since the fit. */
-  public static boolean callsForFit(ModelRef fitted, ModelStore models, long mentions) {
+  public static boolean needsRefit(ModelRef fitted, ModelStore models, long mentions) {
     return fitted.arrived().entrySet().stream()
         .filter(kind -> isNotable(kind.getValue(), mentions))
         .anyMatch(

@@ -24,14 +24,14 @@ public record RefitTrial(Model model, double regret) {
    * And as much again for each doubling of the corpus since the old model's fit. A larger sample
    * differs by under half of that, at little cost in accuracy (journal/loading-a-base.md).
    */
-  private static final double BEARABLE = 0.03;
+  private static final double MAX_REGRET = 0.03;
 
   public static RefitTrial of(Model old, TrainingSampleBySource sample) {
     Model model = ModelFitter.fit(sample).with(old.commonValues());
     return new RefitTrial(
         model,
         sample.samples().stream()
-            .flatMap(own -> Arrays.stream(Mention.Type.values()).map(own::clans))
+            .flatMap(own -> Arrays.stream(Mention.Type.values()).map(own::surnameBlocks))
             .mapToDouble(mentions -> regret(old, model, mentions))
             .max()
             .orElseThrow());
@@ -40,7 +40,7 @@ public record RefitTrial(Model model, double regret) {
   /** The corpus is so many times as large as when the old model was fitted or last tried. */
   public boolean isWorthRescoring(double growth) {
     double doublings = StrictMath.log(Math.max(1, growth)) / StrictMath.log(2);
-    return regret > BEARABLE * (1 + doublings);
+    return regret > MAX_REGRET * (1 + doublings);
   }
 
   private static double regret(Model old, Model model, List<Mention> mentions) {

@@ -41,7 +41,7 @@ record SurveyUnread(MentionInput unread, byte[] sources, long[] clanLimits) impl
     WordCounts words = new WordCounts();
     for (Stage stage : List.of(read, collect)) {
       // Each shard leaves its sample, and then its words.
-      List<byte[]> notes = workers.run(stage).notes();
+      List<byte[]> notes = workers.run(stage).payloads();
       for (int i = 0; i < notes.size(); i += 2) {
         sample.merge(notes.get(i));
         words.merge(notes.get(i + 1));
@@ -51,7 +51,7 @@ record SurveyUnread(MentionInput unread, byte[] sources, long[] clanLimits) impl
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     TrainingSampleBySource sample = emptySample(sources, shard);
     WordCounter words = CountWordsStage.ofStored(shard);
     ByteWriter body = new ByteWriter();
@@ -61,11 +61,11 @@ record SurveyUnread(MentionInput unread, byte[] sources, long[] clanLimits) impl
         mention -> {
           if (!take(mention, sample, words)) {
             mention.writeTo(body.clear());
-            mail.post(MessageChannels.MENTIONS, ShardLookup.keyOf(mention.id())).bytes(body);
+            exchange.send(MessageChannels.MENTIONS, ShardLookup.keyOf(mention.id())).bytes(body);
           }
         });
-    tally.note(sample.toBytes());
-    CountWordsStage.send(words, mail, tally);
+    counters.addPayload(sample.toBytes());
+    CountWordsStage.send(words, exchange, counters);
   }
 
   /** Returns false if the mention is left to another shard's sample. */
@@ -91,10 +91,10 @@ record SurveyUnread(MentionInput unread, byte[] sources, long[] clanLimits) impl
 
   private record SurveyClans(byte[] sources) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       TrainingSampleBySource sample = emptySample(sources, shard);
-      mail.each(MessageChannels.MENTIONS, (key, in) -> sample.offer(in.bytes()));
-      tally.note(sample.toBytes());
+      exchange.forEach(MessageChannels.MENTIONS, (key, in) -> sample.offer(in.bytes()));
+      counters.addPayload(sample.toBytes());
     }
   }
 }

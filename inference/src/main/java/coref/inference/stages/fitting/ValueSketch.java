@@ -20,8 +20,8 @@ final class ValueSketch {
   private static final int MIN_DISTINCT = 12;
 
   private static final int RANK_BITS = 32;
-  private static final int BEARER_BITS = 16;
-  private static final int ENTRY_BYTES = (RANK_BITS + BEARER_BITS) / Byte.SIZE;
+  private static final int ENTITY_HINT_BITS = 16;
+  private static final int ENTRY_BYTES = (RANK_BITS + ENTITY_HINT_BITS) / Byte.SIZE;
 
   /** Those of a full sample. */
   static final int MAX_BYTES = SIZE * ENTRY_BYTES;
@@ -31,7 +31,9 @@ final class ValueSketch {
 
   /** Both are hashes. */
   void add(long mention, long bearer) {
-    add(mention >>> (Long.SIZE - RANK_BITS) << BEARER_BITS | bearer >>> (Long.SIZE - BEARER_BITS));
+    add(
+        mention >>> (Long.SIZE - RANK_BITS) << ENTITY_HINT_BITS
+            | bearer >>> (Long.SIZE - ENTITY_HINT_BITS));
   }
 
   private void add(long entry) {
@@ -56,16 +58,20 @@ final class ValueSketch {
   }
 
   /** About how many mentions were added. */
-  double mentions() {
+  double estimatedMentions() {
     return entries.size() < SIZE
         ? entries.size()
-        : (SIZE - 1.0) * (1L << RANK_BITS) / ((entries.getLong(SIZE - 1) >>> BEARER_BITS) + 1);
+        : (SIZE - 1.0) * (1L << RANK_BITS) / ((entries.getLong(SIZE - 1) >>> ENTITY_HINT_BITS) + 1);
   }
 
   /** Whether there are many mentions, and no few bearers account for them. */
   boolean isShared() {
     return entries.size() == SIZE
-        && entries.longStream().map(entry -> entry & ((1 << BEARER_BITS) - 1)).distinct().count()
+        && entries
+                .longStream()
+                .map(entry -> entry & ((1 << ENTITY_HINT_BITS) - 1))
+                .distinct()
+                .count()
             >= MIN_DISTINCT;
   }
 }

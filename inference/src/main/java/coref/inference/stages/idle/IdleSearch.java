@@ -27,7 +27,7 @@ public final class IdleSearch {
 
   /**
    * Searches one slice of a settled resolution, which stays settled. As after {@link
-   * coref.inference.EpochResolver#advance}, a last stage may be left deferred.
+   * coref.inference.EpochResolver#runEpoch}, a last stage may be left deferred.
    *
    * @param pass each number draws other random choices
    */
@@ -44,14 +44,15 @@ public final class IdleSearch {
             0,
             settings
                 .withSeed(Hashes.of(settings.seed(), pass))
-                .withTactics(settings.tactics().whenIdle()),
+                .withSamplerSettings(settings.samplerSettings().forIdleSearch()),
             models,
             previous.model().address(),
             previous.generation(),
-            RoundContext.BlockingMode.LISTING);
+            RoundContext.BlockingMode.INDEXING);
     Stage scan =
         new ScanBlockingKeysStage(context, slice).then(new ResampleEntitiesStage(context, slice));
-    List<Counters> rounds = Rounds.once(workers, context, scan, new ScoreBlocksStage(context));
+    List<Counters> rounds =
+        Rounds.runOneRound(workers, context, scan, new ScoreBlocksStage(context));
     Counters totals = new Counters();
     rounds.forEach(totals::add);
     return new Result(

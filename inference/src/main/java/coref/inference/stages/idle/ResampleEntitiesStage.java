@@ -19,7 +19,7 @@ record ResampleEntitiesStage(RoundContext context, Slice slice) implements Stage
   private static final int MAX_MENTIONS = 4096;
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     long first = shard.sharding().firstKey(shard.index());
     long span = shard.sharding().lastKey(shard.index()) - first;
     LongArrayList ids = new LongArrayList();
@@ -28,15 +28,15 @@ record ResampleEntitiesStage(RoundContext context, Slice slice) implements Stage
         first + slice.first(span),
         first + slice.last(span),
         (id, row) -> ids.add(id));
-    SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
+    SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
     for (long id : ids) {
       IdleSearch.checkInterrupted();
-      StoredEntity entity = owner.load(id);
+      StoredEntity entity = worker.load(id);
       if (entity.size() > 1 && entity.size() <= MAX_MENTIONS) {
-        owner.sample(
-            SuperEntity.of(id, List.of(entity), SuperEntityWorker.NO_KEYS), Sampler::reconsiderAll);
+        worker.sample(
+            SuperEntity.of(id, List.of(entity), SuperEntityWorker.NO_KEYS), Sampler::enqueueAll);
       }
     }
-    owner.report(tally);
+    worker.report(counters);
   }
 }

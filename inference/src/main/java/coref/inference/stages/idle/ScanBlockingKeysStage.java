@@ -31,29 +31,29 @@ import java.util.List;
  */
 record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage {
   /** The bits of a short key that do not decide its shard, so that all shards share each slice. */
-  private static final long SLICED = (1L << 23) - 1;
+  private static final long SLICE_MASK = (1L << 23) - 1;
 
   /** A larger sealed part sends no summary, which it would repeat for each of hundreds of keys. */
   private static final int MAX_SUMMARIZED = 32;
 
   /** The holders of one key may take this fraction of the receiving task's memory. */
-  private static final int KEYS_IN_A_TASK = 32;
+  private static final int KEYS_PER_TASK = 32;
 
   /** For a holder in a list, besides its summary. */
-  private static final int HOLDER_BYTES = 48;
+  private static final int MEMBER_BYTES = 48;
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     List<BlockMember> holders = new ArrayList<>();
     shard.scan(
         context.tables().entities(),
         (id, row) -> {
           IdleSearch.checkInterrupted();
-          collect(context.entity(id, row, model), holders, mail);
+          collect(context.entity(id, row, model), holders, exchange);
           return true;
         });
-    long hot = 1 + context.settings().taskBytes() / KEYS_IN_A_TASK / shard.sharding().shards();
+    long hot = 1 + context.settings().taskBytes() / KEYS_PER_TASK / shard.sharding().shards();
     long[] addresses = holders.stream().mapToLong(BlockMember::key).toArray();
     Long2LongMap bytes = bytesByAddress(holders, addresses);
     for (int i = 0; i < addresses.length; i++) {
@@ -66,41 +66,41 @@ record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage
       long pieces = Long.highestOneBit(1 + 2 * (bytes.get(addresses[i]) / hot));
       long piece = context.seed(holders.get(i).entity()) & (pieces - 1);
       long address = piece == 0 ? addresses[i] : Hashes.of(addresses[i], piece);
-      holders.get(i).send(Sharding.key(address), mail);
+      holders.get(i).send(Sharding.key(address), exchange);
     }
   }
 
   private static Long2LongMap bytesByAddress(List<BlockMember> holders, long[] addresses) {
     Long2LongOpenHashMap bytes = new Long2LongOpenHashMap(addresses.length);
     for (int i = 0; i < addresses.length; i++) {
-      bytes.addTo(addresses[i], HOLDER_BYTES + holders.get(i).summary().length);
+      bytes.addTo(addresses[i], MEMBER_BYTES + holders.get(i).summary().length);
     }
     return bytes;
   }
 
-  private void collect(StoredEntity entity, List<BlockMember> holders, Exchange mail) {
-    List<MoveUnit> parts = entity.parts();
+  private void collect(StoredEntity entity, List<BlockMember> holders, Exchange exchange) {
+    List<MoveUnit> parts = entity.units();
     LongSet taken = new LongOpenHashSet(4);
     int first = Math.floorMod(context.seed(entity.id()), parts.size());
     for (int i = 0; i < parts.size(); i++) {
-      MoveUnit part = parts.get((first + i) % parts.size());
+      MoveUnit unit = parts.get((first + i) % parts.size());
       byte[] summary = null;
-      for (long key : keysOf(part)) {
+      for (long key : keysOf(unit)) {
         if (isInSlice(key) && taken.add(key)) {
           if (summary == null) {
-            summary = part.size() > MAX_SUMMARIZED ? new byte[0] : MoveUnit.pack(part.summary());
-            mail.budget().reserve(summary.length);
+            summary = unit.size() > MAX_SUMMARIZED ? new byte[0] : MoveUnit.pack(unit.summary());
+            exchange.budget().reserve(summary.length);
           }
-          mail.budget().reserve(HOLDER_BYTES);
+          exchange.budget().reserve(MEMBER_BYTES);
           holders.add(new BlockMember(key, entity.id(), entity.size(), summary));
         }
       }
     }
   }
 
-  private static long[] keysOf(MoveUnit part) {
-    long[] listed = part.keys();
-    long[] coarse = part.size() > MAX_SUMMARIZED ? new long[0] : part.summary().coarseKeys();
+  private static long[] keysOf(MoveUnit unit) {
+    long[] listed = unit.keys();
+    long[] coarse = unit.size() > MAX_SUMMARIZED ? new long[0] : unit.summary().coarseKeys();
     long[] keys = Arrays.copyOf(listed, listed.length + coarse.length);
     for (int i = 0; i < coarse.length; i++) {
       keys[listed.length + i] = Sharding.shortKey(coarse[i]);
@@ -109,14 +109,14 @@ record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage
   }
 
   private boolean isInSlice(long key) {
-    long place = key >>> Sharding.SHORT_KEY_ZEROS & SLICED;
-    return slice.first(SLICED) <= place && place <= slice.last(SLICED);
+    long place = key >>> Sharding.SHORT_KEY_ZEROS & SLICE_MASK;
+    return slice.first(SLICE_MASK) <= place && place <= slice.last(SLICE_MASK);
   }
 
-  private long byMinHash(BlockMember holder, Model model) {
-    long seed = context.seed(holder.key());
+  private long byMinHash(BlockMember member, Model model) {
+    long seed = context.seed(member.key());
     long least = Long.MAX_VALUE;
-    for (int value : model.read(new ByteReader(holder.summary())).valueHashes()) {
+    for (int value : model.read(new ByteReader(member.summary())).valueHashes()) {
       least = Math.min(least, Hashes.of(seed, value));
     }
     return Hashes.of(seed, least);

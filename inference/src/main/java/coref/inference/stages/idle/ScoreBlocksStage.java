@@ -25,7 +25,7 @@ import java.util.List;
  */
 record ScoreBlocksStage(RoundContext context) implements Stage {
   /** The rest of two entities may make up for what their two parts lose. */
-  private static final long SLACK = 6L * FixedPoint.NAT;
+  private static final long LOSS_TOLERANCE = 6L * FixedPoint.NAT;
 
   /** For one holder of one key. */
   private static final int MAX_CANDIDATES = 2;
@@ -41,8 +41,13 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
    * @param summary of a part that holds the key; no bytes if that is large
    */
   record BlockMember(long key, long entity, long size, byte[] summary) {
-    void send(long address, Exchange mail) {
-      mail.post(MessageChannels.HOLDERS, address).key(key).key(entity).varint(size).bytes(summary);
+    void send(long address, Exchange exchange) {
+      exchange
+          .send(MessageChannels.BLOCK_MEMBERS, address)
+          .key(key)
+          .key(entity)
+          .varint(size)
+          .bytes(summary);
     }
 
     static BlockMember read(ByteReader in) {
@@ -57,53 +62,54 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
   private record ScoredCandidate(long entity, long gain) {}
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
-    mail.byKey(
-        MessageChannels.HOLDERS,
+    exchange.forEachKey(
+        MessageChannels.BLOCK_MEMBERS,
         BlockMember::read,
         (address, holders) -> {
           if (holders.size() > 1) {
             holders.sort(LARGEST_FIRST);
-            pairWithUnsummarized(holders, mail, tally);
-            holders.removeIf(holder -> !holder.isSummarized());
-            match(holders, context.seed(address), model, mail, tally);
+            pairWithUnsummarized(holders, exchange, counters);
+            holders.removeIf(member -> !member.isSummarized());
+            scoreBlock(holders, context.seed(address), model, exchange, counters);
           }
         });
   }
 
   /** Their summaries stayed at home, so each smaller holder tries one of them there. */
-  private void pairWithUnsummarized(List<BlockMember> holders, Exchange mail, Counters tally) {
+  private void pairWithUnsummarized(
+      List<BlockMember> holders, Exchange exchange, Counters counters) {
     LongArrayList large = new LongArrayList(0);
-    for (BlockMember holder : holders) {
+    for (BlockMember member : holders) {
       if (!large.isEmpty()) {
-        int drawn = Math.floorMod(context.seed(holder.key ^ holder.entity), large.size());
+        int drawn = Math.floorMod(context.seed(member.key ^ member.entity), large.size());
         // With the true count of holders it ranks below the candidates that have been scored.
-        new CandidatePairs(holder.key, holders.size(), new long[] {large.getLong(drawn)})
-            .send(holder.entity, mail);
-        tally.add(CounterNames.PAIRS, 1);
+        new CandidatePairs(member.key, holders.size(), new long[] {large.getLong(drawn)})
+            .send(member.entity, exchange);
+        counters.add(CounterNames.PAIRS, 1);
       }
-      if (!holder.isSummarized()) {
-        large.add(holder.entity);
+      if (!member.isSummarized()) {
+        large.add(member.entity);
       }
     }
   }
 
-  private static void match(
-      List<BlockMember> holders, long seed, Model model, Exchange mail, Counters tally) {
+  private static void scoreBlock(
+      List<BlockMember> holders, long seed, Model model, Exchange exchange, Counters counters) {
     List<Summary> parts =
-        holders.stream().map(holder -> model.read(new ByteReader(holder.summary))).toList();
+        holders.stream().map(member -> model.read(new ByteReader(member.summary))).toList();
     BlockValueIndex index = new BlockValueIndex(parts, seed);
     for (int i = 1; i < holders.size(); i++) {
       IdleSearch.checkInterrupted();
-      BlockMember holder = holders.get(i);
+      BlockMember member = holders.get(i);
       List<ScoredCandidate> scored = new ArrayList<>(0);
       IntList similar = index.mostSimilarBefore(i);
       for (int j = 0; j < similar.size(); j++) {
         Summary other = parts.get(similar.getInt(j));
         BlockMember host = holders.get(similar.getInt(j));
-        boolean whole = host.size == other.size() && holder.size == parts.get(i).size();
-        long floor = whole ? 1 : -SLACK;
+        boolean whole = host.size == other.size() && member.size == parts.get(i).size();
+        long floor = whole ? 1 : -LOSS_TOLERANCE;
         long gain = other.gainAbove(parts.get(i), floor);
         if (gain >= floor) {
           scored.add(new ScoredCandidate(host.entity, gain));
@@ -114,8 +120,8 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
         long[] hosts =
             scored.stream().limit(MAX_CANDIDATES).mapToLong(ScoredCandidate::entity).toArray();
         // A pair that has been scored ranks as if nobody else held its key.
-        new CandidatePairs(holder.key, 1, hosts).send(holder.entity, mail);
-        tally.add(CounterNames.PAIRS, hosts.length);
+        new CandidatePairs(member.key, 1, hosts).send(member.entity, exchange);
+        counters.add(CounterNames.PAIRS, hosts.length);
       }
     }
   }

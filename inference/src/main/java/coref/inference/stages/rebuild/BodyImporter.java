@@ -18,23 +18,23 @@ import coref.inference.stages.admission.ReadMentionsStage;
  * conflicts and superseded revisions.
  */
 public record BodyImporter(Workers workers, InferenceSettings settings) {
-  public void mentions(MentionInput source) {
-    send(source);
+  public void mentions(MentionInput input) {
+    send(input);
     workers.run(new AdmitMentionsStage(0));
   }
 
-  public void conflicts(MentionInput source) {
-    send(source);
+  public void conflicts(MentionInput input) {
+    send(input);
     workers.run(new StoreBodiesStage(true));
   }
 
-  public void superseded(MentionInput source) {
-    send(source);
+  public void superseded(MentionInput input) {
+    send(input);
     workers.run(new StoreBodiesStage(false));
   }
 
-  private void send(MentionInput source) {
-    new ReadMentionsStage(source, settings.taskBytes(), /* watch= */ null).runOn(workers);
+  private void send(MentionInput input) {
+    new ReadMentionsStage(input, settings.taskBytes(), /* modelToCheck= */ null).runOn(workers);
   }
 
   /**
@@ -43,17 +43,17 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
    */
   private record StoreBodiesStage(boolean conflicts) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
-      mail.each(
+      exchange.forEach(
           MessageChannels.MENTIONS,
           (key, in) -> {
             byte[] body = in.bytes();
             long handle = lookup.handleOf(ShardLookup.idOf(body));
             if (conflicts) {
-              AdmitMentionsStage.keepConflict(handle, body, shard, tally);
+              AdmitMentionsStage.keepConflict(handle, body, shard, counters);
             } else {
-              AdmitMentionsStage.keepSuperseded(handle, body, shard, tally);
+              AdmitMentionsStage.keepSuperseded(handle, body, shard, counters);
             }
           });
     }

@@ -19,7 +19,7 @@ record CountRecordStage(long retryRequests) implements Stage {
   static final String SHARDS = "shards";
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     long[] mentions = {0};
     long[] companies = {0};
     shard.scan(
@@ -29,14 +29,17 @@ record CountRecordStage(long retryRequests) implements Stage {
           companies[0] += Mention.typeOf(new ByteReader(row)) == Mention.Type.COMPANY ? 1 : 0;
           return true;
         });
-    tally.add(SHARDS, 1);
-    tally.add(CounterNames.ADDED, mentions[0]);
-    tally.add(CounterNames.COMPANIES, companies[0]);
-    tally.add(CounterNames.CONFLICTS, count(shard, InferenceTables.CONFLICTS));
-    tally.add(UpdateQuarantineStage.MENTIONS, count(shard, InferenceTables.QUARANTINE));
+    counters.add(SHARDS, 1);
+    counters.add(CounterNames.ADDED, mentions[0]);
+    counters.add(CounterNames.COMPANIES, companies[0]);
+    counters.add(CounterNames.CONFLICTS, count(shard, InferenceTables.CONFLICTS));
+    counters.add(UpdateQuarantineStage.MENTIONS, count(shard, InferenceTables.QUARANTINE));
     QuarantineEntry.forEachPending(
-        shard, KeyRange.ALL, retryRequests, handle -> tally.add(UpdateQuarantineStage.PENDING, 1));
-    tally.add(CounterNames.RESTLESS, count(shard, InferenceTables.RESTLESS));
+        shard,
+        KeyRange.ALL,
+        retryRequests,
+        handle -> counters.add(UpdateQuarantineStage.PENDING, 1));
+    counters.add(CounterNames.UNSETTLED, count(shard, InferenceTables.UNSETTLED));
   }
 
   private static long count(RowReader shard, Table table) {

@@ -53,7 +53,10 @@ public final class DerivedTableRebuild {
 
   private static final double MAX_UNREADABLE_SHARE = 0.01;
 
-  /** Reads one mention as the stages of {@link PassExecutor#built} do, and throws if they would. */
+  /**
+   * Reads one mention as the stages of {@link PassExecutor#finishPass} do, and throws if they
+   * would.
+   */
   public interface MentionCheck extends Serializable {
     void read(Mention mention);
   }
@@ -75,12 +78,12 @@ public final class DerivedTableRebuild {
      * Ends a pass that has built entities in this generation's tables. Its mentions are listed as
      * new in {@link coref.inference.schema.InferenceTables#CHANGES}.
      */
-    void built(FusingWorkers workers, ResolutionState resolution, Slice slice);
+    void finishPass(FusingWorkers workers, ResolutionState resolution, Slice slice);
 
-    MentionCheck indexer();
+    MentionCheck mentionCheck();
 
     /** Drops the derived tables that earlier passes have written. */
-    void startOver();
+    void reset();
   }
 
   /** The record does not assign each of its mentions to an entity. */
@@ -114,7 +117,7 @@ public final class DerivedTableRebuild {
    * @param model the one to score under, or null to fit one
    */
   public ResolutionState run(ResolutionState previous, Model model) {
-    for (long unreadable = 0; ; passes.startOver()) {
+    for (long unreadable = 0; ; passes.reset()) {
       try {
         return attempt(previous, model);
       } catch (IncompleteRecordException | CancellationException e) {
@@ -129,7 +132,7 @@ public final class DerivedTableRebuild {
         if (unreadable > Math.max(MAX_UNREADABLE, MAX_UNREADABLE_SHARE * mentions)) {
           throw new IllegalStateException(
               "%d mentions cannot be read, too many to quarantine. One is %s"
-                  .formatted(unreadable, new String(found.notes().get(0), UTF_8)),
+                  .formatted(unreadable, new String(found.payloads().get(0), UTF_8)),
               e);
         }
       }
@@ -139,7 +142,7 @@ public final class DerivedTableRebuild {
   /** Reading every mention an extra time is dear, so it is done only after a failure. */
   private Counters quarantineUnreadable() {
     String address = fitted == null ? null : fitted.address();
-    Stage stage = new QuarantineUnreadableStage(models, address, passes.indexer());
+    Stage stage = new QuarantineUnreadableStage(models, address, passes.mentionCheck());
     return passes.run(workers -> workers.run(stage));
   }
 
@@ -192,7 +195,7 @@ public final class DerivedTableRebuild {
       return previous.model();
     }
     Model model =
-        given == null ? ModelFitter.fit(ModelFitter.survey(workers, new Counters())) : given;
+        given == null ? ModelFitter.fit(ModelFitter.collectSample(workers, new Counters())) : given;
     return new ModelRef(
         model.version(),
         models.save(model),
@@ -224,11 +227,11 @@ public final class DerivedTableRebuild {
       while (next != null) {
         SummarizeForRebuildStage step = next;
         try {
-          Counters tally =
+          Counters counters =
               passes.run(
                   step.halvings() < MAX_HALVINGS, workers -> build(workers, step, resolution));
-          tally.sums().forEach(total::add);
-          next = step.remainder(tally);
+          counters.sums().forEach(total::add);
+          next = step.remainder(counters);
         } catch (ShardOverflowException e) {
           next = step.halved();
         }
@@ -239,11 +242,11 @@ public final class DerivedTableRebuild {
 
   private Counters build(
       FusingWorkers workers, SummarizeForRebuildStage step, ResolutionState resolution) {
-    Counters tally = workers.run(step);
-    tally.add(workers.run(new RescoreEntitiesStage(step.context())));
+    Counters counters = workers.run(step);
+    counters.add(workers.run(new RescoreEntitiesStage(step.context())));
     workers.defer(new BlockingStage(step.context(), false));
-    passes.built(workers, resolution, step.slice());
-    return tally;
+    passes.finishPass(workers, resolution, step.slice());
+    return counters;
   }
 
   private static ResolutionState resolution(
@@ -261,11 +264,11 @@ public final class DerivedTableRebuild {
         counts.get(CounterNames.CONFLICTS),
         model,
         context.generation(),
-        counts.get(CounterNames.RESTLESS),
+        counts.get(CounterNames.UNSETTLED),
         refit,
         counts.get(CounterNames.ADDED),
         counts.get(CounterNames.COMPANIES),
-        counts.get(DecisionStages.STANDING),
+        counts.get(DecisionStages.ACTIVE),
         counts.get(DecisionStages.CONTRADICTED),
         UpdateQuarantineStage.after(new QuarantineCounts(0, 0, retryRequests), counts));
   }

@@ -23,12 +23,12 @@ import coref.model.mentions.Mention;
  * @param modelAddress null if the fit has failed
  */
 record QuarantineUnreadableStage(
-    ModelStore models, String modelAddress, DerivedTableRebuild.MentionCheck indexer)
+    ModelStore models, String modelAddress, DerivedTableRebuild.MentionCheck mentionCheck)
     implements Stage {
   static final String FOUND = "unreadable";
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = modelAddress == null ? null : models.load(modelAddress);
     shard.scan(
         InferenceTables.MENTIONS,
@@ -37,9 +37,9 @@ record QuarantineUnreadableStage(
             try {
               Mention mention = ShardLookup.mentionOf(row);
               UpdateQuarantineStage.read(mention, model);
-              indexer.read(mention);
+              mentionCheck.read(mention);
             } catch (RuntimeException | StackOverflowError e) {
-              quarantine(handle, ShardLookup.idOf(row), e.toString(), shard, tally);
+              quarantine(handle, ShardLookup.idOf(row), e.toString(), shard, counters);
             }
           }
           return true;
@@ -47,14 +47,14 @@ record QuarantineUnreadableStage(
   }
 
   private static void quarantine(
-      long handle, String id, String error, Shard shard, Counters tally) {
+      long handle, String id, String error, Shard shard, Counters counters) {
     shard.put(
         InferenceTables.QUARANTINE,
         handle,
         new QuarantineEntry(QuarantineEntry.NOT_ALONE, error).toRow());
-    if (tally.get(FOUND) == 0) {
-      tally.note("\"%s\": %s".formatted(id, error).getBytes(UTF_8));
+    if (counters.get(FOUND) == 0) {
+      counters.addPayload("\"%s\": %s".formatted(id, error).getBytes(UTF_8));
     }
-    tally.add(FOUND, 1);
+    counters.add(FOUND, 1);
   }
 }

@@ -72,17 +72,17 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     return InferenceTables.of(resolution.generation());
   }
 
-  private void sendIfDamaged(long[] handles, long entity, Shard shard, Exchange mail) {
+  private void sendIfDamaged(long[] handles, long entity, Shard shard, Exchange exchange) {
     for (long handle : handles) {
       if (damaged.contains(shard.sharding().shardOf(handle))) {
-        mail.post(MEMBERS, handle).fixed64(entity);
+        exchange.send(MEMBERS, handle).fixed64(entity);
       }
     }
   }
 
   /** The id has 47 random bits, since it cannot be checked against the ids that were lost. */
   private void assignNewEntity(long handle, Shard shard, LossList lost) {
-    long entity = Sharding.beside(handle, Hashes.of(handle, resolution.epoch()));
+    long entity = Sharding.colocatedKey(handle, Hashes.of(handle, resolution.epoch()));
     shard.put(tables().assignments(), handle, new Assignment(entity, EntityIds.NONE).toRow());
     searchAgain(entity, shard);
     lost.add(
@@ -96,19 +96,19 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
    * that have lost the mentions which held them together, since those may be sent again.
    */
   private static void searchAgain(long entity, Shard home) {
-    home.put(InferenceTables.RESTLESS, entity, new byte[0]);
+    home.put(InferenceTables.UNSETTLED, entity, new byte[0]);
   }
 
   /** Asks for the members of large entities, which are listed on pages of other shards. */
   private record RequestPagesStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           repair.tables().entities(),
           (entity, row) -> {
             for (EntityMembers.MemberPage page :
                 EntityMembers.readFrom(new ByteReader(row)).pages()) {
-              mail.post(PAGES, page.id()).fixed64(entity);
+              exchange.send(PAGES, page.id()).fixed64(entity);
             }
             return true;
           });
@@ -118,7 +118,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
   /** A mention that is lost comes back as its best older revision or conflict, if one is left. */
   private record PromoteOlderBodiesStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       if (!repair.damaged.contains(shard.index())) {
         return;
       }
@@ -145,28 +145,28 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
                 ShardLookup.keyOf(id), bodies, shard, lookup, new Counters());
             lost.add("older-body", id, lookup.mention(lookup.handleOf(id)).revision());
           });
-      lost.addTo(tally);
+      lost.addTo(counters);
     }
   }
 
   /** Tells the damaged shards the entity of each of their mentions. */
   private record SendMembersStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
           repair.tables().entities(),
           (entity, row) -> {
             long[] handles = EntityMembers.readFrom(new ByteReader(row)).handles();
-            repair.sendIfDamaged(handles, entity, shard, mail);
+            repair.sendIfDamaged(handles, entity, shard, exchange);
             return true;
           });
-      mail.each(
+      exchange.forEach(
           PAGES,
           (page, in) -> {
             long entity = in.fixed64();
             byte[] row = shard.get(repair.tables().pages(), page);
             if (row != null) {
-              repair.sendIfDamaged(new ByteReader(row).longs(), entity, shard, mail);
+              repair.sendIfDamaged(new ByteReader(row).longs(), entity, shard, exchange);
             }
           });
     }
@@ -175,9 +175,9 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
   /** Also tells each entity's home the types of its mentions, and how many it has lost. */
   private record RepairAssignmentsStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, repair.tables());
-      mail.each(
+      exchange.forEach(
           MEMBERS,
           (handle, in) -> {
             long entity = in.fixed64();
@@ -191,7 +191,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
           });
       boolean damaged = repair.damaged.contains(shard.index());
       if (damaged) {
-        shard.clear(InferenceTables.RESTLESS); // A lost segment may have deleted these rows.
+        shard.clear(InferenceTables.UNSETTLED); // A lost segment may have deleted these rows.
         SubEntityExpander.clear(shard); // The marked mentions may be lost.
       }
       LossList lost = new LossList();
@@ -203,7 +203,8 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
             if (assignment == null) {
               repair.assignNewEntity(handle, shard, lost);
             } else if (damaged || told.add(assignment.entity())) {
-              mail.post(TYPES, assignment.entity())
+              exchange
+                  .send(TYPES, assignment.entity())
                   .varint(Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON ? 1 : 0)
                   .varint(lookup.isQuarantined(handle) ? 1 : 0)
                   .varint(damaged ? 1 : 0)
@@ -211,19 +212,19 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
             }
             return true;
           });
-      lost.addTo(tally);
+      lost.addTo(counters);
       if (damaged) {
-        reportLost(shard, mail);
+        reportLost(shard, exchange);
       }
     }
 
-    private void reportLost(Shard shard, Exchange mail) {
+    private void reportLost(Shard shard, Exchange exchange) {
       LongArrayList orphans = new LongArrayList();
       shard.scan(
           repair.tables().assignments(),
           (handle, row) -> {
             if (shard.get(InferenceTables.MENTIONS, handle) == null) {
-              mail.post(LOST, Assignment.fromRow(row).entity());
+              exchange.send(LOST, Assignment.fromRow(row).entity());
               orphans.add(handle);
             }
             return true;
@@ -247,8 +248,8 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
    */
   private record CheckEntitiesStage() implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
-      mail.byKey(
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEachKey(
           TYPES,
           in ->
               new MemberReport(in.varint() == 1, in.varint() == 1, in.varint() == 1, in.fixed64()),
@@ -262,27 +263,27 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
                     .thenComparingLong(MemberReport::handle));
             for (MemberReport member : members) {
               if (member.person != members.get(0).person) {
-                mail.post(EVICTIONS, member.handle);
+                exchange.send(EVICTIONS, member.handle);
               } else if (member.quarantined && members.size() > 1) {
-                mail.post(NOT_ALONE, member.handle);
+                exchange.send(NOT_ALONE, member.handle);
               }
             }
           });
       Long2LongMap counts = new Long2LongRBTreeMap();
-      mail.each(LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
+      exchange.forEach(LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
       LossList lost = new LossList();
       counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
-      lost.addTo(tally);
+      lost.addTo(counters);
     }
   }
 
   private record EvictMentionsStage(RecordRepair repair) implements Stage {
     @Override
-    public void run(Shard shard, Exchange mail, Counters tally) {
+    public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
-      mail.each(EVICTIONS, (handle, in) -> repair.assignNewEntity(handle, shard, lost));
-      lost.addTo(tally);
-      mail.each(
+      exchange.forEach(EVICTIONS, (handle, in) -> repair.assignNewEntity(handle, shard, lost));
+      lost.addTo(counters);
+      exchange.forEach(
           NOT_ALONE,
           (handle, in) -> {
             String error =

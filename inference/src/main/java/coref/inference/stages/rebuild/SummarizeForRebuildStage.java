@@ -36,21 +36,23 @@ record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, 
   static final String SUMMARIZED = "summarized";
 
   /** Slices differ in size by chance, and that alone should not cost another pass. */
-  private static final double SLACK = 1.25;
+  private static final double SIZE_TOLERANCE = 1.25;
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     long start = from[shard.index()];
-    long next = start == EntityIds.NONE ? EntityIds.NONE : summarize(start, shard, mail, tally);
-    tally.note(new ByteWriter().fixed64(next).toBytes());
+    long next =
+        start == EntityIds.NONE ? EntityIds.NONE : summarize(start, shard, exchange, counters);
+    counters.addPayload(new ByteWriter().fixed64(next).toBytes());
   }
 
   /** Returns the first handle that was left for another pass, or {@link EntityIds#NONE}. */
-  private long summarize(long start, Shard shard, Exchange mail, Counters tally) {
+  private long summarize(long start, Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     ShardLookup lookup = new ShardLookup(shard, context.tables());
-    SummaryCombiner bundles = new SummaryCombiner(context, shard, mail);
-    long maxMentions = Math.max(1, (long) (SLACK * context.settings().sliceMentions()) >> halvings);
+    SummaryCombiner combiner = new SummaryCombiner(context, shard, exchange);
+    long maxMentions =
+        Math.max(1, (long) (SIZE_TOLERANCE * context.settings().sliceMentions()) >> halvings);
     long maxBytes = Math.max(1, context.settings().textBytes() >> halvings);
     long first = slice.first(Long.MAX_VALUE);
     long last = slice.last(Long.MAX_VALUE);
@@ -76,22 +78,25 @@ record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, 
           mentions[0]++;
           bytes[0] += body.length;
           shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
-          bundles.add(
+          combiner.add(
               entity,
               handle,
-              model.summarize(lookup.evidence(handle)).tie(MentionConstraints.now(shard, handle)));
+              model
+                  .summarize(lookup.effectiveMention(handle))
+                  .withConstraints(MentionConstraints.current(shard, handle)));
           return true;
         });
-    bundles.flush();
-    tally.add(SUMMARIZED, mentions[0]);
+    combiner.flush();
+    counters.add(SUMMARIZED, mentions[0]);
     return next[0];
   }
 
   /**
    * The stage that takes up what this one has left of the slice, or null if it has left nothing.
    */
-  SummarizeForRebuildStage remainder(Counters tally) {
-    long[] next = tally.notes().stream().mapToLong(n -> new ByteReader(n).fixed64()).toArray();
+  SummarizeForRebuildStage remainder(Counters counters) {
+    long[] next =
+        counters.payloads().stream().mapToLong(n -> new ByteReader(n).fixed64()).toArray();
     return Arrays.stream(next).allMatch(handle -> handle == EntityIds.NONE)
         ? null
         : new SummarizeForRebuildStage(context, slice, next, halvings);

@@ -9,7 +9,7 @@ import coref.inference.schema.InferenceTables;
 /** Empties a generation's tables. */
 public record ClearGenerationStage(int generation) implements Stage {
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     InferenceTables tables = InferenceTables.of(generation);
     shard.clear(tables.assignments());
     shard.clear(tables.entities());

@@ -47,21 +47,21 @@ public final class RefitController {
    * of what resolving the corpus again would, and a model that is 16 times too small loses up to
    * 0.009 of F1.
    */
-  private static final int GROWTH = 8;
+  private static final int REFIT_GROWTH = 8;
 
   /** With this much, it does not wait for a lull. */
-  private static final int GROWTH_WHILE_BUSY = 32;
+  private static final int REFIT_GROWTH_WHILE_BUSY = 32;
 
   /** A model that is so many times too large loses about 0.002 of F1. */
   private static final int MAX_OVERSIZE = 3;
 
   /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
-  private static final long YOUNG = 50_000;
+  private static final long SMALL_MODEL_MENTIONS = 50_000;
 
-  private static final long TINY = 10_000;
+  private static final long TINY_CORPUS_MENTIONS = 10_000;
 
   /** An epoch that adds no more than this share of the corpus is no part of a load. */
-  private static final double LULL = 0.01;
+  private static final double QUIET_EPOCH_SHARE = 0.01;
 
   private static final int QUIET_EPOCHS = 2;
 
@@ -75,14 +75,14 @@ public final class RefitController {
   private CompletableFuture<RefitTrial> fitting;
 
   /** The corpus that it sees. */
-  private CorpusSize surveyed;
+  private CorpusSize sampledCorpus;
 
-  private long surveyedBytes;
+  private long sampledBytes;
 
   /** A corpus's mentions, and how many of them are of companies. */
   public record CorpusSize(long mentions, long companies) {
     /** A type with less than this share is no reason to rescore all the rest. */
-    private static final double NOTABLE = 0.01;
+    private static final double MIN_TYPE_SHARE = 0.01;
 
     /** Each type has weights of its own, and one may begin to come long after the other. */
     boolean hasGrown(int times, ModelRef model) {
@@ -92,7 +92,7 @@ public final class RefitController {
     }
 
     private boolean hasGrown(int times, long then, long now) {
-      return now >= times * then && now >= NOTABLE * mentions;
+      return now >= times * then && now >= MIN_TYPE_SHARE * mentions;
     }
   }
 
@@ -123,7 +123,7 @@ public final class RefitController {
 
   /** Whether rescoring all that there was costs little beside an epoch that ends with so many. */
   public static boolean isCheap(ResolutionState previous, long mentions) {
-    return previous.mentions() <= Math.max(TINY, mentions / 2);
+    return previous.mentions() <= Math.max(TINY_CORPUS_MENTIONS, mentions / 2);
   }
 
   /**
@@ -131,7 +131,7 @@ public final class RefitController {
    * once: its single slice would hold all that later passes add.
    */
   public Slice review(ModelState state, boolean refittedAtOnce) {
-    boolean now = refittedAtOnce || models.roomForRefit() == RefitDiskSpace.ENOUGH;
+    boolean now = refittedAtOnce || models.diskSpaceForRefit() == RefitDiskSpace.ENOUGH;
     return now && state.is(RefitPhase.REVIEWING) ? state.refit.slice() : null;
   }
 
@@ -150,20 +150,20 @@ public final class RefitController {
       ModelState state,
       CorpusSize size,
       boolean requested,
-      MentionInput source) {
+      MentionInput input) {
     if (state.model == null) {
-      return new ModelState(fit(workers, source, size, CommonValues.NONE), 0, 0, null);
+      return new ModelState(fit(workers, input, size, CommonValues.NONE), 0, 0, null);
     }
     boolean due =
-        source.beginsLoad()
+        input.beginsLoad()
             || (isCheap(previous, size.mentions)
                 && (requested || isOutgrown(state.model, previous, size)));
-    if (!due || !models.mayRefitAtOnce()) {
+    if (!due || !models.mayRefitImmediately()) {
       return state;
     }
-    giveUp(workers, state);
+    abandon(workers, state);
     CommonValues common = models.load(state.model.address()).commonValues();
-    ModelRef model = fit(workers, source, size, common);
+    ModelRef model = fit(workers, input, size, common);
     RefitProgress refit = new RefitProgress(RefitPhase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
   }
@@ -172,7 +172,7 @@ public final class RefitController {
    * Adds values that have turned common to the model in use. A model that has just taken over also
    * gets those that its predecessor was given while the corpus was being rescored.
    */
-  public ModelState amend(ModelState state, Map<Long, Long> reported) {
+  public ModelState addCommonValues(ModelState state, Map<Long, Long> reported) {
     ModelRef predecessor = state.is(RefitPhase.REVIEWING) ? state.refit.model() : null;
     if (reported.isEmpty() && predecessor == null) {
       return state;
@@ -207,7 +207,7 @@ public final class RefitController {
     long added = size.mentions - previous.mentions();
     if (requested && !state.is(RefitPhase.RESCORING)) {
       state = state.with(FITTING);
-    } else if (size.hasGrown(GROWTH_WHILE_BUSY, state.model)
+    } else if (size.hasGrown(REFIT_GROWTH_WHILE_BUSY, state.model)
         && !state.is(RefitPhase.RESCORING)
         && !state.isFitting()) {
       state = state.with(TRYING);
@@ -215,21 +215,22 @@ public final class RefitController {
         || (state.refit == null
             && (isOversized(state.model, size)
                 || isOutgrown(state.model, previous, size)
-                || NewSourceDetector.callsForFit(state.model, models, size.mentions)))) {
-      state = state.with(awaitLull(state.refit, added <= LULL * size.mentions));
+                || NewSourceDetector.needsRefit(state.model, models, size.mentions)))) {
+      state = state.with(awaitQuietEpochs(state.refit, added <= QUIET_EPOCH_SHARE * size.mentions));
     }
-    RefitDiskSpace room = models.roomForRefit();
-    if (room == RefitDiskSpace.NONE && state.refit != null && state.refit.needsRoom()) {
-      return giveUp(workers, state);
+    RefitDiskSpace room = models.diskSpaceForRefit();
+    if (room == RefitDiskSpace.NONE && state.refit != null && state.refit.needsDiskSpace()) {
+      return abandon(workers, state);
     }
     boolean advancing = room == RefitDiskSpace.ENOUGH;
     if (state.is(RefitPhase.TRYING) && hasFitted(workers, state, size, added)) {
-      state = judge(state);
+      state = applyTrial(state);
     }
     if (advancing && state.is(RefitPhase.FITTING) && hasFitted(workers, state, size, added)) {
       Slice first = new Slice(0, slices(size, workers.sharding().shards()));
       Model model = takeTrial().model().with(DetectCommonValuesStage.underrated(workers));
-      state = state.with(new RefitProgress(RefitPhase.RESCORING, save(model, surveyed), first, 0));
+      state =
+          state.with(new RefitProgress(RefitPhase.RESCORING, save(model, sampledCorpus), first, 0));
     }
     return state.is(RefitPhase.RESCORING)
         ? rescore(workers, state, previous.epoch() + 1, true, advancing)
@@ -240,7 +241,7 @@ public final class RefitController {
   private int slices(CorpusSize size, int shards) {
     long perSlice = settings.sliceMentions() * shards;
     long byCount = (size.mentions + perSlice - 1) / perSlice;
-    long byBytes = 1 + surveyedBytes / shards / settings.textBytes();
+    long byBytes = 1 + sampledBytes / shards / settings.textBytes();
     return Math.toIntExact(Math.max(byCount, byBytes));
   }
 
@@ -257,7 +258,7 @@ public final class RefitController {
               size.mentions,
               size.companies,
               Math.min(old.madeFor(), size.mentions));
-      return giveUp(workers, new ModelState(tried, state.generation, state.score, state.refit));
+      return abandon(workers, new ModelState(tried, state.generation, state.score, state.refit));
     }
     return standStill(workers, state, epoch);
   }
@@ -267,7 +268,7 @@ public final class RefitController {
     return state.is(RefitPhase.RESCORING) ? rescore(workers, state, epoch, true, false) : state;
   }
 
-  private ModelState giveUp(Workers workers, ModelState state) {
+  private ModelState abandon(Workers workers, ModelState state) {
     fitting = null;
     if (state.is(RefitPhase.RESCORING)) {
       workers.run(new ClearGenerationStage(1 - state.generation));
@@ -277,18 +278,18 @@ public final class RefitController {
 
   /** Fits to a whole bulk load, or else to the stored mentions, for the corpus that is expected. */
   private ModelRef fit(
-      Workers workers, MentionInput source, CorpusSize stored, CommonValues common) {
-    MentionInput unread = source.namePass() == null ? null : source.namePass().unread();
+      Workers workers, MentionInput input, CorpusSize stored, CommonValues common) {
+    MentionInput unread = input.namePass() == null ? null : input.namePass().unread();
     if (unread != null) {
-      TrainingSampleBySource sample = ModelFitter.survey(workers, unread);
+      TrainingSampleBySource sample = ModelFitter.collectSample(workers, unread);
       CorpusSize whole =
           new CorpusSize(
               sample.samples().stream().mapToLong(TrainingSample::offered).sum(),
               sample.samples().stream().mapToLong(own -> own.offered(Mention.Type.COMPANY)).sum());
       return save(ModelFitter.fit(sample).with(common), whole);
     }
-    TrainingSampleBySource sample = ModelFitter.survey(workers, new Counters());
-    double ahead = Math.max(1, (double) source.expectedCorpus() / stored.mentions);
+    TrainingSampleBySource sample = ModelFitter.collectSample(workers, new Counters());
+    double ahead = Math.max(1, (double) input.expectedCorpus() / stored.mentions);
     sample.samples().forEach(own -> own.extrapolate(ahead));
     return save(ModelFitter.fit(sample).with(common), stored);
   }
@@ -300,12 +301,13 @@ public final class RefitController {
   private static boolean isOutgrown(ModelRef model, ResolutionState previous, CorpusSize size) {
     // A load that grew the corpus by a quarter refits early, so that no day soon after has to.
     boolean loaded = 4 * size.mentions >= 5 * previous.mentionsWhenSettled();
-    int growth = model.corpusSize() < YOUNG ? 2 : loaded ? GROWTH / 2 : GROWTH;
+    int growth =
+        model.corpusSize() < SMALL_MODEL_MENTIONS ? 2 : loaded ? REFIT_GROWTH / 2 : REFIT_GROWTH;
     return size.hasGrown(growth, model);
   }
 
   /** A load would outgrow the new model too. One quiet epoch may be its feeds backing off. */
-  private static RefitProgress awaitLull(RefitProgress due, boolean quiet) {
+  private static RefitProgress awaitQuietEpochs(RefitProgress due, boolean quiet) {
     Slice lull = new Slice(0, QUIET_EPOCHS);
     if (quiet) {
       lull = (due == null ? lull : due.slice()).next();
@@ -318,9 +320,9 @@ public final class RefitController {
     if (fitting == null) {
       Model old = models.load(state.model.address());
       Counters survey = new Counters();
-      TrainingSampleBySource sample = ModelFitter.survey(workers, survey);
-      surveyed = size;
-      surveyedBytes = survey.get(CollectTrainingSampleStage.BYTES);
+      TrainingSampleBySource sample = ModelFitter.collectSample(workers, survey);
+      sampledCorpus = size;
+      sampledBytes = survey.get(CollectTrainingSampleStage.BYTES);
       fitting = CompletableFuture.supplyAsync(() -> RefitTrial.of(old, sample));
     }
     return added == 0 || fitting.isDone();
@@ -334,19 +336,24 @@ public final class RefitController {
   }
 
   /** Either way the old model counts as tried, so that a refit without room is not begun daily. */
-  private ModelState judge(ModelState state) {
+  private ModelState applyTrial(ModelState state) {
     RefitTrial trial = takeTrial();
     ModelRef old = state.model;
-    boolean ofItsSize = !isOversized(old, surveyed) && surveyed.mentions < GROWTH * old.madeFor();
+    boolean ofItsSize =
+        !isOversized(old, sampledCorpus) && sampledCorpus.mentions < REFIT_GROWTH * old.madeFor();
     // The trial would average a new source's errors away, if the fit could not tell it apart.
     boolean stays =
         ofItsSize
-            && !trial.isWorthRescoring((double) surveyed.mentions / old.corpusSize())
-            && !NewSourceDetector.hasUnfamiliar(old, surveyed.mentions);
+            && !trial.isWorthRescoring((double) sampledCorpus.mentions / old.corpusSize())
+            && !NewSourceDetector.hasUnfamiliar(old, sampledCorpus.mentions);
     fitting = stays ? null : CompletableFuture.completedFuture(trial);
     ModelRef tried =
         new ModelRef(
-            old.version(), old.address(), surveyed.mentions, surveyed.companies, old.madeFor());
+            old.version(),
+            old.address(),
+            sampledCorpus.mentions,
+            sampledCorpus.companies,
+            old.madeFor());
     return new ModelState(tried, state.generation, state.score, stays ? null : FITTING);
   }
 

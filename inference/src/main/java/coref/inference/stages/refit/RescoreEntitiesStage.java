@@ -23,22 +23,24 @@ public record RescoreEntitiesStage(RoundContext context) implements Stage {
   public static final String CREATED = "created";
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
-    mail.byKey(
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+    exchange.forEachKey(
         MessageChannels.REVISIONS,
         SummaryRevision::read,
         (id, revisions) -> {
-          StoredEntity stored = owner.load(id);
-          StoredEntity entity = stored == null ? StoredEntity.empty(id, owner.model()) : stored;
-          tally.add(CREATED, stored == null ? 1 : 0);
-          owner.discount(entity);
-          List<MoveUnit> parts = SummaryRevision.remaining(entity, revisions, owner.model(), mail);
-          parts.addAll(SummaryRevision.placed(entity, revisions, owner.model(), mail));
+          StoredEntity stored = worker.load(id);
+          StoredEntity entity = stored == null ? StoredEntity.empty(id, worker.model()) : stored;
+          counters.add(CREATED, stored == null ? 1 : 0);
+          worker.subtractScore(entity);
+          List<MoveUnit> parts =
+              SummaryRevision.remaining(entity, revisions, worker.model(), exchange);
+          parts.addAll(SummaryRevision.added(entity, revisions, worker.model(), exchange));
           List<UnpackedEntity> start =
-              parts.isEmpty() ? List.of() : List.of(UnpackedEntity.of(parts, owner.model()));
-          owner.keep(new SuperEntity(id, List.of(entity), start, true, SuperEntityWorker.NO_KEYS));
+              parts.isEmpty() ? List.of() : List.of(UnpackedEntity.of(parts, worker.model()));
+          worker.storeUnchanged(
+              new SuperEntity(id, List.of(entity), start, true, SuperEntityWorker.NO_KEYS));
         });
-    owner.report(tally);
+    worker.report(counters);
   }
 }

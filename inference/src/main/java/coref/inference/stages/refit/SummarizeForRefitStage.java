@@ -35,11 +35,11 @@ import coref.model.mentions.Mention;
 record SummarizeForRefitStage(
     RoundContext context, Slice slice, boolean dispatched, boolean advancing) implements Stage {
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     ShardLookup live = new ShardLookup(shard, InferenceTables.of(1 - context.generation()));
     ShardLookup mirror = new ShardLookup(shard, context.tables());
-    SummaryCombiner bundles = new SummaryCombiner(context, shard, mail);
+    SummaryCombiner combiner = new SummaryCombiner(context, shard, exchange);
     long first = slice.first(Long.MAX_VALUE);
     long last = advancing ? slice.last(Long.MAX_VALUE) : first - 1;
     shard.scan(
@@ -56,22 +56,25 @@ record SummarizeForRefitStage(
           }
           Mention replaced = changed == null ? null : MentionChange.fromRow(changed).replaced();
           Assignment mirrored = mirror.assignment(handle);
-          long[] oldTies = changed == null ? null : MentionConstraints.before(shard, handle);
+          long[] oldTies = changed == null ? null : MentionConstraints.previous(shard, handle);
           if (mirrored == null
               ? turn <= last
               : replaced != null || oldTies != null || mirrored.entity() != assignment.entity()) {
-            Mention now = replaced == null || dispatched ? live.evidence(handle) : replaced;
-            long[] ties = MentionConstraints.now(shard, handle);
+            Mention now = replaced == null || dispatched ? live.effectiveMention(handle) : replaced;
+            long[] ties = MentionConstraints.current(shard, handle);
             if (mirrored != null) {
               Summary old = model.summarize(replaced == null ? now : replaced);
-              SummaryRevision.withdraw(
-                  mirrored, handle, old.tie(oldTies == null ? ties : oldTies), mail);
+              SummaryRevision.sendRemoval(
+                  mirrored,
+                  handle,
+                  old.withConstraints(oldTies == null ? ties : oldTies),
+                  exchange);
             }
-            bundles.add(assignment, handle, model.summarize(now).tie(ties));
+            combiner.add(assignment, handle, model.summarize(now).withConstraints(ties));
           }
           return true;
         });
-    bundles.flush();
+    combiner.flush();
   }
 
   private static long turn(Assignment assignment) {

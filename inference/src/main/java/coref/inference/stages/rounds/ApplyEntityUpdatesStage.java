@@ -20,18 +20,18 @@ import coref.model.codec.ByteWriter;
  */
 record ApplyEntityUpdatesStage(RoundContext context, boolean carry) implements Stage {
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    EntityUpdates.apply(context, shard, mail);
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    EntityUpdates.apply(context, shard, exchange);
     if (carry) {
-      mail.byKey(
-          MessageChannels.PAIRS,
+      exchange.forEachKey(
+          MessageChannels.CANDIDATE_PAIRS,
           CandidatePairs::read,
           (entity, pairs) -> {
             if (shard.get(context.tables().entities(), entity) != null) {
               long[] keys =
                   Candidate.best(pairs).stream().mapToLong(best -> best.keys()[0]).toArray();
-              shard.put(InferenceTables.RESTLESS, entity, new ByteWriter().longs(keys).toBytes());
-              tally.add(CounterNames.RESTLESS, 1);
+              shard.put(InferenceTables.UNSETTLED, entity, new ByteWriter().longs(keys).toBytes());
+              counters.add(CounterNames.UNSETTLED, 1);
             }
           });
     }

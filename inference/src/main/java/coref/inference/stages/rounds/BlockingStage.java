@@ -30,27 +30,27 @@ import java.util.stream.IntStream;
  * @param pairing whether a round may follow
  */
 public record BlockingStage(RoundContext context, boolean pairing) implements Stage {
-  private static final int HOT = 512;
-  private static final int LARGEST = 2;
-  private static final int OTHERS = 4;
-  private static final int VERY_LARGE = BlockingKeyUpdates.rank(64);
+  private static final int HOT_BLOCK_SIZE = 512;
+  private static final int LARGEST_TO_PAIR = 2;
+  private static final int OTHERS_TO_PAIR = 4;
+  private static final int VERY_LARGE_RANK = BlockingKeyUpdates.rank(64);
 
   /** For each count, the numbers below it. */
   private static final int[][] FIRST_PLACES =
-      IntStream.rangeClosed(0, BlockingIndexRow.CAP)
+      IntStream.rangeClosed(0, BlockingIndexRow.MAX_LISTED)
           .mapToObj(count -> IntStream.range(0, count).toArray())
           .toArray(int[][]::new);
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    EntityUpdates.apply(context, shard, mail);
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    EntityUpdates.apply(context, shard, exchange);
     if (!pairing) {
-      EntityUpdates.carryOver(shard, mail);
+      EntityUpdates.carryOver(shard, exchange);
     }
     Table keys = context.tables().keys();
     long[] pairs = {0};
-    mail.byKey(
-        MessageChannels.POSTINGS,
+    exchange.forEachKey(
+        MessageChannels.KEY_UPDATES,
         KeyUpdate::read,
         (key, news) -> {
           byte[] stored = shard.get(keys, key);
@@ -58,7 +58,7 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
             pairs[0] +=
                 stored == null
                     ? 0
-                    : answer(key, BlockingIndexRow.of(stored, List.of()), news, mail);
+                    : answerLookups(key, BlockingIndexRow.of(stored, List.of()), news, exchange);
             return;
           }
           BlockingIndexRow block = BlockingIndexRow.of(stored, news);
@@ -69,16 +69,17 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
             shard.put(keys, key, row);
           }
           for (int i = 0; pairing && block.listed().size() > 1 && i < block.listed().size(); i++) {
-            if (block.listed().get(i).probes(block.holders())) {
-              pairs[0] += pair(key, block, i, mail);
+            if (block.listed().get(i).probes(block.size())) {
+              pairs[0] += pair(key, block, i, exchange);
             }
           }
         });
-    tally.add(CounterNames.PAIRS, pairs[0]);
+    counters.add(CounterNames.PAIRS, pairs[0]);
   }
 
   /** Tells new mentions of the entities that hold their key. Returns how many pairs that made. */
-  private int answer(long key, BlockingIndexRow block, List<KeyUpdate> mentions, Exchange mail) {
+  private int answerLookups(
+      long key, BlockingIndexRow block, List<KeyUpdate> mentions, Exchange exchange) {
     int pairs = 0;
     for (KeyUpdate mention : mentions) {
       int[] places = others(key, block, mention);
@@ -86,35 +87,35 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
       for (int place : places) {
         hosts.add(block.listed().get(place));
       }
-      pairs += send(key, block.holders() + 1, mention, hosts, mail);
+      pairs += send(key, block.size() + 1, mention, hosts, exchange);
     }
     return pairs;
   }
 
   /** Returns how many pairs it made. */
-  private int pair(long key, BlockingIndexRow block, int prober, Exchange mail) {
+  private int pair(long key, BlockingIndexRow block, int prober, Exchange exchange) {
     KeyUpdate ours = block.listed().get(prober);
-    List<KeyUpdate> hosts = new ArrayList<>(Math.min(prober + 1, BlockingIndexRow.CAP));
+    List<KeyUpdate> hosts = new ArrayList<>(Math.min(prober + 1, BlockingIndexRow.MAX_LISTED));
     int visitors = 0;
     for (int other : others(key, block, ours)) {
       KeyUpdate theirs = block.listed().get(other);
-      boolean probes = theirs.probes(block.holders());
-      if (other == prober || (probes && ours.company() == theirs.company())) {
+      boolean probes = theirs.probes(block.size());
+      if (other == prober || (probes && ours.centerHash() == theirs.centerHash())) {
         continue;
       }
       if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
         hosts.add(theirs);
-      } else if (!probes || block.holders() > BlockingIndexRow.CAP) {
+      } else if (!probes || block.size() > BlockingIndexRow.MAX_LISTED) {
         // In a small block two probers are paired once, by the later.
-        visitors += send(key, block.holders(), theirs, List.of(ours), mail);
+        visitors += send(key, block.size(), theirs, List.of(ours), exchange);
       }
     }
-    return visitors + send(key, block.holders(), ours, hosts, mail);
+    return visitors + send(key, block.size(), ours, hosts, exchange);
   }
 
   /** Tells the visitor of the hosts. Returns how many they are. */
   private static int send(
-      long key, long holders, KeyUpdate visitor, List<KeyUpdate> hosts, Exchange mail) {
+      long key, long holders, KeyUpdate visitor, List<KeyUpdate> hosts, Exchange exchange) {
     long[] candidates = new long[hosts.size()];
     byte[] mismatches = new byte[hosts.size()];
     for (int i = 0; i < candidates.length; i++) {
@@ -122,7 +123,7 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
       mismatches[i] = (byte) visitor.mismatches(hosts.get(i));
     }
     if (candidates.length > 0) {
-      new CandidatePairs(key, holders, candidates, mismatches).send(visitor.entity(), mail);
+      new CandidatePairs(key, holders, candidates, mismatches).send(visitor.entity(), exchange);
     }
     return candidates.length;
   }
@@ -130,19 +131,19 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
   /** The places in the block that the prober looks at. */
   private int[] others(long key, BlockingIndexRow block, KeyUpdate prober) {
     List<KeyUpdate> listed = block.listed();
-    if (block.holders() <= BlockingIndexRow.CAP) {
+    if (block.size() <= BlockingIndexRow.MAX_LISTED) {
       return FIRST_PLACES[listed.size()];
     }
-    int largest = Math.min(LARGEST, listed.size());
-    if (block.holders() > HOT) {
-      while (largest > 0 && listed.get(largest - 1).rank() < VERY_LARGE) {
+    int largest = Math.min(LARGEST_TO_PAIR, listed.size());
+    if (block.size() > HOT_BLOCK_SIZE) {
+      while (largest > 0 && listed.get(largest - 1).rank() < VERY_LARGE_RANK) {
         largest--;
       }
       return FIRST_PLACES[largest];
     }
-    int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS);
+    int[] others = Arrays.copyOf(FIRST_PLACES[largest], largest + OTHERS_TO_PAIR);
     long seed = context.seed(key ^ prober.entity());
-    for (int draw = 0; draw < OTHERS; draw++) {
+    for (int draw = 0; draw < OTHERS_TO_PAIR; draw++) {
       others[largest + draw] = Math.floorMod(Hashes.of(seed, draw), listed.size());
     }
     return others;

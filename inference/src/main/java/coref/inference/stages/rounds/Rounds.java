@@ -42,7 +42,7 @@ public final class Rounds {
     if (context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES) {
       search.followEdges(rule);
     } else {
-      search.scatter();
+      search.placeRandomly();
     }
     return search.rounds;
   }
@@ -63,7 +63,7 @@ public final class Rounds {
    * One round on the {@link coref.inference.blocking.CandidatePairs}s that two stages find. The
    * first may sample entities too.
    */
-  public static List<Counters> once(
+  public static List<Counters> runOneRound(
       FusingWorkers workers, RoundContext context, Stage first, Stage second) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Counters());
@@ -82,12 +82,12 @@ public final class Rounds {
       run(new ScoreCandidatesStage(context));
     }
     run(new RouteMentionsStage(context).then(revisions));
-    context = context.with(RoundContext.BlockingMode.LISTING);
+    context = context.with(RoundContext.BlockingMode.INDEXING);
   }
 
   private void followEdges(StoppingRule rule) {
     while (true) {
-      if (!rule.goesOn(rounds)) {
+      if (!rule.shouldContinue(rounds)) {
         end();
         return;
       }
@@ -127,7 +127,7 @@ public final class Rounds {
     }
   }
 
-  private void scatter() {
+  private void placeRandomly() {
     while (context.round() < context.settings().rounds()) {
       beginRound();
       run(new RandomPlacementStage(context));

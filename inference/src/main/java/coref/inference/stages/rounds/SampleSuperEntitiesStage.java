@@ -26,49 +26,49 @@ import java.util.List;
  * are kept: the score only rises from round to round, and an id changes only for a reason.
  */
 record SampleSuperEntitiesStage(RoundContext context) implements Stage {
-  private static final int LARGE = 256;
+  private static final int LARGE_ENTITY_MENTIONS = 256;
 
-  private static final Comparator<SuperEntityMember> HOST_THEN_KEENEST =
-      Comparator.comparing((SuperEntityMember visit) -> !visit.stays())
+  private static final Comparator<SuperEntityMember> CENTER_THEN_HIGHEST_GAIN =
+      Comparator.comparing((SuperEntityMember member) -> !member.stays())
           .thenComparing(Comparator.comparingLong(SuperEntityMember::gain).reversed())
           .thenComparingLong(SuperEntityMember::entity);
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    EntityUpdates.apply(context, shard, mail);
-    SuperEntityWorker owner = new SuperEntityWorker(context, shard, mail);
-    mail.byKey(
-        MessageChannels.VISITS,
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    EntityUpdates.apply(context, shard, exchange);
+    SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+    exchange.forEachKey(
+        MessageChannels.SUPER_ENTITY_MEMBERS,
         SuperEntityMember::read,
-        (host, visits) -> sample(host, visits, owner, tally));
-    owner.report(tally);
+        (host, visits) -> sample(host, visits, worker, counters));
+    worker.report(counters);
   }
 
   private void sample(
-      long host, List<SuperEntityMember> visits, SuperEntityWorker owner, Counters tally) {
-    visits.sort(HOST_THEN_KEENEST);
+      long host, List<SuperEntityMember> visits, SuperEntityWorker worker, Counters counters) {
+    visits.sort(CENTER_THEN_HIGHEST_GAIN);
     boolean hosted = visits.get(0).stays();
     if (hosted && visits.size() == 1 && visits.get(0).otherKeys().length == 0) {
       return;
     }
     List<StoredEntity> entities = new ArrayList<>();
     LongSet probes = new LongOpenHashSet(4);
-    for (SuperEntityMember visit : visits) {
+    for (SuperEntityMember member : visits) {
       entities.add(
-          visit.stays()
-              ? owner.load(host)
-              : context.entity(visit.entity(), visit.row(), owner.model()));
-      probes.addAll(LongArrayList.wrap(visit.otherKeys()));
-      if (!hosted && visit.keys().length > 0) {
-        probes.add(visit.keys()[0]);
+          member.stays()
+              ? worker.load(host)
+              : context.entity(member.entity(), member.row(), worker.model()));
+      probes.addAll(LongArrayList.wrap(member.otherKeys()));
+      if (!hosted && member.keys().length > 0) {
+        probes.add(member.keys()[0]);
       }
-      boolean waits = !hosted || visit.otherKeys().length > 0;
+      boolean waits = !hosted || member.otherKeys().length > 0;
       long size = entities.get(entities.size() - 1).size();
-      if (waits && size >= LARGE) {
-        tally.add(CounterNames.LARGE_WAITING, size);
+      if (waits && size >= LARGE_ENTITY_MENTIONS) {
+        counters.add(CounterNames.LARGE_WAITING, size);
       }
     }
-    owner.sample(
+    worker.sample(
         SuperEntity.of(host, entities, probes::contains),
         context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES
             ? sampler -> followEdges(sampler, visits, entities, hosted)
@@ -85,12 +85,12 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage {
     }
     int first = 0;
     for (int i = 0; i < visits.size(); i++) {
-      int parts = entities.get(i).parts().size();
-      boolean followed = hosted && i > 0 && sampler.follow(first, 0, visits.get(i).keys()[0]);
+      int parts = entities.get(i).units().size();
+      boolean followed = hosted && i > 0 && sampler.tryEdgeMoves(first, 0, visits.get(i).keys()[0]);
       // A lone mention that has joined its host has just been scored there.
       boolean settled = visits.get(i).stays() || (followed && parts == 1);
       for (int part = first; part < first + parts && !settled; part++) {
-        sampler.reconsider(part);
+        sampler.enqueue(part);
       }
       first += parts;
     }

@@ -31,7 +31,7 @@ import java.util.List;
  */
 record ScoreCandidatesStage(RoundContext context) implements Stage {
   /** The cap on a super-entity: a host takes no more than this many bytes of visitors a round. */
-  private static final long VISITOR_BYTES = 8 << 20;
+  private static final long MAX_SATELLITE_BYTES = 8 << 20;
 
   /** How many sub-entities of each side are tried for one offer. */
   private static final int SUB_ENTITIES = 3;
@@ -46,24 +46,24 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
   private static final long COHESION_PER_VOTE = 20L * FixedPoint.NAT;
 
   /** A merge that loses less than this may pay once a newcomer has joined another entity. */
-  private static final long NEAR = 15L * FixedPoint.NAT;
+  private static final long NEAR_MISS_LOSS = 15L * FixedPoint.NAT;
 
   /**
    * If a merge loses more than this, parts hardly ever change sides; sooner if one key is shared.
    */
-  private static final long HOPELESS = 50L * FixedPoint.NAT;
+  private static final long PRUNING_LOSS = 50L * FixedPoint.NAT;
 
-  private static final long HOPELESS_BY_ONE_KEY = 20L * FixedPoint.NAT;
+  private static final long PRUNING_LOSS_WITH_ONE_KEY = 20L * FixedPoint.NAT;
 
   /**
    * The best that can be gained, and the key that leads to it.
    *
-   * @param near whether they, or some of their parts, are nearly worth joining
+   * @param nearMiss whether they, or some of their parts, are nearly worth joining
    */
-  private record BestGain(long key, long gain, boolean near) {
+  private record BestGain(long key, long gain, boolean nearMiss) {
     BestGain or(BestGain other) {
       BestGain better = other.gain > gain ? other : this;
-      return new BestGain(better.key, better.gain, near || other.near);
+      return new BestGain(better.key, better.gain, nearMiss || other.nearMiss);
     }
 
     /** The keys, with its own first. */
@@ -78,12 +78,12 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
+  public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
-    WorkCounter effort = new WorkCounter();
+    WorkCounter work = new WorkCounter();
     long[] edges = {0};
-    mail.byKey(
-        MessageChannels.OFFERS,
+    exchange.forEachKey(
+        MessageChannels.SCORE_REQUESTS,
         SelectCandidatesStage.ScoreRequest::read,
         (host, copies) -> {
           // It is gone if two keys shared a row of the index, and one named a retired entity.
@@ -93,8 +93,8 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
           }
           int offered = copies.size();
           long room = context.settings().entityBytes() - row.length;
-          if (copies.removeIf(copy -> copy.row().length > room)) {
-            tally.add(CounterNames.OVERSIZED_OFFERS, offered - copies.size());
+          if (copies.removeIf(request -> request.row().length > room)) {
+            counters.add(CounterNames.OVERSIZED_PAIRS, offered - copies.size());
           }
           if (!copies.isEmpty()) {
             edges[0] +=
@@ -102,12 +102,12 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
                     new EdgeEnd(context.entity(host, row, model), model),
                     copies,
                     room,
-                    mail,
-                    effort);
+                    exchange,
+                    work);
           }
         });
-    tally.add(CounterNames.EDGES, edges[0]);
-    CounterNames.add(effort, tally);
+    counters.add(CounterNames.EDGES, edges[0]);
+    CounterNames.add(work, counters);
   }
 
   /** Tells each visitor of its edge, and the host of its best. Returns how many there are. */
@@ -115,48 +115,51 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       EdgeEnd ours,
       List<SelectCandidatesStage.ScoreRequest> copies,
       long roomInEntity,
-      Exchange mail,
-      WorkCounter effort) {
+      Exchange exchange,
+      WorkCounter work) {
     long host = ours.entity.id();
     List<CandidateEdge> edges = new ArrayList<>();
-    long room = Math.min(VISITOR_BYTES, roomInEntity);
+    long room = Math.min(MAX_SATELLITE_BYTES, roomInEntity);
     copies.sort(Comparator.comparingLong(SelectCandidatesStage.ScoreRequest::entity));
-    for (SelectCandidatesStage.ScoreRequest copy : copies) {
+    for (SelectCandidatesStage.ScoreRequest request : copies) {
       EdgeEnd theirs =
-          new EdgeEnd(context.entity(copy.entity(), copy.row(), ours.model), ours.model);
-      BestGain best = prospect(ours, theirs, copy, effort);
+          new EdgeEnd(context.entity(request.entity(), request.row(), ours.model), ours.model);
+      BestGain best = bestGain(ours, theirs, request, work);
       if (best.gain > 0) {
         edges.add(
             new CandidateEdge(
-                copy.entity(), host, best.before(copy.keys()), room > 0 ? best.gain : 0));
-        room -= copy.row().length;
-      } else if (best.near && context.attaching()) {
-        new CandidateEdge(copy.entity(), host, copy.keys(), CandidateEdge.NEAR)
-            .send(copy.entity(), mail);
+                request.entity(), host, best.before(request.keys()), room > 0 ? best.gain : 0));
+        room -= request.row().length;
+      } else if (best.nearMiss && context.attaching()) {
+        new CandidateEdge(request.entity(), host, request.keys(), CandidateEdge.NEAR_MISS)
+            .send(request.entity(), exchange);
       }
     }
-    edges.forEach(edge -> edge.send(edge.visitor(), mail));
+    edges.forEach(edge -> edge.send(edge.satellite(), exchange));
     // While mentions attach, no entity travels, so a host need not be told to stay.
     if (!edges.isEmpty() && !context.attaching()) {
-      Collections.max(edges, CandidateEdge.WEAKEST_FIRST).send(host, mail);
+      Collections.max(edges, CandidateEdge.WEAKEST_FIRST).send(host, exchange);
     }
     return edges.size();
   }
 
-  private static BestGain prospect(
-      EdgeEnd host, EdgeEnd visitor, SelectCandidatesStage.ScoreRequest copy, WorkCounter effort) {
-    effort.score(Math.min(host.summary.size(), visitor.summary.size()));
-    long[] keys = copy.keys();
-    long floor = !copy.close() ? 0 : keys.length == 1 ? -HOPELESS_BY_ONE_KEY : -HOPELESS;
+  private static BestGain bestGain(
+      EdgeEnd host, EdgeEnd visitor, SelectCandidatesStage.ScoreRequest request, WorkCounter work) {
+    work.countProposal(Math.min(host.summary.size(), visitor.summary.size()));
+    long[] keys = request.keys();
+    long floor =
+        !request.close() ? 0 : keys.length == 1 ? -PRUNING_LOSS_WITH_ONE_KEY : -PRUNING_LOSS;
     long gain = host.summary.gainAbove(visitor.summary, floor);
-    BestGain merge = new BestGain(keys[0], gain, gain > -NEAR && copy.close());
-    boolean mixed = host.summary.dissent() + visitor.summary.dissent() > 0 && keys.length > 1;
-    if (gain > 0 || !copy.close() || (gain < floor && !mixed)) {
+    BestGain merge = new BestGain(keys[0], gain, gain > -NEAR_MISS_LOSS && request.close());
+    boolean mixed =
+        host.summary.conflictingMentions() + visitor.summary.conflictingMentions() > 0
+            && keys.length > 1;
+    if (gain > 0 || !request.close() || (gain < floor && !mixed)) {
       return merge;
     }
     return merge
-        .or(visitor.defection(copy, host, effort))
-        .or(host.defection(copy, visitor, effort));
+        .or(visitor.bestMoveTo(request, host, work))
+        .or(host.bestMoveTo(request, visitor, work));
   }
 
   /** One end of an edge. */
@@ -175,21 +178,22 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     }
 
     /** The best of a few moves to the other side, each of the holders of one shared key. */
-    BestGain defection(SelectCandidatesStage.ScoreRequest copy, EdgeEnd other, WorkCounter effort) {
+    BestGain bestMoveTo(
+        SelectCandidatesStage.ScoreRequest request, EdgeEnd other, WorkCounter work) {
       BestGain best = new BestGain(0, 0, false);
-      if (summary.score() >= COHESION_PER_VOTE * copy.votes() * (summary.size() - 1)) {
+      if (summary.score() >= COHESION_PER_VOTE * request.votes() * (summary.size() - 1)) {
         return best;
       }
-      long[] keys = copy.keys();
+      long[] keys = request.keys();
       LongSet tried = new LongArraySet();
       for (int i = 0; i < keys.length && tried.size() < SUB_ENTITIES; i++) {
-        long parts = holdersOf(keys[i]);
+        long parts = unitsWithKey(keys[i]);
         if (isWorthTrying(parts) && tried.add(parts)) {
           Summary leaving = subEntities.computeIfAbsent(parts, this::sumOf);
-          effort.score(Math.min(leaving.size(), other.summary.size()));
+          work.countProposal(Math.min(leaving.size(), other.summary.size()));
           long gain = other.summary.gainAbove(leaving, 0);
           if (gain > 0) {
-            best = best.or(new BestGain(keys[i], gain - summary.hold(leaving), true));
+            best = best.or(new BestGain(keys[i], gain - summary.gainOfSubset(leaving), true));
           }
         }
       }
@@ -202,16 +206,16 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     private boolean isWorthTrying(long parts) {
       int count = Long.bitCount(parts);
       return count > 0
-          && count <= Math.min(MAX_MOVING_PARTS, (entity.parts().size() + 1) / 2)
-          && count < entity.parts().size()
+          && count <= Math.min(MAX_MOVING_PARTS, (entity.units().size() + 1) / 2)
+          && count < entity.units().size()
           && (count == 1 || summary.size() <= 256);
     }
 
     /** The parts that hold the key, one bit each. Sealing keeps parts few enough. */
-    private long holdersOf(long key) {
+    private long unitsWithKey(long key) {
       long holders = 0;
-      for (int part = 0; part < entity.parts().size(); part++) {
-        for (long held : entity.parts().get(part).keys()) {
+      for (int part = 0; part < entity.units().size(); part++) {
+        for (long held : entity.units().get(part).keys()) {
           holders |= held == key ? 1L << part : 0;
         }
       }
@@ -221,7 +225,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     private Summary sumOf(long parts) {
       List<MoveUnit> some = new ArrayList<>();
       for (long left = parts; left != 0; left &= left - 1) {
-        some.add(entity.parts().get(Long.numberOfTrailingZeros(left)));
+        some.add(entity.units().get(Long.numberOfTrailingZeros(left)));
       }
       return UnpackedEntity.of(some, model).summary();
     }

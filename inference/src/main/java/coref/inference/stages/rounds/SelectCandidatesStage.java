@@ -20,15 +20,15 @@ import java.util.List;
 /** Each entity sends a copy of itself to its few best candidates, to be scored there. */
 record SelectCandidatesStage(RoundContext context) implements Stage {
   /** The vote of one key that four entities hold. */
-  private static final double CLOSE = 0.5;
+  private static final double CLOSE_WEIGHT = 0.5;
 
-  private static final int MOST_CLOSE = 2;
+  private static final int MAX_CLOSE = 2;
 
   /**
    * More than the vote of any one key. A mention with no such candidate will probably start an
    * entity, which probes in the next round. Offering it now too would score the same pairs twice.
    */
-  private static final double WORTH_ATTACHING = 0.75;
+  private static final double MIN_ATTACH_WEIGHT = 0.75;
 
   /**
    * A copy of an entity.
@@ -41,8 +41,9 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
   record ScoreRequest(long entity, long[] keys, float votes, boolean close, byte[] row) {
     private static final float STEPS_PER_VOTE = 16;
 
-    void send(long candidate, Exchange mail) {
-      mail.post(MessageChannels.OFFERS, candidate)
+    void send(long candidate, Exchange exchange) {
+      exchange
+          .send(MessageChannels.SCORE_REQUESTS, candidate)
           .key(entity)
           .keys(keys)
           .varint((long) (votes * STEPS_PER_VOTE) << 1 | (close ? 1 : 0))
@@ -59,24 +60,24 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
   }
 
   @Override
-  public void run(Shard shard, Exchange mail, Counters tally) {
-    EntityUpdates.apply(context, shard, mail);
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    EntityUpdates.apply(context, shard, exchange);
     long[] offers = {0};
-    mail.byKey(
-        MessageChannels.PAIRS,
+    exchange.forEachKey(
+        MessageChannels.CANDIDATE_PAIRS,
         CandidatePairs::read,
         (entity, pairs) -> {
           byte[] row =
               context.attaching()
                   ? RouteMentionsStage.PendingMention.of(
-                          shard.get(InferenceTables.ARRIVALS, entity))
+                          shard.get(InferenceTables.PENDING_MENTIONS, entity))
                       .asEntity(entity, context)
                   : shard.get(context.tables().entities(), entity);
           if (row != null && mayMove(entity, row)) {
-            offers[0] += offer(entity, row, Candidate.best(pairs), mail);
+            offers[0] += sendRequests(entity, row, Candidate.best(pairs), exchange);
           }
         });
-    tally.add(CounterNames.OFFERS, offers[0]);
+    counters.add(CounterNames.SCORED_PAIRS, offers[0]);
   }
 
   /** It is the smaller of its pairs, and two entities of over half the limit cannot merge. */
@@ -87,17 +88,17 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
             && !context.entity(entity, row, context.model()).published());
   }
 
-  private int offer(long entity, byte[] row, List<Candidate> best, Exchange mail) {
-    if (context.attaching() && best.stream().allMatch(one -> one.votes() < WORTH_ATTACHING)) {
+  private int sendRequests(long entity, byte[] row, List<Candidate> best, Exchange exchange) {
+    if (context.attaching() && best.stream().allMatch(one -> one.weight() < MIN_ATTACH_WEIGHT)) {
       return 0;
     }
     byte[] head = StoredEntity.head(row);
     for (int place = 0; place < best.size(); place++) {
       Candidate candidate = best.get(place);
-      boolean close = place < MOST_CLOSE && candidate.votes() >= CLOSE;
+      boolean close = place < MAX_CLOSE && candidate.weight() >= CLOSE_WEIGHT;
       new ScoreRequest(
-              entity, candidate.keys(), (float) candidate.votes(), close, close ? row : head)
-          .send(candidate.entity(), mail);
+              entity, candidate.keys(), (float) candidate.weight(), close, close ? row : head)
+          .send(candidate.entity(), exchange);
     }
     return best.size();
   }

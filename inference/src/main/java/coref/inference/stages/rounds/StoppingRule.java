@@ -26,7 +26,7 @@ public record StoppingRule(int minRounds, double gainShare, long maxWaiting) {
   }
 
   /** Given the tally of the first sampling, and of each round since. */
-  boolean goesOn(List<Counters> rounds) {
+  boolean shouldContinue(List<Counters> rounds) {
     Counters last = rounds.get(rounds.size() - 1);
     long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(CounterNames.GAIN))).sum();
     return rounds.size() <= minRounds

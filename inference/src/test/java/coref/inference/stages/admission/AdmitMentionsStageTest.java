@@ -26,12 +26,12 @@ final class AdmitMentionsStageTest {
     }
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
       workers.run(new ReadMentionsStage(TestPopulation.source(bodies), Integer.MAX_VALUE, null));
-      Counters tally =
+      Counters counters =
           workers.run(
-              (shard, mail, sums) ->
-                  new AdmitMentionsStage(0).run(metered(shard, sums), mail, sums));
-      assertThat(tally.get(CounterNames.CONFLICTS)).isEqualTo(1000);
-      assertThat(tally.get("read")).isLessThan(5 * LONG);
+              (shard, exchange, sums) ->
+                  new AdmitMentionsStage(0).run(metered(shard, sums), exchange, sums));
+      assertThat(counters.get(CounterNames.CONFLICTS)).isEqualTo(1000);
+      assertThat(counters.get("read")).isLessThan(5 * LONG);
     }
   }
 
@@ -40,14 +40,14 @@ final class AdmitMentionsStageTest {
   }
 
   /** The shard, tallying the bytes of the rows that it returns. */
-  private static Shard metered(Shard shard, Counters tally) {
+  private static Shard metered(Shard shard, Counters counters) {
     return (Shard)
         Proxy.newProxyInstance(
             Shard.class.getClassLoader(),
             new Class<?>[] {Shard.class},
             (proxy, method, arguments) -> {
               Object result = method.invoke(shard, arguments);
-              tally.add("read", result instanceof byte[] row ? row.length : 0);
+              counters.add("read", result instanceof byte[] row ? row.length : 0);
               return result;
             });
   }

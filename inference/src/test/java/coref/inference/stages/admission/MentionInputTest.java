@@ -16,8 +16,8 @@ final class MentionInputTest {
       (part, parts, mentions, rulings) -> {
         for (int i = 0; i < IN_EACH; i++) {
           Decision decision = new Decision(Decision.Kind.SAME, "a", "b");
-          var signature = new DecisionEvent.Attribution(part * IN_EACH + i, 0, "", "");
-          rulings.accept(new DecisionEvent(decision, false, signature));
+          var attribution = new DecisionEvent.Attribution(part * IN_EACH + i, 0, "", "");
+          rulings.accept(new DecisionEvent(decision, false, attribution));
         }
       };
 
@@ -30,7 +30,7 @@ final class MentionInputTest {
   private static List<DecisionEvent> singledOut(long index, long of) {
     List<DecisionEvent> found = new ArrayList<>();
     for (int part = 0; part < PARTS; part++) {
-      RULINGS.share(index, of).read(part, PARTS, mention -> {}, found::add);
+      RULINGS.split(index, of).read(part, PARTS, mention -> {}, found::add);
     }
     if (found.size() > 1) {
       assertThat(of).as("shares that do not part %s", found).isLessThan(1L << 40);

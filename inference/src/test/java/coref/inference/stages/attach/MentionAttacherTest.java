@@ -58,7 +58,7 @@ final class MentionAttacherTest {
     resolver.resolve(send(marias("new", 1)));
     for (long hash : MODEL.summarize(corpus.get("old0")).keys()) {
       long key = Sharding.shortKey(hash);
-      ShardLookup index = resolver.at(key);
+      ShardLookup index = resolver.shardFor(key);
       assertThat(
               BlockingIndexRow.of(index.rows().get(index.tables().keys(), key), List.of()).listed())
           .map(KeyUpdate::rank)
@@ -89,16 +89,16 @@ final class MentionAttacherTest {
     AtomicInteger probes = new AtomicInteger();
     resolver.intercept(
         stage ->
-            (shard, mail, tally) -> {
-              mail.each(
-                  MessageChannels.POSTINGS,
+            (shard, exchange, counters) -> {
+              exchange.forEach(
+                  MessageChannels.KEY_UPDATES,
                   (key, message) -> {
-                    KeyUpdate posting = KeyUpdate.read(message);
-                    if (posting.news() == Operation.ADDS && posting.probes(Long.MAX_VALUE)) {
+                    KeyUpdate update = KeyUpdate.read(message);
+                    if (update.operation() == Operation.ADD && update.probes(Long.MAX_VALUE)) {
                       probes.incrementAndGet();
                     }
                   });
-              stage.run(shard, mail, tally);
+              stage.run(shard, exchange, counters);
             });
     assertThat(resolver.resolve(send(List.of(stranger))).entities()).isEqualTo(2);
     assertThat(probes).hasValue(MODEL.summarize(stranger).keys().length);
@@ -113,16 +113,16 @@ final class MentionAttacherTest {
     assertThat(stages).hasSizeLessThanOrEqualTo(14).containsOnlyOnce("SampleSuperEntitiesStage");
     InvariantChecker.of(resolver, corpus);
 
-    long offers = resolver.totals().get(CounterNames.OFFERS);
+    long offers = resolver.totals().get(CounterNames.SCORED_PAIRS);
     resolver.advance();
-    assertThat(resolver.totals().get(CounterNames.OFFERS)).isGreaterThan(offers);
+    assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isGreaterThan(offers);
     InvariantChecker.of(resolver, corpus);
   }
 
   @Test
   void theMentionsOfAVeryLargeEntityAreNotOfferedToItOneByOne() {
     resolver.resolve(send(marias("old", 12_000)));
-    AtomicInteger offers = countMessages(MessageChannels.OFFERS);
+    AtomicInteger offers = countMessages(MessageChannels.SCORE_REQUESTS);
     assertThat(resolver.resolve(send(marias("new", 10_000))).entities()).isOne();
     assertThat(offers.get()).isBetween(1, 100);
   }
@@ -131,9 +131,9 @@ final class MentionAttacherTest {
     AtomicInteger count = new AtomicInteger();
     resolver.intercept(
         stage ->
-            (shard, mail, tally) -> {
-              mail.each(channel, (key, message) -> count.incrementAndGet());
-              stage.run(shard, mail, tally);
+            (shard, exchange, counters) -> {
+              exchange.forEach(channel, (key, message) -> count.incrementAndGet());
+              stage.run(shard, exchange, counters);
             });
     return count;
   }

@@ -68,8 +68,8 @@ final class DetectCommonValuesStageTest {
             source(strangers),
             Long.MAX_VALUE,
             new DetectCommonValuesStage.ModelToCheck(null, null)));
-    Counters tally = workers.run(new DetectCommonValuesStage(corpus, corpus + mentions, 1));
+    Counters counters = workers.run(new DetectCommonValuesStage(corpus, corpus + mentions, 1));
     corpus += mentions;
-    return !DetectCommonValuesStage.reported(tally).isEmpty();
+    return !DetectCommonValuesStage.reported(counters).isEmpty();
   }
 }

@@ -27,12 +27,12 @@ final class NewSourceDetectorTest {
     Model model = ModelFitter.fit(new TrainingSampleBySource(sample.sources(), List.of(sample)));
     ModelRef fitted = new ModelRef(model.version(), models.save(model), 1500, 0, 1500);
     fitted = after(fitted, ordinary(20_000));
-    assertThat(NewSourceDetector.callsForFit(fitted, models, 21_500)).isFalse();
+    assertThat(NewSourceDetector.needsRefit(fitted, models, 21_500)).isFalse();
 
     Map<String, String> both = Map.of("address", "1 Mill Lane", "birth_date", "1971");
     List<Mention> other = ordinary(1000).stream().map(m -> with(m, both)).toList();
     assertThat(model.kindOf(other.get(0))).isEqualTo(Model.MAIN_SOURCE);
-    assertThat(NewSourceDetector.callsForFit(after(fitted, other), models, 22_500)).isTrue();
+    assertThat(NewSourceDetector.needsRefit(after(fitted, other), models, 22_500)).isTrue();
   }
 
   /** None has both an address and a birth date. */
@@ -55,10 +55,11 @@ final class NewSourceDetectorTest {
   }
 
   private ModelRef after(ModelRef fitted, List<Mention> mentions) {
-    Counters tally = new Counters();
+    Counters counters = new Counters();
     for (int handle = 0; handle < mentions.size(); handle++) {
-      NewSourceDetector.count(handle, mentions.get(handle), models.load(fitted.address()), tally);
+      NewSourceDetector.count(
+          handle, mentions.get(handle), models.load(fitted.address()), counters);
     }
-    return NewSourceDetector.add(fitted, tally, mentions.size(), models);
+    return NewSourceDetector.add(fitted, counters, mentions.size(), models);
   }
 }

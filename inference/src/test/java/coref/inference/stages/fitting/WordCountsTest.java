@@ -53,7 +53,7 @@ final class WordCountsTest {
   }
 
   private int weight(Model model, String name) {
-    return model.summarize(person(name)).telling();
+    return model.summarize(person(name)).distinctiveness();
   }
 
   private Mention person(String name) {

@@ -43,7 +43,7 @@ final class IdleSearchTest {
       long missed = best - score;
       Map<String, Long> before = InvariantChecker.of(resolver, BY_ID);
       for (int pass = 1; pass <= 3; pass++) {
-        assertThat(resolver.searchAgain(pass, 3).score()).isGreaterThanOrEqualTo(score);
+        assertThat(resolver.runIdleSearchPass(pass, 3).score()).isGreaterThanOrEqualTo(score);
         score = resolver.resolution().score();
       }
       assertThat(best - score).isLessThan(missed / 4);
@@ -65,7 +65,7 @@ final class IdleSearchTest {
       do {
         before = InvariantChecker.of(resolver, BY_ID);
         score = resolver.resolution().score();
-      } while (resolver.searchAgain(++pass, 1).score() > score);
+      } while (resolver.runIdleSearchPass(++pass, 1).score() > score);
       assertThat(InvariantChecker.of(resolver, BY_ID)).isEqualTo(before);
       assertThat(resolver.resolution().settled()).isTrue();
     }

@@ -27,7 +27,7 @@ final class RecordRepairTest {
   void aQuarantinedMentionThatIsNoLongerAloneIsMarkedToLeave(int damagedShard) {
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
       workers.run(
-          (shard, mail, tally) -> {
+          (shard, exchange, counters) -> {
             long handle = shard.sharding().firstKey(shard.index());
             ByteWriter body = new ByteWriter();
             new Mention("m" + shard.index(), null, Mention.Type.PERSON, "Ada King", Map.of(), null)
@@ -46,7 +46,7 @@ final class RecordRepairTest {
       new RecordRepair(ResolutionState.EMPTY, Set.of(damagedShard)).run(workers);
 
       workers.run(
-          (shard, mail, tally) -> {
+          (shard, exchange, counters) -> {
             if (shard.index() == 0) {
               assertThat(QuarantineEntry.fromRow(shard.get(InferenceTables.QUARANTINE, 0)))
                   .isEqualTo(new QuarantineEntry(QuarantineEntry.NOT_ALONE, "a bug"));
@@ -59,19 +59,21 @@ final class RecordRepairTest {
   @Test
   void aLostMentionThatWasMarkedForUnsealingDoesNotFailTheNextEpoch() {
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
-      workers.run((shard, mail, tally) -> mail.post(MessageChannels.MENTIONS_TO_UNSEAL, 7));
       workers.run(
-          (shard, mail, tally) -> {
-            SubEntityExpander.apply(new ShardLookup(shard, ResolutionState.EMPTY), shard, mail);
+          (shard, exchange, counters) -> exchange.send(MessageChannels.MENTIONS_TO_EXPAND, 7));
+      workers.run(
+          (shard, exchange, counters) -> {
+            SubEntityExpander.apply(new ShardLookup(shard, ResolutionState.EMPTY), shard, exchange);
             assertThat(SubEntityExpander.marked(shard)).hasSize(1);
           });
 
       new RecordRepair(ResolutionState.EMPTY, Set.of(0)).run(workers);
 
       workers.run(
-          (shard, mail, tally) -> {
+          (shard, exchange, counters) -> {
             ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
-            assertThat(SubEntityExpander.affordable(shard, lookup, InferenceSettings.STANDARD))
+            assertThat(
+                    SubEntityExpander.markedWithinBudget(shard, lookup, InferenceSettings.STANDARD))
                 .isEmpty();
           });
     }

@@ -24,63 +24,63 @@ public final class AdmissionQueue {
   /** The line is slow while its first has waited for more than this part of the patience. */
   private static final int SLOW_PART = 4;
 
-  private record Waiter(long since, CompletableFuture<Void> turn) {}
+  private record Waiter(long since, CompletableFuture<Void> permit) {}
 
-  private final Deque<Waiter> line = new ArrayDeque<>();
-  private final long patience;
+  private final Deque<Waiter> queue = new ArrayDeque<>();
+  private final long timeout;
   private final LongSupplier clock;
   private int free;
   private boolean admitting;
 
   /** When a newcomer last found the line quick, and when one was last refused. */
-  private long quickAt;
+  private long lastFastAt;
 
   private long refusedAt;
 
-  public AdmissionQueue(int atOnce, Duration patience) {
-    this(atOnce, patience, System::nanoTime);
+  public AdmissionQueue(int atOnce, Duration timeout) {
+    this(atOnce, timeout, System::nanoTime);
   }
 
-  AdmissionQueue(int atOnce, Duration patience, LongSupplier nanoClock) {
-    this.patience = patience.toNanos();
+  AdmissionQueue(int atOnce, Duration timeout, LongSupplier nanoClock) {
+    this.timeout = timeout.toNanos();
     this.clock = nanoClock;
     free = atOnce;
-    quickAt = clock.getAsLong();
-    refusedAt = quickAt - this.patience;
+    lastFastAt = clock.getAsLong();
+    refusedAt = lastFastAt - this.timeout;
   }
 
   /** The work is never begun if the result is a refusal. */
-  public <T> CompletableFuture<T> take(Supplier<CompletableFuture<T>> work) {
-    return turn()
+  public <T> CompletableFuture<T> submit(Supplier<CompletableFuture<T>> work) {
+    return acquire()
         .thenCompose(
             ours ->
                 completedFuture(work)
                     .thenCompose(Supplier::get)
-                    .whenComplete((result, failure) -> passOn()));
+                    .whenComplete((result, failure) -> release()));
   }
 
-  private synchronized CompletableFuture<Void> turn() {
+  private synchronized CompletableFuture<Void> acquire() {
     long now = clock.getAsLong();
-    if (line.isEmpty() || now - line.getFirst().since <= patience / SLOW_PART) {
-      quickAt = now;
-    } else if (now - quickAt > patience || now - refusedAt < patience) {
+    if (queue.isEmpty() || now - queue.getFirst().since <= timeout / SLOW_PART) {
+      lastFastAt = now;
+    } else if (now - lastFastAt > timeout || now - refusedAt < timeout) {
       refusedAt = now;
       return failedFuture(
           ProblemException.unavailable(
               "This node is overloaded; try again shortly, or ask another."));
     }
-    if (free > 0 && line.isEmpty()) {
+    if (free > 0 && queue.isEmpty()) {
       free--;
       return completedFuture(null);
     }
-    line.add(new Waiter(now, new CompletableFuture<Void>().orTimeout(patience, NANOSECONDS)));
-    return line.getLast().turn;
+    queue.add(new Waiter(now, new CompletableFuture<Void>().orTimeout(timeout, NANOSECONDS)));
+    return queue.getLast().permit;
   }
 
   /**
    * One thread admits at a time, in a loop: a long line of quick queries would overflow a stack.
    */
-  private void passOn() {
+  private void release() {
     synchronized (this) {
       free++;
       if (admitting) {
@@ -89,18 +89,18 @@ public final class AdmissionQueue {
       admitting = true;
     }
     for (Waiter next; (next = admit()) != null; ) {
-      if (!next.turn.complete(null)) {
-        passOn();
+      if (!next.permit.complete(null)) {
+        release();
       }
     }
   }
 
   private synchronized Waiter admit() {
-    admitting = free > 0 && !line.isEmpty();
+    admitting = free > 0 && !queue.isEmpty();
     if (!admitting) {
       return null;
     }
     free--;
-    return line.remove();
+    return queue.remove();
   }
 }

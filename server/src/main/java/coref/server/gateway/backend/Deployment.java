@@ -20,7 +20,7 @@ public interface Deployment {
   ShardTransport shards(Manifest snapshot, boolean bulk);
 
   /** What keeps this gateway from serving, if anything does. */
-  Optional<String> obstacle();
+  Optional<String> notReadyReason();
 
   /**
    * How much of the backlog that the whole system can bear this gateway may hold.
@@ -30,7 +30,7 @@ public interface Deployment {
   CompletableFuture<Long> backlogAllowed(long bearable, long wanted);
 
   /** How many mentions this node's disk can see through an epoch. */
-  long roomForMentions();
+  long mentionCapacity();
 
   /**
    * The backlog that this gateway may hold if the snapshot is at the start of a bulk load, and
@@ -46,7 +46,7 @@ public interface Deployment {
   void wake();
 
   /** Why the newest epoch cannot be learned, if that is known. May block. */
-  default Optional<String> outage() throws IOException {
+  default Optional<String> outageReason() throws IOException {
     return Optional.empty();
   }
 

@@ -50,7 +50,7 @@ public final class GatewayMetrics {
           .withoutExemplars()
           .register(registry);
 
-  private final Counter remembered =
+  private final Counter cacheHit =
       Counter.builder()
           .name("coref_remembered_replies_total")
           .help(
@@ -58,7 +58,7 @@ public final class GatewayMetrics {
           .withoutExemplars()
           .register(registry);
 
-  private volatile DataLoss damage = DataLoss.NONE;
+  private volatile DataLoss dataLoss = DataLoss.NONE;
   private volatile IdleSearchProgress idle = IdleSearchProgress.NONE;
   private volatile EpochAttempts attempts = EpochAttempts.NONE;
 
@@ -99,7 +99,7 @@ public final class GatewayMetrics {
         .callback(
             gauge -> {
               for (DataLoss.Kind kind : DataLoss.Kind.values()) {
-                gauge.call((double) damage.ifCurrentAt(snapshot.get()).count(kind), kind.label());
+                gauge.call((double) dataLoss.ifCurrentAt(snapshot.get()).count(kind), kind.label());
               }
             })
         .register(registry);
@@ -135,9 +135,9 @@ public final class GatewayMetrics {
         .register(registry);
   }
 
-  public void saw(EpochAttempts latest, DataLoss found, IdleSearchProgress progress) {
+  public void recordSnapshot(EpochAttempts latest, DataLoss found, IdleSearchProgress progress) {
     idle = progress;
-    damage = found;
+    dataLoss = found;
     attempts = latest;
   }
 
@@ -149,8 +149,8 @@ public final class GatewayMetrics {
     epochWaits.observe(nanos / 1e9);
   }
 
-  public void remembered() {
-    remembered.inc();
+  public void cacheHit() {
+    cacheHit.inc();
   }
 
   public void acknowledged(long mentions) {

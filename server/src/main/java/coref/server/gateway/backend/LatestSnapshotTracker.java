@@ -26,16 +26,16 @@ import org.slf4j.LoggerFactory;
  */
 final class LatestSnapshotTracker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LatestSnapshotTracker.class);
-  private static final long PATIENCE_MILLIS = 2000;
+  private static final long TIMEOUT_MILLIS = 2000;
 
   /** Without requests the pointer is still read this often, to notice epochs and splits. */
   private static final long IDLE_MILLIS = 500;
 
   private final EpochPointer pointer;
   private final LongConsumer waitedNanos;
-  private final Thread reader = new Thread(this::readOnAndOn, "newest-snapshot");
+  private final Thread reader = new Thread(this::readLoop, "newest-snapshot");
   private final AtomicReference<Manifest> lastSeen = new AtomicReference<>();
-  private final Set<CompletableFuture<?>> underWay = ConcurrentHashMap.newKeySet();
+  private final Set<CompletableFuture<?>> inFlight = ConcurrentHashMap.newKeySet();
   private CompletableFuture<Manifest> nextRead;
 
   /** Does not wait for the pointer, so a node that starts while cut off can say so. */
@@ -50,13 +50,13 @@ final class LatestSnapshotTracker implements AutoCloseable {
   CompletableFuture<Manifest> get() {
     return pointer
         .latestIfKnown()
-        .map(known -> completedFuture(saw(known)))
+        .map(known -> completedFuture(recordSnapshot(known)))
         .orElseGet(this::joinNextRead);
   }
 
   private synchronized CompletableFuture<Manifest> joinNextRead() {
     if (nextRead == null || nextRead.isDone()) {
-      nextRead = new CompletableFuture<Manifest>().orTimeout(PATIENCE_MILLIS, MILLISECONDS);
+      nextRead = new CompletableFuture<Manifest>().orTimeout(TIMEOUT_MILLIS, MILLISECONDS);
       notifyAll();
     }
     long began = System.nanoTime();
@@ -68,10 +68,10 @@ final class LatestSnapshotTracker implements AutoCloseable {
   private static ProblemException explain(Throwable failure) {
     return Throwables.getRootCause(failure) instanceof FormatVersions.FormatTooNewException newer
         ? ProblemException.unavailable("This node cannot answer: " + newer.getMessage() + ".")
-        : unsure();
+        : unavailable();
   }
 
-  private static ProblemException unsure() {
+  private static ProblemException unavailable() {
     return ProblemException.unavailable(
         "This node cannot be sure which epoch is the newest; try again, or ask another node.");
   }
@@ -81,10 +81,10 @@ final class LatestSnapshotTracker implements AutoCloseable {
    * learns of it that way well before its calls to shards and bookies time out.
    */
   @SuppressWarnings("CollectionUndefinedEquality") // Identity is what is meant.
-  <T> CompletableFuture<T> unlessCutOff(CompletableFuture<T> work) {
+  <T> CompletableFuture<T> failIfPartitioned(CompletableFuture<T> work) {
     CompletableFuture<T> outcome = work.copy();
-    underWay.add(outcome);
-    var unused = outcome.whenComplete((result, failure) -> underWay.remove(outcome));
+    inFlight.add(outcome);
+    var unused = outcome.whenComplete((result, failure) -> inFlight.remove(outcome));
     return outcome;
   }
 
@@ -93,13 +93,13 @@ final class LatestSnapshotTracker implements AutoCloseable {
     return Optional.ofNullable(lastSeen.get());
   }
 
-  private Manifest saw(Manifest snapshot) {
+  private Manifest recordSnapshot(Manifest snapshot) {
     lastSeen.accumulateAndGet(
         snapshot, (old, seen) -> old == null || seen.epoch() > old.epoch() ? seen : old);
     return snapshot;
   }
 
-  private void readOnAndOn() {
+  private void readLoop() {
     try {
       read(new CompletableFuture<>());
       while (!Thread.currentThread().isInterrupted()) {
@@ -122,10 +122,10 @@ final class LatestSnapshotTracker implements AutoCloseable {
 
   private void read(CompletableFuture<Manifest> waiting) {
     try {
-      waiting.complete(saw(pointer.latest()));
+      waiting.complete(recordSnapshot(pointer.latest()));
     } catch (IOException | RuntimeException e) {
       LOG.debug("Could not read the epoch pointer", e);
-      underWay.forEach(outcome -> outcome.completeExceptionally(unsure()));
+      inFlight.forEach(outcome -> outcome.completeExceptionally(unavailable()));
       waiting.completeExceptionally(e);
     }
   }

@@ -20,22 +20,22 @@ public final class ResponseCache {
   private static final int ENTRY_BYTES = 200;
 
   /** No reply may take more than this part of the room. */
-  private static final int LARGEST_PART = 32;
+  private static final int MAX_ENTRY_DIVISOR = 32;
 
-  private final long room;
+  private final long maxBytes;
   private final Runnable onHit;
   private final Map<String, ApiResponse> replies =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private long epoch;
   private long bytes;
 
-  public ResponseCache(long room, Runnable onHit) {
-    this.room = room;
+  public ResponseCache(long maxBytes, Runnable onHit) {
+    this.maxBytes = maxBytes;
     this.onHit = onHit;
   }
 
   /** The reply that the URL has in that epoch. A failure is not remembered. */
-  public CompletableFuture<ApiResponse> reply(
+  public CompletableFuture<ApiResponse> getOrCompute(
       long epoch, String url, Supplier<CompletableFuture<ApiResponse>> maker) {
     ApiResponse known = get(epoch, url);
     if (known == null) {
@@ -56,17 +56,17 @@ public final class ResponseCache {
 
   private synchronized ApiResponse put(long madeFrom, String url, ApiResponse reply) {
     long size = sizeOf(url, reply);
-    if (madeFrom == epoch && size <= room / LARGEST_PART && !replies.containsKey(url)) {
+    if (madeFrom == epoch && size <= maxBytes / MAX_ENTRY_DIVISOR && !replies.containsKey(url)) {
       replies.put(url, reply);
       bytes += size;
-      forgetOldest();
+      evictOldest();
     }
     return reply;
   }
 
-  private void forgetOldest() {
+  private void evictOldest() {
     Iterator<Map.Entry<String, ApiResponse>> oldestFirst = replies.entrySet().iterator();
-    while (bytes > room) {
+    while (bytes > maxBytes) {
       Map.Entry<String, ApiResponse> oldest = oldestFirst.next();
       bytes -= sizeOf(oldest.getKey(), oldest.getValue());
       oldestFirst.remove();

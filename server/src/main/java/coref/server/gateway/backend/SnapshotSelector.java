@@ -23,7 +23,7 @@ import java.util.function.Function;
 /** Chooses the one snapshot that a request is answered from, and names it in the reply. */
 public final class SnapshotSelector implements AutoCloseable {
   private static final String HEADER = "Coref-Epoch";
-  private static final int PATIENCE_SECONDS = 3;
+  private static final int TIMEOUT_SECONDS = 3;
   private static final Manifest NONE = Manifest.empty(1, 0);
 
   /** Makes a reply from a snapshot. */
@@ -55,8 +55,8 @@ public final class SnapshotSelector implements AutoCloseable {
     return latest.get();
   }
 
-  public CompletableFuture<ApiResponse> unlessCutOff(CompletableFuture<ApiResponse> reply) {
-    return latest.unlessCutOff(reply);
+  public CompletableFuture<ApiResponse> failIfPartitioned(CompletableFuture<ApiResponse> reply) {
+    return latest.failIfPartitioned(reply);
   }
 
   public CompletableFuture<ApiResponse> readLatest(SnapshotHandler reading) {
@@ -84,16 +84,18 @@ public final class SnapshotSelector implements AutoCloseable {
   public CompletableFuture<ApiResponse> readWholeAt(long epoch, SnapshotHandler reading) {
     return readAt(
         epoch,
-        snapshot -> reading.apply(snapshot).exceptionallyCompose(e -> unlessStripped(snapshot, e)));
+        snapshot ->
+            reading.apply(snapshot).exceptionallyCompose(e -> requireDerivedTables(snapshot, e)));
   }
 
-  private CompletableFuture<ApiResponse> unlessStripped(Manifest snapshot, Throwable failure) {
+  private CompletableFuture<ApiResponse> requireDerivedTables(
+      Manifest snapshot, Throwable failure) {
     if (snapshot.epoch() == lastSeen().epoch() || !(failure.getCause() instanceof IOException)) {
       return failedFuture(failure);
     }
     return lookups
         .call(() -> isWhole(snapshot))
-        .orTimeout(PATIENCE_SECONDS, SECONDS)
+        .orTimeout(TIMEOUT_SECONDS, SECONDS)
         .thenCompose(whole -> failedFuture(whole ? failure : gone(snapshot.epoch())));
   }
 
@@ -108,11 +110,11 @@ public final class SnapshotSelector implements AutoCloseable {
   private CompletableFuture<Manifest> older(long epoch) {
     return lookups
         .call(() -> pointer.at(epoch).orElseThrow(() -> gone(epoch)))
-        .orTimeout(PATIENCE_SECONDS, SECONDS);
+        .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
   private CompletableFuture<ApiResponse> read(Manifest snapshot, SnapshotHandler reading) {
-    return unlessCutOff(reading.apply(snapshot))
+    return failIfPartitioned(reading.apply(snapshot))
         .thenApply(reply -> reply.withHeader(HEADER, Long.toString(snapshot.epoch())));
   }
 

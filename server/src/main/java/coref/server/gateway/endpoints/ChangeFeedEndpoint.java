@@ -25,7 +25,7 @@ import java.util.concurrent.CompletableFuture;
 /** The feed of entities that were created, merged and split. */
 public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries) {
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
-    int limit = request.limit(QueryEndpoints.PAGE, SnapshotReader.MAX_LIMIT);
+    int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     return epochs.readLatest(
         snapshot -> {
           ChangeFeed feed = feed(request, snapshot);

@@ -33,10 +33,10 @@ import java.util.concurrent.CompletableFuture;
 
 /** Takes the analysts' rulings, and lists what has become of them. */
 public final class DecisionEndpoints implements AutoCloseable {
-  private static final int MOST_BYTES = 64 << 10;
+  private static final int MAX_BYTES = 64 << 10;
   private static final int AUTHOR_LENGTH = 256;
   private static final int NOTE_LENGTH = 2000;
-  private static final int PATIENCE_SECONDS = 10;
+  private static final int TIMEOUT_SECONDS = 10;
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
@@ -61,16 +61,16 @@ public final class DecisionEndpoints implements AutoCloseable {
     this.queries = queries;
   }
 
-  public CompletableFuture<ApiResponse> make(ApiRequest request) {
+  public CompletableFuture<ApiResponse> create(ApiRequest request) {
     return uploads
-        .receiveSmall(request.http(), MOST_BYTES)
+        .receiveSmall(request.http(), MAX_BYTES)
         .thenApply(DecisionJson::parse)
         .thenCompose(
             json ->
-                rule(
+                submit(
                     request,
                     new DecisionDraft(
-                        DecisionJson.decisionIn(json),
+                        DecisionJson.parseDecision(json),
                         false,
                         text(json, "author", AUTHOR_LENGTH),
                         text(json, "note", NOTE_LENGTH))));
@@ -79,12 +79,12 @@ public final class DecisionEndpoints implements AutoCloseable {
   public CompletableFuture<ApiResponse> revoke(ApiRequest request) {
     String author = checked(request.parameter("author"), "author", AUTHOR_LENGTH);
     return Decision.withId(request.argument())
-        .map(decision -> rule(request, new DecisionDraft(decision, true, author, "")))
+        .map(decision -> submit(request, new DecisionDraft(decision, true, author, "")))
         .orElseGet(() -> get(request));
   }
 
   /** Mentions are never deleted, so those that this snapshot has will be in all that follow. */
-  private CompletableFuture<ApiResponse> rule(ApiRequest request, DecisionDraft draft) {
+  private CompletableFuture<ApiResponse> submit(ApiRequest request, DecisionDraft draft) {
     return epochs
         .readLatest(
             snapshot -> {
@@ -93,19 +93,19 @@ public final class DecisionEndpoints implements AutoCloseable {
                   .mention(draft.decision.first())
                   .thenCombine(
                       reader.mention(draft.decision.second()),
-                      (first, second) -> objection(draft, first, second, snapshot.epoch()))
+                      (first, second) -> rejectionReason(draft, first, second, snapshot.epoch()))
                   .thenCompose(
                       objection ->
                           objection.isPresent()
                               ? completedFuture(objection.get().toReply())
                               : tickets
-                                  .call(() -> sign(draft, snapshot))
-                                  .thenCompose(ruling -> store(request, ruling)));
+                                  .call(() -> attribute(draft, snapshot))
+                                  .thenCompose(event -> store(request, event)));
             })
-        .orTimeout(PATIENCE_SECONDS, SECONDS);
+        .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
-  private static Optional<ProblemException> objection(
+  private static Optional<ProblemException> rejectionReason(
       DecisionDraft draft,
       Optional<ResolvedMention> first,
       Optional<ResolvedMention> second,
@@ -132,7 +132,7 @@ public final class DecisionEndpoints implements AutoCloseable {
     return Optional.empty();
   }
 
-  private DecisionEvent sign(DecisionDraft draft, Manifest snapshot) throws IOException {
+  private DecisionEvent attribute(DecisionDraft draft, Manifest snapshot) throws IOException {
     long ticket =
         deployment.storage().pointer().nextTicket() + snapshot.provenance().ticketOffset();
     return new DecisionEvent(
@@ -142,14 +142,14 @@ public final class DecisionEndpoints implements AutoCloseable {
             ticket, System.currentTimeMillis(), draft.author, draft.note));
   }
 
-  private CompletableFuture<ApiResponse> store(ApiRequest request, DecisionEvent ruling) {
+  private CompletableFuture<ApiResponse> store(ApiRequest request, DecisionEvent event) {
     if (request.finished().isComplete()) {
       // The ticket came after the 503, and could outrank what the client has sent since.
       throw ProblemException.unavailable("The request was given up.");
     }
-    JsonNode json = DecisionJson.of(ruling.decision(), ruling.signature()).put("status", "pending");
-    return ingest.ruling(
-        LogEntry.of(ruling), ApiResponse.object(out -> ApiJson.writeAll(json, out)));
+    JsonNode json = DecisionJson.of(event.decision(), event.attribution()).put("status", "pending");
+    return ingest.storeDecision(
+        LogEntry.of(event), ApiResponse.object(out -> ApiJson.writeAll(json, out)));
   }
 
   private static String text(JsonNode json, String field, int most) {
@@ -172,27 +172,23 @@ public final class DecisionEndpoints implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> get(ApiRequest request) {
-    SnapshotQuery<DecisionState> question =
+    SnapshotQuery<DecisionState> query =
         reader ->
             Decision.withId(request.argument())
-                .map(reader.decisions()::verdict)
+                .map(reader.decisions()::state)
                 .orElseGet(() -> completedFuture(Optional.empty()));
     return queries.answer(
-        request,
-        null,
-        1,
-        question,
-        (found, json) -> ApiJson.writeAll(DecisionJson.of(found), json));
+        request, null, 1, query, (found, json) -> ApiJson.writeAll(DecisionJson.of(found), json));
   }
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
-    int limit = request.limit(QueryEndpoints.PAGE, SnapshotReader.MAX_LIMIT);
+    int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     PageCursor cursor = QueryEndpoints.cursor(request);
     String mention = request.parameter("mention");
     Status status = status(request.parameter("status"));
-    SnapshotQuery<ResultPage<DecisionState>> question =
+    SnapshotQuery<ResultPage<DecisionState>> query =
         reader -> reader.decisions().page(mention, status, limit, cursor).thenApply(Optional::of);
-    return queries.answer(request, cursor, limit, question, DecisionEndpoints::writePage);
+    return queries.answer(request, cursor, limit, query, DecisionEndpoints::writePage);
   }
 
   private static Status status(String label) {

@@ -21,17 +21,18 @@ import java.util.concurrent.CompletableFuture;
 
 /** Says why a mention is in its entity, and in no other. */
 public record ExplanationEndpoint(
-    SnapshotSelector epochs, QueryEndpoints queries, ScoringExecutor scorers) {
+    SnapshotSelector epochs, QueryEndpoints queries, ScoringExecutor scoringExecutor) {
   private record FactorScore(String name, long score) {}
 
   public CompletableFuture<ApiResponse> explain(ApiRequest request) {
     return epochs.readLatest(
         snapshot -> {
-          QueryEndpoints.SnapshotQuery<Explanation> question =
+          QueryEndpoints.SnapshotQuery<Explanation> query =
               reader ->
                   reader.mention(request.argument()).thenCompose(found -> explain(found, snapshot));
           return queries
-              .reading(request, QueryEndpoints.MANY, question, ExplanationEndpoint::write)
+              .reading(
+                  request, QueryEndpoints.EXPENSIVE_QUERY_ITEMS, query, ExplanationEndpoint::write)
               .apply(snapshot)
               .exceptionallyCompose(ExplanationEndpoint::refuseIfTooLarge);
         });
@@ -47,33 +48,35 @@ public record ExplanationEndpoint(
       Optional<ResolvedMention> found, Manifest snapshot) {
     return found.isEmpty()
         ? completedFuture(Optional.empty())
-        : scorers.with(snapshot, scorer -> scorer.explain(found.get())).thenApply(Optional::of);
+        : scoringExecutor
+            .with(snapshot, scorer -> scorer.explain(found.get()))
+            .thenApply(Optional::of);
   }
 
   private static void write(Explanation explanation, JsonGenerator json) throws IOException {
     write(explanation.own(), json);
     json.writeArrayFieldStart("alternatives");
     for (Alternative alternative : explanation.alternatives()) {
-      EntityPreview entity = alternative.fit().entity();
+      EntityPreview entity = alternative.entityScore().entity();
       json.writeStartObject();
-      write(alternative.fit(), json);
+      write(alternative.entityScore(), json);
       json.writeStringField("type", entity.type().label());
       json.writeStringField("name", entity.name());
       json.writeNumberField("size", entity.size());
       json.writeObjectField("attrs", entity.attrs());
       json.writeStringField("mention", alternative.mention());
-      json.writeBooleanField("estimated", alternative.fit().estimated());
+      json.writeBooleanField("estimated", alternative.entityScore().estimated());
       json.writeEndObject();
     }
     json.writeEndArray();
   }
 
-  private static void write(EntityScore fit, JsonGenerator json) throws IOException {
-    json.writeStringField("entity", fit.entity().id());
-    json.writeNumberField("gain", fit.gain());
+  private static void write(EntityScore entityScore, JsonGenerator json) throws IOException {
+    json.writeStringField("entity", entityScore.entity().id());
+    json.writeNumberField("gain", entityScore.gain());
     json.writeObjectField(
         "terms",
-        fit.terms().entrySet().stream()
+        entityScore.terms().entrySet().stream()
             .map(term -> new FactorScore(term.getKey(), term.getValue()))
             .toList());
   }

@@ -32,9 +32,9 @@ public final class IngestEndpoint implements AutoCloseable {
   private static final int APPEND_SECONDS = 8;
 
   /** A body that waits longer for its parser would be stored after its client has given up. */
-  private static final Duration PARSER_PATIENCE = Duration.ofSeconds(4);
+  private static final Duration PARSER_TIMEOUT = Duration.ofSeconds(4);
 
-  private static final int ROOM_FOR_RULINGS = 10_000;
+  private static final int DECISION_HEADROOM = 10_000;
   private static final String GATEWAY = "Coref-Gateway";
 
   /** Tells a client whether a backlog of zero speaks of the mentions that it sent. */
@@ -48,7 +48,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private final IngestLog.Appender appender;
   private final IngestBacklog backlog;
   private final BoundedThreadPool parsers =
-      BoundedThreadPool.yielding("parser", Math.min(BoundedThreadPool.CORES, 8));
+      BoundedThreadPool.lowPriority("parser", Math.min(BoundedThreadPool.CORES, 8));
 
   /**
    * The mentions that were published or waiting at this gateway's first request of a bulk load, or
@@ -94,12 +94,12 @@ public final class IngestEndpoint implements AutoCloseable {
             .thenCompose(known -> store(upload))
             .whenComplete((reply, e) -> loop.runOnContext(v -> upload.release()));
     return inTouch
-        .thenCompose(newest -> epochs.unlessCutOff(stored))
+        .thenCompose(newest -> epochs.failIfPartitioned(stored))
         .completeOnTimeout(unknownOutcome().toReply(), APPEND_SECONDS, SECONDS);
   }
 
   private CompletableFuture<ApiResponse> store(RequestBodyReceiver.Upload upload) {
-    long due = System.nanoTime() + PARSER_PATIENCE.toNanos();
+    long due = System.nanoTime() + PARSER_TIMEOUT.toNanos();
     // Asking first spares an overloaded node the parsing.
     return allowance(0)
         .thenCompose(
@@ -109,7 +109,7 @@ public final class IngestEndpoint implements AutoCloseable {
               }
               return parsers.call(() -> parse(upload, due));
             })
-        .thenApply(this::requireRoom)
+        .thenApply(this::requireDiskSpace)
         .thenCompose(body -> allowance(body.weight()).thenCompose(most -> admit(body, most)))
         .thenApply(this::acknowledgement);
   }
@@ -132,8 +132,8 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */
-  private ValidatedMentions requireRoom(ValidatedMentions body) {
-    long room = deployment.roomForMentions();
+  private ValidatedMentions requireDiskSpace(ValidatedMentions body) {
+    long room = deployment.mentionCapacity();
     if (body.weight() > room) {
       throw ProblemException.overloaded(
           "This node's disk has room to resolve %d more mentions at a time. Send fewer, try again"
@@ -144,12 +144,13 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   /** Stores an analyst's ruling, and then gives the reply. A backlog of mentions leaves it room. */
-  CompletableFuture<ApiResponse> ruling(LogEntry batch, ApiResponse reply) {
-    return admit(ValidatedMentions.of(batch), bearable() + backlog.bulkWeight() + ROOM_FOR_RULINGS)
+  CompletableFuture<ApiResponse> storeDecision(LogEntry batch, ApiResponse reply) {
+    return admit(
+            ValidatedMentions.of(batch), backlogLimit() + backlog.bulkWeight() + DECISION_HEADROOM)
         .thenApply(stored -> reply.withHeader(GATEWAY, gateway));
   }
 
-  private long bearable() {
+  private long backlogLimit() {
     return limits.backlogPerShard() * epochs.lastSeen().sharding().shards();
   }
 
@@ -158,7 +159,7 @@ public final class IngestEndpoint implements AutoCloseable {
     if (weight() + more < bulk) {
       return completedFuture(bulk);
     }
-    return deployment.backlogAllowed(bearable(), weight() + more);
+    return deployment.backlogAllowed(backlogLimit(), weight() + more);
   }
 
   /** Gives how many it stored. */

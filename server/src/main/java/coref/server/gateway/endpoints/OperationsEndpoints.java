@@ -24,7 +24,7 @@ import java.util.concurrent.CompletableFuture;
 
 /** What operators and their tools ask. */
 public final class OperationsEndpoints {
-  private static final int PATIENCE_SECONDS = 5;
+  private static final int TIMEOUT_SECONDS = 5;
   private static final int METRICS_TIMEOUT_SECONDS = 1;
   private static final int OUTAGE_TIMEOUT_SECONDS = 2;
 
@@ -58,7 +58,7 @@ public final class OperationsEndpoints {
 
   public CompletableFuture<ApiResponse> readiness(ApiRequest request) {
     deployment
-        .obstacle()
+        .notReadyReason()
         .ifPresent(
             obstacle -> {
               throw ProblemException.unavailable(obstacle);
@@ -80,13 +80,13 @@ public final class OperationsEndpoints {
             snapshot ->
                 blocking
                     .call(() -> status(snapshot, deployment.describe()))
-                    .orTimeout(PATIENCE_SECONDS, SECONDS))
+                    .orTimeout(TIMEOUT_SECONDS, SECONDS))
         .exceptionallyCompose(this::explainOutage);
   }
 
   private CompletableFuture<ApiResponse> explainOutage(Throwable failure) {
     return blocking
-        .call(deployment::outage)
+        .call(deployment::outageReason)
         .completeOnTimeout(Optional.empty(), OUTAGE_TIMEOUT_SECONDS, SECONDS)
         .exceptionally(unknown -> Optional.empty())
         .thenCompose(
@@ -101,7 +101,7 @@ public final class OperationsEndpoints {
         snapshot ->
             blocking
                 .call(() -> epochHealth(snapshot))
-                .orTimeout(PATIENCE_SECONDS, SECONDS)
+                .orTimeout(TIMEOUT_SECONDS, SECONDS)
                 .thenApply(
                     health -> ApiResponse.object(json -> json.writeObjectField("epochs", health))));
   }
@@ -112,7 +112,8 @@ public final class OperationsEndpoints {
         .call(
             () -> {
               EpochPointer pointer = deployment.storage().pointer();
-              metrics.saw(pointer.attempts(), pointer.damage(), pointer.idleProgress());
+              metrics.recordSnapshot(
+                  pointer.attempts(), pointer.dataLoss(), pointer.idleProgress());
               return null;
             })
         .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS)
@@ -151,11 +152,11 @@ public final class OperationsEndpoints {
   }
 
   public CompletableFuture<ApiResponse> refit(ApiRequest request) {
-    return askDistributor(EpochPointer::requestRefit);
+    return storeRequest(EpochPointer::requestRefit);
   }
 
   public CompletableFuture<ApiResponse> retryQuarantine(ApiRequest request) {
-    return askDistributor(EpochPointer::requestRetry);
+    return storeRequest(EpochPointer::requestRetry);
   }
 
   /** A durable request for the next epoch. */
@@ -163,7 +164,7 @@ public final class OperationsEndpoints {
     void store(EpochPointer pointer) throws IOException;
   }
 
-  private CompletableFuture<ApiResponse> askDistributor(DurableRequest request) {
+  private CompletableFuture<ApiResponse> storeRequest(DurableRequest request) {
     return blocking
         .call(
             () -> {
@@ -171,7 +172,7 @@ public final class OperationsEndpoints {
               deployment.wake();
               return saying("requested").withStatus(202);
             })
-        .orTimeout(PATIENCE_SECONDS, SECONDS);
+        .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
   private static ApiResponse saying(String status) {

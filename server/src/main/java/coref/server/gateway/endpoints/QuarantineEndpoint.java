@@ -21,11 +21,11 @@ public final class QuarantineEndpoint {
   }
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
-    int limit = request.limit(QueryEndpoints.PAGE, SnapshotReader.MAX_LIMIT);
+    int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     PageCursor cursor = QueryEndpoints.cursor(request);
-    QueryEndpoints.SnapshotQuery<ResultPage<QuarantinedMention>> question =
+    QueryEndpoints.SnapshotQuery<ResultPage<QuarantinedMention>> query =
         reader -> reader.quarantine(limit, cursor).thenApply(Optional::of);
-    return queries.answer(request, cursor, limit, question, QuarantineEndpoint::write);
+    return queries.answer(request, cursor, limit, query, QuarantineEndpoint::write);
   }
 
   private static void write(ResultPage<QuarantinedMention> page, JsonGenerator json)

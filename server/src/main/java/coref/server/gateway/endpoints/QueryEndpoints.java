@@ -34,16 +34,16 @@ import java.util.function.Function;
 
 /** The analysts' questions: by mention, by entity and by name, and the list of conflicts. */
 public final class QueryEndpoints {
-  static final int PAGE = 100;
+  static final int DEFAULT_PAGE_SIZE = 100;
 
   /** The items to claim for a question that takes as long as a long page. */
-  static final int MANY = PAGE + 1;
+  static final int EXPENSIVE_QUERY_ITEMS = DEFAULT_PAGE_SIZE + 1;
 
   /** Enough to fill the cores while shards are asked. More would only wait where nobody sees it. */
-  public static final int AT_ONCE = Math.min(64 * BoundedThreadPool.CORES, 256);
+  public static final int MAX_CONCURRENT = Math.min(64 * BoundedThreadPool.CORES, 256);
 
-  private static final int HITS = 10;
-  private static final int REMEMBERED_BYTES = 16 << 20;
+  private static final int DEFAULT_HITS = 10;
+  private static final int CACHE_BYTES = 16 << 20;
   private static final String ATTRIBUTE = "attr.";
 
   /** Writes what was found as fields of the reply. */
@@ -56,18 +56,18 @@ public final class QueryEndpoints {
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
-  private final ResponseCache remembered;
+  private final ResponseCache cache;
   private final AtomicLong asked = new AtomicLong();
 
   /** Long pages have a line of their own, so that they cannot keep the others waiting. */
   private final AdmissionQueue longPages = new AdmissionQueue(32, Duration.ofSeconds(4));
 
-  private final AdmissionQueue others = new AdmissionQueue(AT_ONCE, Duration.ofSeconds(1));
+  private final AdmissionQueue others = new AdmissionQueue(MAX_CONCURRENT, Duration.ofSeconds(1));
 
   public QueryEndpoints(Deployment deployment, SnapshotSelector epochs, GatewayMetrics metrics) {
     this.deployment = deployment;
     this.epochs = epochs;
-    this.remembered = new ResponseCache(REMEMBERED_BYTES, metrics::remembered);
+    this.cache = new ResponseCache(CACHE_BYTES, metrics::cacheHit);
   }
 
   public CompletableFuture<ApiResponse> mention(ApiRequest request) {
@@ -80,11 +80,10 @@ public final class QueryEndpoints {
   }
 
   public CompletableFuture<ApiResponse> entity(ApiRequest request) {
-    int limit = request.limit(PAGE, SnapshotReader.MAX_LIMIT);
+    int limit = request.limit(DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     PageCursor cursor = cursor(request);
-    SnapshotQuery<EntityListing> question =
-        reader -> reader.entity(request.argument(), limit, cursor);
-    return answer(request, cursor, limit, question, QueryEndpoints::writeListing);
+    SnapshotQuery<EntityListing> query = reader -> reader.entity(request.argument(), limit, cursor);
+    return answer(request, cursor, limit, query, QueryEndpoints::writeListing);
   }
 
   public CompletableFuture<ApiResponse> search(ApiRequest request) {
@@ -95,11 +94,11 @@ public final class QueryEndpoints {
   }
 
   public CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
-    int limit = request.limit(PAGE, SnapshotReader.MAX_LIMIT);
+    int limit = request.limit(DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     PageCursor cursor = cursor(request);
-    SnapshotQuery<ResultPage<Conflict>> question =
+    SnapshotQuery<ResultPage<Conflict>> query =
         reader -> reader.conflicts(limit, cursor).thenApply(Optional::of);
-    return answer(request, cursor, limit, question, QueryEndpoints::writeConflicts);
+    return answer(request, cursor, limit, query, QueryEndpoints::writeConflicts);
   }
 
   /**
@@ -109,33 +108,33 @@ public final class QueryEndpoints {
       ApiRequest request,
       PageCursor cursor,
       int items,
-      SnapshotQuery<T> question,
+      SnapshotQuery<T> query,
       ResultWriter<T> writer) {
-    SnapshotSelector.SnapshotHandler reading = reading(request, items, question, writer);
+    SnapshotSelector.SnapshotHandler reading = reading(request, items, query, writer);
     return cursor == null
         ? epochs.readLatest(reading)
         : epochs.readWholeAt(cursor.epoch(), reading);
   }
 
   <T> SnapshotSelector.SnapshotHandler reading(
-      ApiRequest request, int items, SnapshotQuery<T> question, ResultWriter<T> writer) {
-    AdmissionQueue turns = items > PAGE ? longPages : others;
+      ApiRequest request, int items, SnapshotQuery<T> query, ResultWriter<T> writer) {
+    AdmissionQueue admissionQueue = items > DEFAULT_PAGE_SIZE ? longPages : others;
     String url = request.http().uri();
     return snapshot ->
-        remembered.reply(
+        cache.getOrCompute(
             snapshot.epoch(),
             url,
-            () -> turns.take(() -> ask(request, snapshot, question, writer)));
+            () -> admissionQueue.submit(() -> ask(request, snapshot, query, writer)));
   }
 
   private <T> CompletableFuture<ApiResponse> ask(
-      ApiRequest request, Manifest snapshot, SnapshotQuery<T> question, ResultWriter<T> writer) {
+      ApiRequest request, Manifest snapshot, SnapshotQuery<T> query, ResultWriter<T> writer) {
     if (request.http().response().closed()) {
       throw ProblemException.unavailable("The client has hung up.");
     }
     long epoch = snapshot.epoch();
     asked.incrementAndGet();
-    return question
+    return query
         .apply(reader(snapshot))
         .thenApply(
             found -> found.isPresent() ? reply(epoch, found.get(), writer) : notFound(epoch));
@@ -185,7 +184,7 @@ public final class QueryEndpoints {
         request.parameter("name"),
         type == null ? null : MentionJson.type(type),
         attrs,
-        request.limit(HITS, SearchRequest.MAX_LIMIT),
+        request.limit(DEFAULT_HITS, SearchRequest.MAX_LIMIT),
         request.flag("similar"));
   }
 

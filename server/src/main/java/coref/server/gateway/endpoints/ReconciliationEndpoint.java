@@ -28,16 +28,16 @@ public record ReconciliationEndpoint(
     SnapshotSelector epochs,
     RequestBodyReceiver uploads,
     QueryEndpoints queries,
-    ScoringExecutor scorers) {
+    ScoringExecutor scoringExecutor) {
   public static final String PATH = "/v1/reconcile";
 
   /** Its clients cannot send a header, so this parameter may hold the token instead. */
   public static final String TOKEN = "token";
 
-  private static final int MOST_BYTES = 256 << 10;
+  private static final int MAX_BYTES = 256 << 10;
 
   /** A client takes a match without asking anyone, and a false one harms a real person. */
-  private static final double CERTAIN = 0.99;
+  private static final double AUTO_MATCH_PROBABILITY = 0.99;
 
   private record TypeJson(String id, String name) {
     static TypeJson of(Mention.Type type) {
@@ -64,7 +64,7 @@ public record ReconciliationEndpoint(
 
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
     return uploads
-        .receiveSmall(request.http(), MOST_BYTES)
+        .receiveSmall(request.http(), MAX_BYTES)
         .thenApply(form -> RequestTarget.parse("", new String(form, ISO_8859_1)).parameters())
         .thenCompose(form -> answer(form.getOrDefault("queries", request.parameter("queries"))))
         .thenApply(ReconciliationEndpoint::forAnyOrigin);
@@ -85,7 +85,7 @@ public record ReconciliationEndpoint(
     manifest.put("defaultTypes", Stream.of(Mention.Type.values()).map(TypeJson::of).toList());
     manifest.put("view", Map.of("url", origin + "/#/entity?id={{id}}"));
     manifest.put("authentication", Map.of("type", "apiKey", "in", "query", "name", TOKEN));
-    manifest.put("batchSize", ReconciliationQueryParser.MOST_QUERIES);
+    manifest.put("batchSize", ReconciliationQueryParser.MAX_QUERIES);
     return ApiResponse.of(ApiResponse.JSON, ApiJson.bytes(manifest));
   }
 
@@ -110,14 +110,14 @@ public record ReconciliationEndpoint(
       ReconciliationRow row, Manifest snapshot) {
     return snapshot.resolution().mentions() == 0
         ? completedFuture(List.of())
-        : scorers.with(
+        : scoringExecutor.with(
             snapshot, scorer -> new Reconciler(queries.reader(snapshot), scorer).candidates(row));
   }
 
   private static CandidateJson result(RankedMatch candidate) {
-    EntityPreview entity = candidate.fit().entity();
+    EntityPreview entity = candidate.entityScore().entity();
     String mentions = entity.size() + (entity.size() == 1 ? " mention" : " mentions");
-    if (candidate.fit().estimated()) {
+    if (candidate.entityScore().estimated()) {
       mentions += ", scored by a sample";
     }
     return new CandidateJson(
@@ -125,9 +125,9 @@ public record ReconciliationEndpoint(
         entity.name(),
         Stream.concat(entity.attrs().values().stream(), Stream.of(mentions)).collect(joining("; ")),
         List.of(TypeJson.of(entity.type())),
-        Math.round(10_000 * candidate.chance()) / 100.0,
-        candidate.chance() >= CERTAIN && !candidate.fit().estimated(),
-        candidate.fit().terms().entrySet().stream()
+        Math.round(10_000 * candidate.probability()) / 100.0,
+        candidate.probability() >= AUTO_MATCH_PROBABILITY && !candidate.entityScore().estimated(),
+        candidate.entityScore().terms().entrySet().stream()
             .filter(term -> term.getValue() != 0)
             .map(term -> new FeatureJson(term.getKey(), (double) term.getValue() / FixedPoint.NAT))
             .toList());

@@ -17,7 +17,7 @@ import java.util.stream.Stream;
 
 /** Reads a batch of queries of the Reconciliation Service API. */
 final class ReconciliationQueryParser {
-  static final int MOST_QUERIES = 50;
+  static final int MAX_QUERIES = 50;
 
   private static final int LIMIT = 5;
   private static final ObjectMapper JSON =
@@ -36,9 +36,9 @@ final class ReconciliationQueryParser {
     if (!batch.isObject() || !batch.valueStream().allMatch(JsonNode::isObject)) {
       throw notABatch();
     }
-    if (batch.size() > MOST_QUERIES) {
+    if (batch.size() > MAX_QUERIES) {
       throw new ProblemException(
-          413, "The batch has %d queries; send %d at most.".formatted(batch.size(), MOST_QUERIES));
+          413, "The batch has %d queries; send %d at most.".formatted(batch.size(), MAX_QUERIES));
     }
     Map<String, ReconciliationRow> rows = new LinkedHashMap<>();
     batch.forEachEntry((key, query) -> rows.put(key, row(query)));
@@ -54,7 +54,7 @@ final class ReconciliationQueryParser {
           .forEach(
               value -> attrs.merge(property.path("pid").asText(), value, (a, b) -> a + ";" + b));
     }
-    int limit = Math.max(0, Math.min(query.path("limit").asInt(LIMIT), Reconciler.MOST_CANDIDATES));
+    int limit = Math.max(0, Math.min(query.path("limit").asInt(LIMIT), Reconciler.MAX_CANDIDATES));
     return new ReconciliationRow(
         types(query.path("type")), query.path("query").asText(""), attrs, limit);
   }

@@ -33,7 +33,7 @@ public final class RestoreEndpoints implements AutoCloseable {
   private final RequestBodyReceiver uploads;
   private final IngestEndpoint ingest;
   private final RestoreStaging staging;
-  private final BoundedThreadPool pool = BoundedThreadPool.yielding("restore", 4);
+  private final BoundedThreadPool pool = BoundedThreadPool.lowPriority("restore", 4);
 
   private interface BodyReader {
     ApiResponse read(InputStream body) throws IOException;

@@ -49,10 +49,10 @@ public final class SalvageEndpoints {
   }
 
   static LostData describe(EpochPointer pointer, Manifest newest) throws IOException {
-    DataLoss damage = pointer.damage().ifCurrentAt(newest);
+    DataLoss dataLoss = pointer.dataLoss().ifCurrentAt(newest);
     Provenance.SalvageInfo last = newest.provenance().salvage();
     return new LostData(
-        damage.ledgers().stream()
+        dataLoss.ledgers().stream()
             .map(
                 it ->
                     new LedgerJson(
@@ -62,8 +62,8 @@ public final class SalvageEndpoints {
                         it.mentions(),
                         it.downNodes()))
             .toList(),
-        !damage.irreplaceable().isEmpty(),
-        damage.ledgers().isEmpty() ? null : damage.advice(),
+        !dataLoss.irreplaceable().isEmpty(),
+        dataLoss.ledgers().isEmpty() ? null : dataLoss.advice(),
         last == null
             ? null
             : new LastSalvage(
@@ -87,15 +87,15 @@ public final class SalvageEndpoints {
 
   private ApiResponse consent(Manifest newest, boolean nodesAreGone) throws IOException {
     EpochPointer pointer = deployment.storage().pointer();
-    DataLoss damage = pointer.damage().ifCurrentAt(newest);
+    DataLoss dataLoss = pointer.dataLoss().ifCurrentAt(newest);
     DataLoss.SalvageConsent consent =
-        new DataLoss.SalvageConsent(damage.fingerprint(), nodesAreGone);
-    if (damage.irreplaceable().isEmpty()) {
+        new DataLoss.SalvageConsent(dataLoss.fingerprint(), nodesAreGone);
+    if (dataLoss.irreplaceable().isEmpty()) {
       return new ProblemException(409, "No ledger of the log or the record is known to be lost.")
           .toReply();
     }
-    if (!consent.covers(damage)) {
-      return new ProblemException(409, damage.advice()).toReply();
+    if (!consent.covers(dataLoss)) {
+      return new ProblemException(409, dataLoss.advice()).toReply();
     }
     pointer.consent(consent);
     deployment.wake();

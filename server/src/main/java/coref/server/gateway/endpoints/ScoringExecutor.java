@@ -17,14 +17,15 @@ import java.util.function.Function;
  * they wait in a line of their own, and give way to the other queries.
  */
 public final class ScoringExecutor implements AutoCloseable {
-  private static final int AT_ONCE = 4;
+  private static final int MAX_CONCURRENT = 4;
 
   private final BlobStore blobs;
   private final QueryEndpoints queries;
-  private final AdmissionQueue turns = new AdmissionQueue(AT_ONCE, Duration.ofSeconds(4));
+  private final AdmissionQueue admissionQueue =
+      new AdmissionQueue(MAX_CONCURRENT, Duration.ofSeconds(4));
   private final BoundedThreadPool pool =
-      BoundedThreadPool.yielding("scorer", Math.min(BoundedThreadPool.CORES, AT_ONCE));
-  private final EntitySummaryCache sums = new EntitySummaryCache(pool::execute);
+      BoundedThreadPool.lowPriority("scorer", Math.min(BoundedThreadPool.CORES, MAX_CONCURRENT));
+  private final EntitySummaryCache summaryCache = new EntitySummaryCache(pool::execute);
 
   public ScoringExecutor(BlobStore blobs, QueryEndpoints queries) {
     this.blobs = blobs;
@@ -36,10 +37,10 @@ public final class ScoringExecutor implements AutoCloseable {
       Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
     SnapshotReader reader = queries.reader(snapshot);
     String address = snapshot.resolution().model().address();
-    return turns.take(
+    return admissionQueue.submit(
         () ->
             pool.call(() -> BlobModelStore.load(blobs, address))
-                .thenApply(model -> reader.scorer(model, sums))
+                .thenApply(model -> reader.scorer(model, summaryCache))
                 .thenCompose(work));
   }
 

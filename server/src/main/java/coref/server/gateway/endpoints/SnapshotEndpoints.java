@@ -28,7 +28,7 @@ import java.util.function.BiFunction;
 /** A snapshot as a whole: its figures, its model, and its contents as streams. */
 public final class SnapshotEndpoints {
   /** Each holds a chunk in memory while its reader takes its time. */
-  private static final int MOST_STREAMS = 64;
+  private static final int MAX_STREAMS = 64;
 
   private static final String NDJSON = "application/x-ndjson";
 
@@ -38,7 +38,7 @@ public final class SnapshotEndpoints {
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final BoundedThreadPool blocking;
-  private final Semaphore streams = new Semaphore(MOST_STREAMS);
+  private final Semaphore streams = new Semaphore(MAX_STREAMS);
 
   public SnapshotEndpoints(
       Deployment deployment, SnapshotSelector epochs, BoundedThreadPool blocking) {

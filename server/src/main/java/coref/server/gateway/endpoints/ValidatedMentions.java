@@ -28,7 +28,7 @@ record ValidatedMentions(List<List<LogEntry>> appends, boolean bulk) {
   /** The partitions of so many bytes are appended together. */
   private static final int PARTITIONED_BYTES = 2 << 20;
 
-  private static final int MOST_ERRORS = 100;
+  private static final int MAX_ERRORS = 100;
 
   /** Parsed mentions are several times the size of their lines, so few are held at once. */
   private static final int MENTIONS_HELD = 2000;
@@ -50,7 +50,7 @@ record ValidatedMentions(List<List<LogEntry>> appends, boolean bulk) {
     List<Mention> mentions = new ArrayList<>();
     List<LineError> errors = new ArrayList<>();
     LineReader lines = new LineReader(body);
-    while (errors.size() < MOST_ERRORS && advance(lines, errors)) {
+    while (errors.size() < MAX_ERRORS && advance(lines, errors)) {
       try {
         Mention mention = checkRevision(lines.mention(), BASE_MAX_REVISION + newestEpoch);
         if (bulk) {

@@ -70,7 +70,7 @@ public final class ConnectionLimiter {
   public void closeIdle() {
     long now = System.nanoTime();
     idleSince.entrySet().stream()
-        .takeWhile(idle -> now - idle.getValue() > limits.patience().toNanos())
+        .takeWhile(idle -> now - idle.getValue() > limits.idleTimeout().toNanos())
         .map(Map.Entry::getKey)
         .toList()
         .forEach(this::close);

@@ -9,19 +9,19 @@ import java.time.Duration;
  * @param bytesInFlight all bodies together, from their first byte until they are durable; and as
  *     much again for replies that their clients have not read
  * @param backlogPerShard acknowledged mentions that no snapshot holds, for each shard
- * @param patience how long a connection may be idle, or a client take to send a body
+ * @param idleTimeout how long a connection may be idle, or a client take to send a body
  */
 public record GatewayLimits(
     int requestBytes,
     long bytesInFlight,
     long backlogPerShard,
     int connections,
-    Duration patience) {
+    Duration idleTimeout) {
 
   public static final GatewayLimits DEFAULT =
       new GatewayLimits(32 << 20, 64 << 20, 200_000, 4096, Duration.ofMinutes(2));
 
   public GatewayLimits withBacklogPerShard(long mentions) {
-    return new GatewayLimits(requestBytes, bytesInFlight, mentions, connections, patience);
+    return new GatewayLimits(requestBytes, bytesInFlight, mentions, connections, idleTimeout);
   }
 }

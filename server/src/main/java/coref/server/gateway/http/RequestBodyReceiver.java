@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
  * otherwise. Used on the event loop only.
  */
 public final class RequestBodyReceiver {
-  private static final Duration SLOW = Duration.ofSeconds(2);
+  private static final Duration SLOW_UPLOAD_TIME = Duration.ofSeconds(2);
   private static final int PIECE_BYTES = 32 << 10;
 
   private final GatewayLimits limits;
@@ -68,7 +68,7 @@ public final class RequestBodyReceiver {
 
   public void refuseOverdue() {
     for (Upload upload : List.copyOf(arriving)) {
-      if (upload.isOlderThan(limits.patience())) {
+      if (upload.isOlderThan(limits.idleTimeout())) {
         upload.refuse(
             new ProblemException(408, "The body took too long; send less. Nothing was stored."));
       }
@@ -82,10 +82,10 @@ public final class RequestBodyReceiver {
             .formatted(most));
   }
 
-  private void makeRoom(Upload growing) {
+  private void evictSlowUploads(Upload growing) {
     while (held > limits.bytesInFlight() && arriving.contains(growing)) {
       Upload oldest = arriving.iterator().next();
-      (oldest.isOlderThan(SLOW) ? oldest : growing)
+      (oldest.isOlderThan(SLOW_UPLOAD_TIME) ? oldest : growing)
           .refuse(
               ProblemException.overloaded(
                   "Too many bytes are on their way in; send this again shortly. Nothing was stored."));
@@ -98,11 +98,11 @@ public final class RequestBodyReceiver {
     private final Promise<Upload> received = Promise.promise();
     private final Deque<byte[]> pieces = new ArrayDeque<>();
     private Buffer last = Buffer.buffer();
-    private final long most;
+    private final long maxBytes;
     private long bytes;
 
-    private Upload(long most) {
-      this.most = most;
+    private Upload(long maxBytes) {
+      this.maxBytes = maxBytes;
     }
 
     private void add(Buffer more) {
@@ -116,10 +116,10 @@ public final class RequestBodyReceiver {
       }
       bytes += more.length();
       held += more.length();
-      if (bytes > most) {
-        refuse(tooLarge(most));
+      if (bytes > maxBytes) {
+        refuse(tooLarge(maxBytes));
       }
-      makeRoom(this);
+      evictSlowUploads(this);
     }
 
     private void complete() {

@@ -73,7 +73,7 @@ public final class ResponseSender {
     }
     counted(part, response.write(Buffer.buffer(part.body())))
         .compose(sent -> Future.fromCompletionStage(part.rest().get(), loop))
-        .onComplete(this::write, this::breakOff);
+        .onComplete(this::write, this::abort);
   }
 
   private void end(ApiResponse last) {
@@ -88,7 +88,7 @@ public final class ResponseSender {
   }
 
   /** Without its last chunk, no client can take the stream for a whole one. */
-  private void breakOff(Throwable cause) {
+  private void abort(Throwable cause) {
     LOG.info("Broke off {}: {}", request.path(), cause.toString());
     request.connection().close();
     finished.complete(503);

@@ -23,7 +23,7 @@ class AdmissionQueueTest {
     private static final Duration STEP = Duration.ofMinutes(1);
 
     final AtomicLong steps = new AtomicLong();
-    final AdmissionQueue turns =
+    final AdmissionQueue admissionQueue =
         new AdmissionQueue(4, STEP.multipliedBy(100), () -> steps.get() * STEP.toNanos());
     final Deque<CompletableFuture<Void>> working = new ArrayDeque<>();
     final List<Long> answeredAfter = new ArrayList<>();
@@ -36,7 +36,8 @@ class AdmissionQueueTest {
       for (int step = 0; step < duration; step++) {
         long now = steps.incrementAndGet();
         for (int i = 0; i < arrivals; i++) {
-          var reply = turns.take(this::work).thenRun(() -> answeredAfter.add(steps.get() - now));
+          var reply =
+              admissionQueue.submit(this::work).thenRun(() -> answeredAfter.add(steps.get() - now));
           refusedAtOnce += reply.isCompletedExceptionally() ? 1 : 0;
         }
         if (!working.isEmpty()) {
@@ -75,12 +76,12 @@ class AdmissionQueueTest {
 
   @Test
   void aLongLineOfQuickWorkDoesNotOverflowTheStack() {
-    AdmissionQueue turns = new AdmissionQueue(1, Duration.ofHours(1));
+    AdmissionQueue admissionQueue = new AdmissionQueue(1, Duration.ofHours(1));
     CompletableFuture<String> last = new CompletableFuture<>();
     CompletableFuture<String> slow = last;
-    var unused = turns.take(() -> slow);
+    var unused = admissionQueue.submit(() -> slow);
     for (int i = 0; i < 20_000; i++) {
-      last = turns.take(() -> completedFuture("quick"));
+      last = admissionQueue.submit(() -> completedFuture("quick"));
     }
     slow.complete("done");
     assertThat(last).isCompletedWithValue("quick");
@@ -88,32 +89,33 @@ class AdmissionQueueTest {
 
   @Test
   void workThatWaitsTooLongIsRefusedAndNeverDone() {
-    AdmissionQueue turns = new AdmissionQueue(1, Duration.ofMillis(1));
+    AdmissionQueue admissionQueue = new AdmissionQueue(1, Duration.ofMillis(1));
     CompletableFuture<String> slow = new CompletableFuture<>();
-    var unused = turns.take(() -> slow);
-    assertThatThrownBy(turns.take(() -> fail("it was given a turn"))::join)
+    var unused = admissionQueue.submit(() -> slow);
+    assertThatThrownBy(admissionQueue.submit(() -> fail("it was given a turn"))::join)
         .hasCauseInstanceOf(TimeoutException.class);
     slow.complete("done");
-    assertThat(turns.take(() -> completedFuture("next"))).isCompletedWithValue("next");
+    assertThat(admissionQueue.submit(() -> completedFuture("next"))).isCompletedWithValue("next");
   }
 
   @Test
   void aTurnIsPassedOnHoweverItsWorkEnds() throws Exception {
-    AdmissionQueue turns = new AdmissionQueue(1, Duration.ofHours(1));
+    AdmissionQueue admissionQueue = new AdmissionQueue(1, Duration.ofHours(1));
     CompletableFuture<String> slow = new CompletableFuture<>();
-    CompletableFuture<String> first = turns.take(() -> slow);
+    CompletableFuture<String> first = admissionQueue.submit(() -> slow);
     CompletableFuture<String> second =
-        turns.take(
+        admissionQueue.submit(
             () -> {
               throw new ProblemException(400, "bad");
             });
-    CompletableFuture<Boolean> third = turns.take(() -> completedFuture(slow.isDone()));
+    CompletableFuture<Boolean> third = admissionQueue.submit(() -> completedFuture(slow.isDone()));
     assertThat(third).isNotDone();
 
     slow.complete("done");
     assertThat(third.get(1, MINUTES)).isTrue();
     assertThat(first).isCompletedWithValue("done");
     assertThat(second.handle((result, failure) -> failure).join()).hasMessageContaining("bad");
-    assertThat(turns.take(() -> completedFuture("again")).get(1, MINUTES)).isEqualTo("again");
+    assertThat(admissionQueue.submit(() -> completedFuture("again")).get(1, MINUTES))
+        .isEqualTo("again");
   }
 }

@@ -13,7 +13,7 @@ import org.junit.jupiter.api.Test;
 class ResponseCacheTest {
   private static final int ROOM = 32_000;
 
-  private final ResponseCache remembered = new ResponseCache(ROOM, () -> {});
+  private final ResponseCache cache = new ResponseCache(ROOM, () -> {});
 
   private static ApiResponse saying(String text) {
     return ApiResponse.of(ApiResponse.JSON, text.getBytes(UTF_8));
@@ -22,7 +22,7 @@ class ResponseCacheTest {
   /** What the client gets, where the shards would now answer {@code made}. */
   private String ask(long epoch, String url, String made) {
     return new String(
-        remembered.reply(epoch, url, () -> completedFuture(saying(made))).join().body(), UTF_8);
+        cache.getOrCompute(epoch, url, () -> completedFuture(saying(made))).join().body(), UTF_8);
   }
 
   @Test
@@ -38,7 +38,7 @@ class ResponseCacheTest {
   @Test
   void aReplyThatOutlastsItsEpochIsNotTakenForTheNext() {
     CompletableFuture<ApiResponse> slow = new CompletableFuture<>();
-    var unused = remembered.reply(1, "/a", () -> slow);
+    var unused = cache.getOrCompute(1, "/a", () -> slow);
     ask(2, "/b", "other");
     slow.complete(saying("older"));
     assertThat(ask(2, "/a", "newer")).isEqualTo("newer");
@@ -46,7 +46,7 @@ class ResponseCacheTest {
 
   @Test
   void aFailureIsNotRemembered() {
-    assertThat(remembered.reply(1, "/a", () -> failedFuture(new IOException("away"))))
+    assertThat(cache.getOrCompute(1, "/a", () -> failedFuture(new IOException("away"))))
         .isCompletedExceptionally();
     assertThat(ask(1, "/a", "back")).isEqualTo("back");
   }

@@ -24,20 +24,20 @@ final class AttributeGenerator {
   private final Map<GeneratedAttribute, String> facts = new EnumMap<>(GeneratedAttribute.class);
   private final Filing filing;
   private final FilingSource source;
-  private final SeededRandom dice;
+  private final SeededRandom random;
 
-  private AttributeGenerator(Filing filing, SeededRandom dice) {
+  private AttributeGenerator(Filing filing, SeededRandom random) {
     this.filing = filing;
-    this.dice = dice;
+    this.random = random;
     source = filing.source();
   }
 
   /** {@code org} is the filing's subject, as it is written there. */
   static Map<GeneratedAttribute, String> of(
-      TrueEntity entity, Filing filing, String org, SeededRandom dice) {
-    AttributeGenerator facts = new AttributeGenerator(filing, dice);
-    if (filing.clue() != RevealedEvidence.NONE) {
-      facts.clue(entity);
+      TrueEntity entity, Filing filing, String org, SeededRandom random) {
+    AttributeGenerator facts = new AttributeGenerator(filing, random);
+    if (filing.revealedEvidence() != RevealedEvidence.NONE) {
+      facts.revealedEvidence(entity);
     } else if (entity instanceof Person person) {
       facts.person(person, org);
     } else {
@@ -46,15 +46,15 @@ final class AttributeGenerator {
     return facts.facts;
   }
 
-  private void clue(TrueEntity entity) {
+  private void revealedEvidence(TrueEntity entity) {
     address(entity.address(filing.date()), true);
-    if (filing.clue() != RevealedEvidence.EMAIL) {
-      facts.put(GeneratedAttribute.PHONE, entity.phone().written(dice));
+    if (filing.revealedEvidence() != RevealedEvidence.EMAIL) {
+      facts.put(GeneratedAttribute.PHONE, entity.phone().written(random));
     }
-    if (filing.clue() != RevealedEvidence.PHONE) {
+    if (filing.revealedEvidence() != RevealedEvidence.PHONE) {
       facts.put(GeneratedAttribute.EMAIL, entity.email());
     }
-    if (filing.clue() == RevealedEvidence.ALL) {
+    if (filing.revealedEvidence() == RevealedEvidence.ALL) {
       facts.put(GeneratedAttribute.IDENTIFIER, entity.identifier());
       if (entity instanceof Person person) {
         facts.put(GeneratedAttribute.BIRTH_DATE, person.birthDate().toString());
@@ -66,71 +66,72 @@ final class AttributeGenerator {
   }
 
   private void person(Person person, String org) {
-    if (dice.chance(source.birthDate)) {
+    if (random.chance(source.birthDate)) {
       facts.put(
-          GeneratedAttribute.BIRTH_DATE, birthDate(TypoGenerator.date(person.birthDate(), dice)));
+          GeneratedAttribute.BIRTH_DATE, birthDate(TypoGenerator.date(person.birthDate(), random)));
     }
     boolean atWork =
-        source == FilingSource.TENDER || (source == FilingSource.REGISTER && dice.chance(0.3));
+        source == FilingSource.TENDER || (source == FilingSource.REGISTER && random.chance(0.3));
     int date = filing.date();
     address(
         atWork ? filing.subject().address(date) : person.address(date),
-        dice.chance(source.address));
-    if (dice.chance(source.identifier)) {
+        random.chance(source.address));
+    if (random.chance(source.identifier)) {
       identifier(person);
     }
-    if (dice.chance(source.contact)) {
+    if (random.chance(source.contact)) {
       contact(person, atWork);
     }
-    if (dice.chance(source.namesCompany)) {
+    if (random.chance(source.namesCompany)) {
       facts.put(GeneratedAttribute.ORG, org);
     }
-    if (dice.chance(source.occupation)) {
-      facts.put(GeneratedAttribute.OCCUPATION, person.occupation(dice).spell(dice, 0.3));
+    if (random.chance(source.occupation)) {
+      facts.put(GeneratedAttribute.OCCUPATION, person.occupation(random).spell(random, 0.3));
     }
-    if (source == FilingSource.REGISTER && dice.chance(0.4)) {
-      facts.put(GeneratedAttribute.NATIONALITY, person.origin().nationality().spell(dice, 0.1));
+    if (source == FilingSource.REGISTER && random.chance(0.4)) {
+      facts.put(GeneratedAttribute.NATIONALITY, person.origin().nationality().spell(random, 0.1));
     }
     if (source == FilingSource.LICENCE || source == FilingSource.COURT) {
-      if (dice.chance(0.7)) {
+      if (random.chance(0.7)) {
         facts.put(
-            GeneratedAttribute.GENDER, person.isWoman() != dice.chance(0.005) ? "female" : "male");
+            GeneratedAttribute.GENDER,
+            person.isWoman() != random.chance(0.005) ? "female" : "male");
       }
-      if (dice.chance(0.4)) {
-        facts.put(GeneratedAttribute.BIRTH_PLACE, person.birthPlace().name().spell(dice, 0.2));
+      if (random.chance(0.4)) {
+        facts.put(GeneratedAttribute.BIRTH_PLACE, person.birthPlace().name().spell(random, 0.2));
       }
     }
-    if (source == FilingSource.REGISTER && dice.chance(0.25)) {
+    if (source == FilingSource.REGISTER && random.chance(0.25)) {
       formerName(person);
     }
   }
 
   private String birthDate(LocalDate date) {
     String iso = date.toString();
-    if (!dice.chance(source.wholeBirthDate)) {
+    if (!random.chance(source.wholeBirthDate)) {
       return iso.substring(0, source == FilingSource.REGISTER ? 7 : 4);
     }
-    return source == FilingSource.COURT && dice.chance(0.4)
+    return source == FilingSource.COURT && random.chance(0.4)
         ? iso.substring(8) + "/" + iso.substring(5, 7) + "/" + iso.substring(0, 4)
         : iso;
   }
 
   private void contact(Person person, boolean atWork) {
-    Company firm = person.circle().company(0);
-    if (dice.chance(0.7)) {
-      boolean own = dice.chance(0.6);
+    Company firm = person.community().company(0);
+    if (random.chance(0.7)) {
+      boolean own = random.chance(0.6);
       facts.put(
           GeneratedAttribute.PHONE,
           (own ? person.phone() : atWork ? firm.switchboard() : person.landline(filing.date()))
-              .written(dice));
+              .written(random));
     }
-    if (dice.chance(0.7)) {
+    if (random.chance(0.7)) {
       String email = person.email();
-      if (atWork && dice.chance(0.6)) {
+      if (atWork && random.chance(0.6)) {
         String given = AsciiFolding.slug(person.name(filing.date()).given().usual());
-        email = dice.chance(0.3) ? firm.email() : given + "@" + firm.domain();
+        email = random.chance(0.3) ? firm.email() : given + "@" + firm.domain();
       }
-      facts.put(GeneratedAttribute.EMAIL, TypoGenerator.typo(email, dice, 0.02));
+      facts.put(GeneratedAttribute.EMAIL, TypoGenerator.typo(email, random, 0.02));
     }
   }
 
@@ -138,67 +139,70 @@ final class AttributeGenerator {
     int date = filing.date();
     boolean official = source == FilingSource.REGISTER || source == FilingSource.COURT;
     StreetAddress address;
-    if (company.circle().kind() == Kind.GIANT && !official) {
-      address = company.branch(dice);
+    if (company.community().kind() == Kind.GIANT && !official) {
+      address = company.branch(random);
     } else {
       address = official ? company.address(date) : company.tradingAddress(date);
     }
-    address(address, dice.chance(source.address));
-    if (dice.chance(source == FilingSource.PRESS ? 0.02 : official ? 0.7 : 0.4)) {
+    address(address, random.chance(source.address));
+    if (random.chance(source == FilingSource.PRESS ? 0.02 : official ? 0.7 : 0.4)) {
       identifier(company);
     }
-    if (dice.chance(source.contact)) {
+    if (random.chance(source.contact)) {
       // An agent that files for its client often leaves its own number.
-      Company answering = dice.chance(0.2) ? company.circle().agent().orElse(company) : company;
+      Company answering =
+          random.chance(0.2) ? company.community().agent().orElse(company) : company;
       facts.put(
           GeneratedAttribute.PHONE,
-          (dice.chance(0.5) ? answering.phone() : answering.switchboard()).written(dice));
-      if (dice.chance(0.6)) {
+          (random.chance(0.5) ? answering.phone() : answering.switchboard()).written(random));
+      if (random.chance(0.6)) {
         facts.put(GeneratedAttribute.EMAIL, answering.email());
       }
     }
-    if (source == FilingSource.REGISTER && dice.chance(0.3)) {
+    if (source == FilingSource.REGISTER && random.chance(0.3)) {
       facts.put(GeneratedAttribute.INCORPORATED, company.incorporated().toString());
     }
-    if (official && dice.chance(0.25)) {
+    if (official && random.chance(0.25)) {
       formerName(company);
     }
   }
 
   private void address(StreetAddress address, boolean inFull) {
     if (!inFull) {
-      if (dice.chance(0.55)) {
-        facts.put(GeneratedAttribute.CITY, address.town().name().spell(dice, 0.2));
+      if (random.chance(0.55)) {
+        facts.put(GeneratedAttribute.CITY, address.town().name().spell(random, 0.2));
       }
       return;
     }
-    String line = TypoGenerator.typo(address.line(dice), dice, 0.04);
-    String city = TypoGenerator.typo(address.town().name().spell(dice, 0.2), dice, 0.01);
-    if (dice.chance(0.1)) {
+    String line = TypoGenerator.typo(address.line(random), random, 0.04);
+    String city = TypoGenerator.typo(address.town().name().spell(random, 0.2), random, 0.01);
+    if (random.chance(0.1)) {
       facts.put(GeneratedAttribute.ADDRESS, line + ", " + city + " " + address.postcode());
       return;
     }
-    facts.put(GeneratedAttribute.ADDRESS, dice.chance(0.1) ? line.toUpperCase(Locale.ROOT) : line);
+    facts.put(
+        GeneratedAttribute.ADDRESS, random.chance(0.1) ? line.toUpperCase(Locale.ROOT) : line);
     facts.put(GeneratedAttribute.CITY, city);
-    if (dice.chance(0.8)) {
-      String postcode = TypoGenerator.typo(address.postcode(), dice, 0.015);
+    if (random.chance(0.8)) {
+      String postcode = TypoGenerator.typo(address.postcode(), random, 0.015);
       facts.put(
-          GeneratedAttribute.POSTCODE, dice.chance(0.15) ? postcode.replace(" ", "") : postcode);
+          GeneratedAttribute.POSTCODE, random.chance(0.15) ? postcode.replace(" ", "") : postcode);
     }
-    if (dice.chance(0.15)) {
-      facts.put(GeneratedAttribute.REGION, address.town().region().spell(dice, 0.4));
+    if (random.chance(0.15)) {
+      facts.put(GeneratedAttribute.REGION, address.town().region().spell(random, 0.4));
     }
-    if (dice.chance(0.4)) {
-      facts.put(GeneratedAttribute.COUNTRY, address.town().country().name().spell(dice, 0.25));
+    if (random.chance(0.4)) {
+      facts.put(GeneratedAttribute.COUNTRY, address.town().country().name().spell(random, 0.25));
     }
   }
 
   private void identifier(TrueEntity entity) {
-    String number = TypoGenerator.typo(entity.identifier(), dice, 0.015);
-    if (dice.chance(0.1)) {
-      number = number.substring(0, 4) + (dice.chance(0.5) ? " " : "-") + number.substring(4);
+    String number = TypoGenerator.typo(entity.identifier(), random, 0.015);
+    if (random.chance(0.1)) {
+      number = number.substring(0, 4) + (random.chance(0.5) ? " " : "-") + number.substring(4);
     }
-    facts.put(GeneratedAttribute.IDENTIFIER, dice.chance(0.01) ? dice.any(PLACEHOLDERS) : number);
+    facts.put(
+        GeneratedAttribute.IDENTIFIER, random.chance(0.01) ? random.pick(PLACEHOLDERS) : number);
   }
 
   private void formerName(TrueEntity entity) {
@@ -210,7 +214,7 @@ final class AttributeGenerator {
     if (changed) {
       facts.put(
           GeneratedAttribute.FORMER_NAME,
-          NameVariantGenerator.write(entity, before, FilingSource.REGISTER, dice));
+          NameVariantGenerator.write(entity, before, FilingSource.REGISTER, random));
     }
   }
 }

@@ -58,13 +58,13 @@ final class ContextGenerator {
   private ContextGenerator() {}
 
   /** A short remark, for a mention whose facts are in its attributes. */
-  static String remark(boolean person, Filing filing, SeededRandom dice) {
-    String event = dice.any((person ? PERSON_EVENTS : COMPANY_EVENTS).get(filing.source()));
-    if (filing.clue() == Filing.RevealedEvidence.NONE
-        && dice.chance(filing.source() == FilingSource.PRESS ? 0.9 : 0.2)) {
-      return event + business(filing.subject(), dice);
+  static String remark(boolean person, Filing filing, SeededRandom random) {
+    String event = random.pick((person ? PERSON_EVENTS : COMPANY_EVENTS).get(filing.source()));
+    if (filing.revealedEvidence() == Filing.RevealedEvidence.NONE
+        && random.chance(filing.source() == FilingSource.PRESS ? 0.9 : 0.2)) {
+      return event + business(filing.subject(), random);
     }
-    return dice.chance(0.25) ? event + ". " + dice.favoured(BOILERPLATE) : event;
+    return random.chance(0.25) ? event + ". " + random.pickSkewed(BOILERPLATE) : event;
   }
 
   /** A passage that holds the facts too, for a mention that has no attributes. */
@@ -73,13 +73,13 @@ final class ContextGenerator {
       boolean person,
       Map<GeneratedAttribute, String> facts,
       Filing filing,
-      SeededRandom dice) {
+      SeededRandom random) {
     StringBuilder text = new StringBuilder(400).append(name);
-    Clauses clauses = new Clauses(text, facts, dice);
+    Clauses clauses = new Clauses(text, facts, random);
     clauses.add(GeneratedAttribute.FORMER_NAME, ", formerly ", ", previously known as ");
     clauses.add(GeneratedAttribute.OCCUPATION, ", ", ", by occupation ");
     facts.computeIfPresent(
-        GeneratedAttribute.BIRTH_DATE, (fact, date) -> dice.chance(0.7) ? inWords(date) : date);
+        GeneratedAttribute.BIRTH_DATE, (fact, date) -> random.chance(0.7) ? inWords(date) : date);
     clauses.add(GeneratedAttribute.BIRTH_DATE, ", born ", ", date of birth ");
     clauses.add(GeneratedAttribute.BIRTH_PLACE, ", a native of ", ", originally from ");
     clauses.add(GeneratedAttribute.INCORPORATED, ", incorporated ", ", founded ");
@@ -89,25 +89,25 @@ final class ContextGenerator {
     clauses.add(GeneratedAttribute.POSTCODE, " ", ", ");
     clauses.add(GeneratedAttribute.IDENTIFIER, ", number ", ", registered as ");
     text.append(", ")
-        .append(dice.any((person ? PERSON_EVENTS : COMPANY_EVENTS).get(filing.source())));
+        .append(random.pick((person ? PERSON_EVENTS : COMPANY_EVENTS).get(filing.source())));
     clauses.add(GeneratedAttribute.ORG, " for ", " on behalf of ");
-    if (filing.clue() == Filing.RevealedEvidence.NONE && dice.chance(0.7)) {
-      text.append(business(filing.subject(), dice));
+    if (filing.revealedEvidence() == Filing.RevealedEvidence.NONE && random.chance(0.7)) {
+      text.append(business(filing.subject(), random));
     }
     facts.computeIfPresent(
         GeneratedAttribute.ASSOCIATES, (fact, names) -> names.replace(";", " and "));
     clauses.add(GeneratedAttribute.ASSOCIATES, ". Also named: ", ", together with ");
     clauses.add(GeneratedAttribute.PHONE, ". Telephone ", ". Call ");
     clauses.add(GeneratedAttribute.EMAIL, ". Write to ", ". Email ");
-    return text.append(". ").append(dice.favoured(BOILERPLATE)).toString();
+    return text.append(". ").append(random.pickSkewed(BOILERPLATE)).toString();
   }
 
-  private static String business(Company company, SeededRandom dice) {
-    String speciality = company.speciality(dice);
-    return switch (dice.below(3)) {
-      case 0 -> " in connection with " + speciality + " and " + company.speciality(dice);
-      case 1 -> " concerning the " + company.product(dice) + " " + speciality + " project";
-      default -> " after work on " + speciality + " at the " + company.product(dice) + " site";
+  private static String business(Company company, SeededRandom random) {
+    String speciality = company.speciality(random);
+    return switch (random.nextBelow(3)) {
+      case 0 -> " in connection with " + speciality + " and " + company.speciality(random);
+      case 1 -> " concerning the " + company.product(random) + " " + speciality + " project";
+      default -> " after work on " + speciality + " at the " + company.product(random) + " site";
     };
   }
 
@@ -120,10 +120,10 @@ final class ContextGenerator {
   }
 
   private record Clauses(
-      StringBuilder text, Map<GeneratedAttribute, String> facts, SeededRandom dice) {
+      StringBuilder text, Map<GeneratedAttribute, String> facts, SeededRandom random) {
     void add(GeneratedAttribute fact, String lead, String otherLead) {
       if (facts.containsKey(fact)) {
-        text.append(dice.chance(0.6) ? lead : otherLead).append(facts.get(fact));
+        text.append(random.chance(0.6) ? lead : otherLead).append(facts.get(fact));
       }
     }
   }

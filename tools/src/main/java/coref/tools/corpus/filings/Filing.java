@@ -17,7 +17,7 @@ public record Filing(
     FilingSource source,
     Company subject,
     List<TrueEntity> parties,
-    RevealedEvidence clue) {
+    RevealedEvidence revealedEvidence) {
 
   /** What a filing of a planted join or split gives away. See {@link PlantedMergesAndSplits}. */
   enum RevealedEvidence {
@@ -47,6 +47,7 @@ public record Filing(
   Filing cutTo(long room) {
     return parties.size() <= room
         ? this
-        : new Filing(first, date, source, subject, parties.subList(0, (int) room), clue);
+        : new Filing(
+            first, date, source, subject, parties.subList(0, (int) room), revealedEvidence);
   }
 }

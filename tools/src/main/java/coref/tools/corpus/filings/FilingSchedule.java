@@ -13,24 +13,25 @@ public final class FilingSchedule {
   static final int BLOCK = 40;
 
   private final FilingCalendar calendar;
-  private final PartySelector casting;
+  private final PartySelector partySelector;
   private final NonRegisterSources otherSources;
-  private final PlantedMergesAndSplits revisions;
-  private final SeededRandom dice;
+  private final PlantedMergesAndSplits plantedCases;
+  private final SeededRandom random;
 
-  public FilingSchedule(CorpusSpec recipe, FilingCalendar calendar) {
-    long seed = recipe.seed();
-    double hotNameShare = recipe.hotNameShare();
-    double giantShare = recipe.giantShare();
+  public FilingSchedule(CorpusSpec corpusSpec, FilingCalendar calendar) {
+    long seed = corpusSpec.seed();
+    double hotNameShare = corpusSpec.hotNameShare();
+    double giantShare = corpusSpec.giantShare();
     double ordinary = (double) calendar.baseMentions() * (1 - hotNameShare - giantShare);
     SyntheticWorld world =
-        new SyntheticWorld(seed, PartySelector.circles(ordinary), recipe.profile().isVaried());
-    otherSources = new NonRegisterSources(world, recipe.profile());
+        new SyntheticWorld(
+            seed, PartySelector.communities(ordinary), corpusSpec.profile().isVaried());
+    otherSources = new NonRegisterSources(world, corpusSpec.profile());
     this.calendar = calendar;
     double cast = 1 - 1.0 / BLOCK; // Revisions take the rest.
-    casting = new PartySelector(world, calendar, hotNameShare / cast, giantShare / cast);
-    revisions = new PlantedMergesAndSplits(world, calendar);
-    dice = new SeededRandom(seed).about("schedule");
+    partySelector = new PartySelector(world, calendar, hotNameShare / cast, giantShare / cast);
+    plantedCases = new PlantedMergesAndSplits(world, calendar);
+    random = new SeededRandom(seed).split("schedule");
   }
 
   /** Gives, in order, each filing that has a mention numbered in [from, to). */
@@ -40,13 +41,13 @@ public final class FilingSchedule {
       long block = (next - calendar.start(day)) / BLOCK;
       long start = calendar.start(day) + block * BLOCK;
       long end = Math.min(start + BLOCK, calendar.start(day + 1));
-      long place = start + dice.about(start).below(BLOCK);
+      long place = start + random.split(start).nextBelow(BLOCK);
       for (next = start; next < Math.min(end, to); ) {
-        Filing filing = next == place ? revisions.filing(day, block, next).orElse(null) : null;
+        Filing filing = next == place ? plantedCases.filing(day, block, next).orElse(null) : null;
         if (filing == null) {
           filing =
               otherSources
-                  .recast(casting.filing(next))
+                  .maybeReplaceSource(partySelector.filing(next))
                   .cutTo((next < place ? Math.min(place, end) : end) - next);
         }
         next = filing.end();

@@ -56,15 +56,15 @@ enum FilingSource {
     this.formPrefix = formPrefix;
   }
 
-  static FilingSource draw(SeededRandom dice) {
-    return dice.any(BY_SHARE);
+  static FilingSource draw(SeededRandom random) {
+    return random.pick(BY_SHARE);
   }
 
   boolean isOther() {
     return formPrefix == null;
   }
 
-  String form(SeededRandom dice) {
-    return formPrefix + dice.between(1, 4);
+  String form(SeededRandom random) {
+    return formPrefix + random.nextBetween(1, 4);
   }
 }

@@ -14,7 +14,7 @@ import java.util.TreeMap;
 
 /** Writes a filing's mentions. */
 public final class MentionGenerator {
-  private final SeededRandom dice;
+  private final SeededRandom random;
 
   /** Whether mentions have no attributes, and their facts are in the context. */
   private final boolean textOnly;
@@ -23,14 +23,14 @@ public final class MentionGenerator {
   private final String placeholder;
 
   public MentionGenerator(long seed, CorpusProfile profile) {
-    dice = new SeededRandom(seed).about("clerk");
+    random = new SeededRandom(seed).split("clerk");
     textOnly = profile == CorpusProfile.TEXT;
-    placeholder = profile.isVaried() ? dice.about("placeholder").code("AA99999") : null;
+    placeholder = profile.isVaried() ? random.split("placeholder").fillPattern("AA99999") : null;
   }
 
   /** One mention for each party, in their order. */
   public List<Mention> write(Filing filing) {
-    SeededRandom pen = dice.about(filing.first());
+    SeededRandom pen = random.split(filing.first());
     if (filing.source().isOther()) {
       return NonRegisterSources.write(filing, pen);
     }
@@ -44,7 +44,7 @@ public final class MentionGenerator {
     if (org == null) {
       org = NameVariantGenerator.write(filing.subject(), filing.date(), filing.source(), pen);
     }
-    Map<String, String> stamp = textOnly ? Map.of() : stamp(filing, pen);
+    Map<String, String> stamp = textOnly ? Map.of() : filingAttributes(filing, pen);
     List<Mention> mentions = new ArrayList<>(names.size());
     for (int i = 0; i < names.size(); i++) {
       Map<GeneratedAttribute, String> facts =
@@ -62,7 +62,7 @@ public final class MentionGenerator {
   }
 
   /** Attributes of the filing. They look like evidence, and say nothing of who is named. */
-  private static Map<String, String> stamp(Filing filing, SeededRandom pen) {
+  private static Map<String, String> filingAttributes(Filing filing, SeededRandom pen) {
     String filed = LocalDate.ofEpochDay(filing.date()).toString();
     return filing.source() == FilingSource.PRESS
         ? Map.of("source", filing.source().label)

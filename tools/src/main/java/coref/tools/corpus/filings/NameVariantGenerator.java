@@ -17,54 +17,54 @@ final class NameVariantGenerator {
 
   private NameVariantGenerator() {}
 
-  static String write(TrueEntity entity, int date, FilingSource source, SeededRandom dice) {
-    if (entity instanceof Person person && person.circle().kind() == Kind.HOT_NAME) {
-      return ordered(person.name(date).given().usual(), person.name(date).family().usual(), dice);
+  static String write(TrueEntity entity, int date, FilingSource source, SeededRandom random) {
+    if (entity instanceof Person person && person.community().kind() == Kind.HOT_NAME) {
+      return ordered(person.name(date).given().usual(), person.name(date).family().usual(), random);
     }
     String name =
         entity instanceof Person person
-            ? person(person, person.name(date), source, dice)
-            : company(((Company) entity).name(date), source, dice);
+            ? person(person, person.name(date), source, random)
+            : company(((Company) entity).name(date), source, random);
     name =
         TypoGenerator.typo(
-            dice.chance(0.3) ? AsciiFolding.withoutAccents(name) : name, dice, TYPOS);
-    return dice.chance(source == FilingSource.PRESS ? 0 : 0.15)
+            random.chance(0.3) ? AsciiFolding.withoutAccents(name) : name, random, TYPOS);
+    return random.chance(source == FilingSource.PRESS ? 0 : 0.15)
         ? name.toUpperCase(Locale.ROOT)
         : name;
   }
 
   private static String person(
-      Person person, PersonName name, FilingSource source, SeededRandom dice) {
-    if (!name.family().script().isEmpty() && dice.chance(0.22)) {
-      return inOwnScript(name, dice);
+      Person person, PersonName name, FilingSource source, SeededRandom random) {
+    if (!name.family().script().isEmpty() && random.chance(0.22)) {
+      return inOwnScript(name, random);
     }
     double informality = name.given().script().isEmpty() ? person.informality() : 0.3;
-    String given = name.given().spell(dice, source == FilingSource.PRESS ? 0.5 : informality);
-    String family = name.family().spell(dice, name.family().script().isEmpty() ? 0.08 : 0.2);
+    String given = name.given().spell(random, source == FilingSource.PRESS ? 0.5 : informality);
+    String family = name.family().spell(random, name.family().script().isEmpty() ? 0.08 : 0.2);
     if (name.familyFirst()) {
-      return dice.chance(0.5) ? family + " " + given : ordered(given, family, dice);
+      return random.chance(0.5) ? family + " " + given : ordered(given, family, random);
     }
-    if (family.lastIndexOf(' ') > 4 && dice.chance(0.25)) {
+    if (family.lastIndexOf(' ') > 4 && random.chance(0.25)) {
       family = family.substring(0, family.lastIndexOf(' '));
     }
-    String forenames = forenames(given, name.middle(), source, dice);
-    if (name.junior() && dice.chance(0.35)) {
-      return forenames + " " + family + (dice.chance(0.5) ? " Jr" : ", Jr.");
+    String forenames = forenames(given, name.middle(), source, random);
+    if (name.junior() && random.chance(0.35)) {
+      return forenames + " " + family + (random.chance(0.5) ? " Jr" : ", Jr.");
     }
-    if (dice.chance(0.07)) {
-      return (dice.chance(0.1) ? "Dr " : person.isWoman() ? "Ms " : "Mr ")
+    if (random.chance(0.07)) {
+      return (random.chance(0.1) ? "Dr " : person.isWoman() ? "Ms " : "Mr ")
           + forenames
           + " "
           + family;
     }
-    return ordered(forenames, family, dice);
+    return ordered(forenames, family, random);
   }
 
   private static String forenames(
-      String given, WordSpellings middle, FilingSource source, SeededRandom dice) {
+      String given, WordSpellings middle, FilingSource source, SeededRandom random) {
     boolean formal = source != FilingSource.PRESS && source != FilingSource.TENDER;
-    boolean withMiddle = !middle.isEmpty() && dice.chance(formal ? 0.65 : 0.2);
-    if (dice.chance(formal ? 0.07 : 0.16)) {
+    boolean withMiddle = !middle.isEmpty() && random.chance(formal ? 0.65 : 0.2);
+    if (random.chance(formal ? 0.07 : 0.16)) {
       return given.charAt(0) + (withMiddle ? ". " + middle.usual().charAt(0) + "." : ".");
     }
     if (!withMiddle) {
@@ -72,38 +72,40 @@ final class NameVariantGenerator {
     }
     return given
         + " "
-        + (dice.chance(0.35) ? middle.usual().charAt(0) + "." : middle.spell(dice, 0.05));
+        + (random.chance(0.35) ? middle.usual().charAt(0) + "." : middle.spell(random, 0.05));
   }
 
-  private static String ordered(String forenames, String family, SeededRandom dice) {
-    if (!dice.chance(0.22)) {
+  private static String ordered(String forenames, String family, SeededRandom random) {
+    if (!random.chance(0.22)) {
       return forenames + " " + family;
     }
-    return dice.chance(0.8)
+    return random.chance(0.8)
         ? family + ", " + forenames
         : family.toUpperCase(Locale.ROOT) + " " + forenames;
   }
 
-  private static String inOwnScript(PersonName name, SeededRandom dice) {
+  private static String inOwnScript(PersonName name, SeededRandom random) {
     if (name.familyFirst()) {
       return name.family().script() + name.given().script();
     }
-    String middle = name.middle().isEmpty() || dice.chance(0.3) ? "" : " " + name.middle().script();
+    String middle =
+        name.middle().isEmpty() || random.chance(0.3) ? "" : " " + name.middle().script();
     return name.given().script() + middle + " " + name.family().script();
   }
 
-  private static String company(CompanyName name, FilingSource source, SeededRandom dice) {
+  private static String company(CompanyName name, FilingSource source, SeededRandom random) {
     boolean casual = source == FilingSource.PRESS;
     String brand = name.brand().usual();
-    StringBuilder written = new StringBuilder(dice.chance(0.3) ? brand.replace("&", "and") : brand);
-    if (!name.trade().isEmpty() && !dice.chance(casual ? 0.25 : 0.03)) {
-      written.append(' ').append(name.trade().spell(dice, 0.2));
+    StringBuilder written =
+        new StringBuilder(random.chance(0.3) ? brand.replace("&", "and") : brand);
+    if (!name.trade().isEmpty() && !random.chance(casual ? 0.25 : 0.03)) {
+      written.append(' ').append(name.trade().spell(random, 0.2));
     }
-    if (!name.sister().isEmpty() && !dice.chance(casual ? 0.15 : 0.02)) {
-      written.append(' ').append(name.sister().spell(dice, 0.2));
+    if (!name.sister().isEmpty() && !random.chance(casual ? 0.15 : 0.02)) {
+      written.append(' ').append(name.sister().spell(random, 0.2));
     }
-    if (!dice.chance(casual ? 0.7 : 0.12)) {
-      written.append(' ').append(name.legalForm().spell(dice, 0.4));
+    if (!random.chance(casual ? 0.7 : 0.12)) {
+      written.append(' ').append(name.legalForm().spell(random, 0.4));
     }
     return written.toString();
   }

@@ -41,32 +41,32 @@ final class NonRegisterSources {
 
   private final SyntheticWorld world;
   private final CorpusProfile profile;
-  private final SeededRandom dice;
+  private final SeededRandom random;
 
   NonRegisterSources(SyntheticWorld world, CorpusProfile profile) {
     this.world = world;
     this.profile = profile;
-    dice = new SeededRandom(world.seed()).about("other sources");
+    random = new SeededRandom(world.seed()).split("other sources");
   }
 
   /** The filing, or one of another source about the same circle. */
-  Filing recast(Filing filing) {
-    if (!profile.isVaried() || filing.subject().circle().kind() != Community.Kind.ORDINARY) {
+  Filing maybeReplaceSource(Filing filing) {
+    if (!profile.isVaried() || filing.subject().community().kind() != Community.Kind.ORDINARY) {
       return filing;
     }
-    SeededRandom choice = dice.about(filing.first());
-    double kind = profile == CorpusProfile.NEWS ? 0 : choice.unit() / SHARE;
+    SeededRandom choice = random.split(filing.first());
+    double kind = profile == CorpusProfile.NEWS ? 0 : choice.nextDouble() / SHARE;
     if (kind >= 3) {
       return filing;
     }
-    Community circle = filing.subject().circle();
+    Community community = filing.subject().community();
     if (kind >= 2) {
-      return as(FilingSource.COMMITTEE, filing, List.of(circle.company(COMMITTEE)));
+      return as(FilingSource.COMMITTEE, filing, List.of(community.company(COMMITTEE)));
     }
     List<TrueEntity> people = new ArrayList<>(filing.parties());
     people.removeIf(party -> !(party instanceof Person));
     if (people.isEmpty()) {
-      people.add(circle.person(Person.CommunityRole.HEAD));
+      people.add(community.person(Person.CommunityRole.HEAD));
     }
     return kind >= 1
         ? as(FilingSource.PATENT, filing, people)
@@ -76,20 +76,25 @@ final class NonRegisterSources {
   /** A third of the articles also name a public figure, and most name someone again. */
   private List<TrueEntity> withRepeats(List<TrueEntity> people, SeededRandom choice) {
     if (choice.chance(0.33)) {
-      long figure = choice.zipf(Math.min(PUBLIC_FIGURES, world.circles()), 2);
+      long figure = choice.zipf(Math.min(PUBLIC_FIGURES, world.communities()), 2);
       people.add(
-          world.circle(Community.Kind.ORDINARY, figure).person(Person.CommunityRole.PARTNER));
+          world.community(Community.Kind.ORDINARY, figure).person(Person.CommunityRole.PARTNER));
     }
     List<TrueEntity> named = new ArrayList<>(people);
     while (choice.chance(0.65)) {
-      named.add(choice.any(people));
+      named.add(choice.pick(people));
     }
     return named;
   }
 
   private static Filing as(FilingSource source, Filing filing, List<TrueEntity> parties) {
     return new Filing(
-        filing.first(), filing.date(), source, filing.subject(), parties, filing.clue());
+        filing.first(),
+        filing.date(),
+        source,
+        filing.subject(),
+        parties,
+        filing.revealedEvidence());
   }
 
   /** One mention for each party, in their order. */
@@ -116,7 +121,8 @@ final class NonRegisterSources {
             ? (pen.chance(0.75) ? "" : person.isWoman() ? "Ms " : "Mr ") + family
             : name.given().spell(pen, 0.2) + " " + family;
     // What follows the first mention tells less of who it is.
-    String text = text("news", person.circle(), pen.between(25, 60), again ? 0.03 : 0.2, pen);
+    String text =
+        text("news", person.community(), pen.nextBetween(25, 60), again ? 0.03 : 0.2, pen);
     return person(filing, party, written, Map.of(), written + " " + text);
   }
 
@@ -135,15 +141,15 @@ final class NonRegisterSources {
                 NameVariantGenerator.write(
                     filing.subject(), filing.date(), FilingSource.REGISTER, pen),
             "associates", others);
-    String text = text("patents", filing.subject().circle(), 120, 0.25, pen.about("abstract"));
+    String text = text("patents", filing.subject().community(), 120, 0.25, pen.split("abstract"));
     String name = plainName((Person) filing.parties().get(party), filing.date());
     return person(filing, party, name, attrs, text);
   }
 
   private static Mention committee(Filing filing, SeededRandom pen) {
     Company committee = (Company) filing.parties().get(0);
-    CompanyName firm = filing.subject().circle().company(0).name(filing.date());
-    String ending = new SeededRandom(committee.id()).about("ending").any(COMMITTEE_ENDINGS);
+    CompanyName firm = filing.subject().community().company(0).name(filing.date());
+    String ending = new SeededRandom(committee.id()).split("ending").pick(COMMITTEE_ENDINGS);
     String name = firm.brand().usual() + " " + firm.trade().usual() + " " + ending;
     StreetAddress office = committee.tradingAddress(filing.date());
     return new Mention(
@@ -155,7 +161,8 @@ final class NonRegisterSources {
             "address", office.line(pen),
             "city", office.town().name().usual(),
             "treasurer",
-                plainName(committee.circle().person(Person.CommunityRole.PARTNER), filing.date())),
+                plainName(
+                    committee.community().person(Person.CommunityRole.PARTNER), filing.date())),
         null);
   }
 
@@ -171,13 +178,13 @@ final class NonRegisterSources {
 
   /** The source's everyday words, and a share that is about one of the circle's forty subjects. */
   private static String text(
-      String source, Community circle, int words, double topical, SeededRandom pen) {
-    SeededRandom subjects = new SeededRandom(circle.company(0).id()).about("subjects");
+      String source, Community community, int words, double topical, SeededRandom pen) {
+    SeededRandom subjects = new SeededRandom(community.company(0).id()).split("subjects");
     StringJoiner text = new StringJoiner(" ");
     for (int i = 0; i < words; i++) {
       text.add(
           pen.chance(topical)
-              ? RareWords.draw(subjects.about(pen.zipf(40, 4)), 50_000, 200)
+              ? RareWords.draw(subjects.split(pen.zipf(40, 4)), 50_000, 200)
               : source.charAt(0) + RareWords.draw(pen, 20_000, 2));
     }
     return text.toString();

@@ -64,19 +64,20 @@ final class PlantedMergesAndSplits {
             quarter < 2 ? RevealedEvidence.PHONE : RevealedEvidence.EMAIL));
   }
 
-  private Filing filing(long number, boolean secondSide, long first, RevealedEvidence clue) {
-    Community circle = world.circle(number % 2 == 0 ? Kind.JOINED : Kind.SPLIT, number);
-    boolean other = secondSide && circle.kind() == Kind.SPLIT;
+  private Filing filing(
+      long number, boolean secondSide, long first, RevealedEvidence revealedEvidence) {
+    Community community = world.community(number % 2 == 0 ? Kind.JOINED : Kind.SPLIT, number);
+    boolean other = secondSide && community.kind() == Kind.SPLIT;
     TrueEntity party =
-        new SeededRandom(world.seed()).about("case").about(number).chance(0.3)
-            ? circle.company(other ? 1 : 0)
-            : circle.person(other ? CommunityRole.CHILD : CommunityRole.HEAD);
+        new SeededRandom(world.seed()).split("case").split(number).chance(0.3)
+            ? community.company(other ? 1 : 0)
+            : community.person(other ? CommunityRole.CHILD : CommunityRole.HEAD);
     return new Filing(
         first,
         calendar.dateOf(first),
         FilingSource.LICENCE,
-        circle.company(0),
+        community.company(0),
         List.of(party),
-        clue);
+        revealedEvidence);
   }
 }

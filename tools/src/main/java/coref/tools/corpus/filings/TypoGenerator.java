@@ -10,15 +10,15 @@ final class TypoGenerator {
   private TypoGenerator() {}
 
   /** With this probability, one letter is dropped, doubled, swapped or mistyped. */
-  static String typo(String text, SeededRandom dice, double probability) {
-    if (text.length() < 5 || !dice.chance(probability)) {
+  static String typo(String text, SeededRandom random, double probability) {
+    if (text.length() < 5 || !random.chance(probability)) {
       return text;
     }
     StringBuilder typed = new StringBuilder(text);
-    int at = dice.between(1, text.length() - 2);
+    int at = random.nextBetween(1, text.length() - 2);
     char letter = text.charAt(at);
     int key = KEYBOARD.indexOf(letter);
-    switch (dice.below(key < 0 ? 3 : 5)) {
+    switch (random.nextBelow(key < 0 ? 3 : 5)) {
       case 0 -> typed.deleteCharAt(at);
       case 1 -> typed.insert(at, letter);
       case 2 -> typed.deleteCharAt(at).insert(at + 1, letter);
@@ -28,12 +28,12 @@ final class TypoGenerator {
   }
 
   /** Now and then a date has its day and month swapped, is a year out, or is a form's default. */
-  static LocalDate date(LocalDate date, SeededRandom dice) {
-    if (!dice.chance(0.03)) {
+  static LocalDate date(LocalDate date, SeededRandom random) {
+    if (!random.chance(0.03)) {
       return date;
     }
-    return switch (dice.below(4)) {
-      case 0 -> date.plusYears(dice.chance(0.5) ? 1 : -1);
+    return switch (random.nextBelow(4)) {
+      case 0 -> date.plusYears(random.chance(0.5) ? 1 : -1);
       case 1 -> date.withDayOfYear(1);
       case 2 -> LocalDate.of(1900, 1, 1);
       default ->

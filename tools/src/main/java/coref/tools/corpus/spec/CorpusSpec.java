@@ -26,18 +26,17 @@ public record CorpusSpec(
     implements Serializable {
 
   public static final int DEFAULT_DAYS = 10;
-  private static final long MOST_MENTIONS = 20_000_000_000L;
-  private static final int MOST_DAYS = 1000;
+  private static final long MAX_MENTIONS = 20_000_000_000L;
+  private static final int MAX_DAYS = 1000;
 
   public CorpusSpec {
+    check(mentions >= 1 && mentions <= MAX_MENTIONS, "mentions", mentions, "1 to " + MAX_MENTIONS);
+    check(days >= 0 && days <= MAX_DAYS, "days", days, "0 to " + MAX_DAYS);
     check(
-        mentions >= 1 && mentions <= MOST_MENTIONS, "mentions", mentions, "1 to " + MOST_MENTIONS);
-    check(days >= 0 && days <= MOST_DAYS, "days", days, "0 to " + MOST_DAYS);
-    check(
-        dayMentions >= 1 && dayMentions <= MOST_MENTIONS,
+        dayMentions >= 1 && dayMentions <= MAX_MENTIONS,
         "day-mentions",
         dayMentions,
-        "1 to " + MOST_MENTIONS);
+        "1 to " + MAX_MENTIONS);
     check(hotNameShare >= 0 && hotNameShare <= 0.9, "hot-name-share", hotNameShare, "0 to 0.9");
     check(
         giantShare >= 0 && giantShare + hotNameShare <= 0.9,

@@ -10,7 +10,7 @@ public final class BasePeriod {
   private BasePeriod() {}
 
   /** Whether something that happens to this share of all, on some day, has happened by the date. */
-  static boolean happened(SeededRandom dice, double share, int date) {
-    return dice.chance(share) && dice.between(FIRST_DAY, LAST_DAY) <= date;
+  static boolean happened(SeededRandom random, double share, int date) {
+    return random.chance(share) && random.nextBetween(FIRST_DAY, LAST_DAY) <= date;
   }
 }

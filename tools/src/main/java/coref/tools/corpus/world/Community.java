@@ -31,7 +31,7 @@ public final class Community {
   private static final List<Integer> GROUP_SIZES = List.of(1, 1, 1, 1, 1, 1, 2, 2, 2, 3);
 
   final SyntheticWorld world;
-  final SeededRandom dice;
+  final SeededRandom random;
   private final Kind kind;
   private final long number;
   private Town town;
@@ -40,7 +40,7 @@ public final class Community {
     this.world = world;
     this.kind = kind;
     this.number = number;
-    dice = new SeededRandom(world.seed()).about(id());
+    random = new SeededRandom(world.seed()).split(id());
   }
 
   /** The kind of circle that holds the entity with this id. */
@@ -66,7 +66,7 @@ public final class Community {
 
   /** Whether this person has any part in the circle's business. */
   public boolean involves(CommunityRole role) {
-    return role == CommunityRole.HEAD || dice.about("involves").about(role.ordinal()).chance(0.6);
+    return role == CommunityRole.HEAD || random.split("involves").split(role.ordinal()).chance(0.6);
   }
 
   /** The main company is 0, and the others are its sisters. */
@@ -75,12 +75,12 @@ public final class Community {
   }
 
   public int companies() {
-    return dice.about("companies").any(GROUP_SIZES);
+    return random.split("companies").pick(GROUP_SIZES);
   }
 
   /** The formation agent at whose address the companies are registered. */
   public Optional<Company> agent() {
-    SeededRandom choice = dice.about("agent");
+    SeededRandom choice = random.split("agent");
     return kind != Kind.AGENT && kind != Kind.GIANT && choice.chance(0.22)
         ? Optional.of(world.agent(choice, town().country()).company(0))
         : Optional.empty();
@@ -88,9 +88,9 @@ public final class Community {
 
   /** A director from another circle. Busy people sit on many boards. */
   public Person outsider() {
-    long other = dice.about("outsider").popular(world.circles());
+    long other = random.split("outsider").paretoRank(world.communities());
     return world
-        .circle(Kind.ORDINARY, other == number ? other + 1 : other)
+        .community(Kind.ORDINARY, other == number ? other + 1 : other)
         .person(CommunityRole.HEAD);
   }
 
@@ -106,12 +106,12 @@ public final class Community {
     if (kind == Kind.AGENT) {
       return Country.ALL.get((int) (number % Country.ALL.size()));
     }
-    return mariaOkafor() >= 0 ? Country.NIGERIA : Country.draw(dice.about("origin"));
+    return mariaOkafor() >= 0 ? Country.NIGERIA : Country.draw(random.split("origin"));
   }
 
   Town town() {
     if (town == null) {
-      SeededRandom choice = dice.about("town");
+      SeededRandom choice = random.split("town");
       if (mariaOkafor() >= 0) {
         town =
             new Town(Country.BRITAIN, mariaOkafor() < 2 ? 3 : mariaOkafor() - 2); // Two in Leeds.
@@ -123,20 +123,20 @@ public final class Community {
     return town;
   }
 
-  Industry trade() {
-    return Industry.draw(dice.about("trade"));
+  Industry industry() {
+    return Industry.draw(random.split("trade"));
   }
 
   /** The address, on a date, of whoever these dice are about. Some move once, and a few twice. */
   StreetAddress premises(SeededRandom occupant, int date) {
-    int moves = BasePeriod.happened(occupant.about("move"), 0.35, date) ? 1 : 0;
-    moves += BasePeriod.happened(occupant.about("second move"), 0.1, date) ? 1 : 0;
+    int moves = BasePeriod.happened(occupant.split("move"), 0.35, date) ? 1 : 0;
+    moves += BasePeriod.happened(occupant.split("second move"), 0.1, date) ? 1 : 0;
     if (kind == Kind.JOINED) {
       moves = date > (BasePeriod.FIRST_DAY + BasePeriod.LAST_DAY) / 2 ? 1 : 0;
     } else if (kind == Kind.SPLIT) {
       moves = 0;
     }
-    SeededRandom place = occupant.about(moves);
+    SeededRandom place = occupant.split(moves);
     boolean sameTown = moves == 0 || place.chance(0.65);
     return (sameTown ? town() : Town.draw(place, town().country())).address(place);
   }

@@ -22,84 +22,84 @@ public final class Company implements TrueEntity {
           1,
           SkewedLexicon.lists(Industry.BUSINESS.text("coined")));
 
-  private final Community circle;
+  private final Community community;
   private final int index;
-  private final SeededRandom dice;
+  private final SeededRandom random;
 
-  Company(Community circle, int index) {
-    this.circle = circle;
+  Company(Community community, int index) {
+    this.community = community;
     this.index = index;
-    dice = circle.dice.about(FIRST_MEMBER + index);
+    random = community.random.split(FIRST_MEMBER + index);
   }
 
   @Override
   public long id() {
-    return circle.entityId(FIRST_MEMBER + index);
+    return community.entityId(FIRST_MEMBER + index);
   }
 
   @Override
-  public Community circle() {
-    return circle;
+  public Community community() {
+    return community;
   }
 
   public CompanyName name(int date) {
-    SeededRandom group = circle.dice.about("name");
-    WordSpellings legalForm = group.favoured(circle.town().country().legalForms());
-    if (circle.kind() == Kind.GIANT) {
+    SeededRandom group = community.random.split("name");
+    WordSpellings legalForm = group.pickSkewed(community.town().country().legalForms());
+    if (community.kind() == Kind.GIANT) {
       return new CompanyName(
           WordSpellings.of("Northern Meridian"), WordSpellings.of("Bank"), sister(), legalForm);
     }
     WordSpellings trade =
-        group.favoured(circle.kind() == Kind.AGENT ? AGENTS : circle.trade().names());
-    boolean bare = circle.kind() != Kind.AGENT && group.chance(0.15);
-    WordSpellings brand = brand(isRenamed(date) ? dice.about("new name") : group);
+        group.pickSkewed(community.kind() == Kind.AGENT ? AGENTS : community.industry().names());
+    boolean bare = community.kind() != Kind.AGENT && group.chance(0.15);
+    WordSpellings brand = brand(isRenamed(date) ? random.split("new name") : group);
     return new CompanyName(brand, bare ? WordSpellings.NONE : trade, sister(), legalForm);
   }
 
   private boolean isRenamed(int date) {
-    return switch (circle.kind()) {
+    return switch (community.kind()) {
       case JOINED -> date > (BasePeriod.FIRST_DAY + BasePeriod.LAST_DAY) / 2;
       case SPLIT -> false;
-      default -> BasePeriod.happened(dice.about("renamed"), 0.1, date);
+      default -> BasePeriod.happened(random.split("renamed"), 0.1, date);
     };
   }
 
   /** A split circle's second company is a phoenix: it trades on under the name of the first. */
   private WordSpellings sister() {
-    return index == 0 || circle.kind() == Kind.SPLIT
+    return index == 0 || community.kind() == Kind.SPLIT
         ? WordSpellings.NONE
         : SISTERS.get(
-            (circle.dice.about("sisters").below(SISTERS.size()) + index) % SISTERS.size());
+            (community.random.split("sisters").nextBelow(SISTERS.size()) + index) % SISTERS.size());
   }
 
   /** A registrar refuses a name that is taken, so in a large world most need one more word. */
   private WordSpellings brand(SeededRandom choice) {
     WordSpellings wanted = wantedBrand(choice);
-    return choice.chance(PLAIN_NAMES / (double) circle.world.circles())
+    return choice.chance(PLAIN_NAMES / (double) community.world.communities())
         ? wanted
         : WordSpellings.of(BRANDS.coinUsual(choice)).plus(" ", wanted);
   }
 
   private WordSpellings wantedBrand(SeededRandom choice) {
-    return switch (choice.below(10)) {
+    return switch (choice.nextBelow(10)) {
       case 0, 1 -> latin(founder(CommunityRole.HEAD).family());
       case 2 ->
           latin(founder(CommunityRole.HEAD).family())
               .plus(" & ", latin(founder(CommunityRole.PARTNER).family()));
-      case 3 -> WordSpellings.of(choice.code("AAA"));
-      case 4 -> choice.favoured(BRANDS.common());
+      case 3 -> WordSpellings.of(choice.fillPattern("AAA"));
+      case 4 -> choice.pickSkewed(BRANDS.common());
       case 5 ->
-          WordSpellings.of(circle.town().name().usual()).plus(" ", choice.any(BRANDS.common()));
+          WordSpellings.of(community.town().name().usual()).plus(" ", choice.pick(BRANDS.common()));
       case 6 ->
           choice
-              .any(BRANDS.common())
-              .plus(" ", WordSpellings.of(circle.origin().placeName(choice)));
+              .pick(BRANDS.common())
+              .plus(" ", WordSpellings.of(community.origin().placeName(choice)));
       default -> WordSpellings.of(BRANDS.coinUsual(choice));
     };
   }
 
   private PersonName founder(CommunityRole role) {
-    return circle.person(role).name(BasePeriod.FIRST_DAY - 1);
+    return community.person(role).name(BasePeriod.FIRST_DAY - 1);
   }
 
   private static WordSpellings latin(WordSpellings word) {
@@ -108,45 +108,46 @@ public final class Company implements TrueEntity {
 
   @Override
   public StreetAddress address(int date) {
-    return circle.kind() == Kind.JOINED
+    return community.kind() == Kind.JOINED
         ? tradingAddress(date)
-        : circle.agent().map(agent -> agent.address(date)).orElseGet(() -> tradingAddress(date));
+        : community.agent().map(agent -> agent.address(date)).orElseGet(() -> tradingAddress(date));
   }
 
   /** Where the work is done: for a small firm, often the founder's home. */
   public StreetAddress tradingAddress(int date) {
-    SeededRandom office = circle.dice.about("office");
+    SeededRandom office = community.random.split("office");
     return office.chance(0.25)
-        ? circle.person(CommunityRole.HEAD).address(date)
-        : circle.premises(office, date);
+        ? community.person(CommunityRole.HEAD).address(date)
+        : community.premises(office, date);
   }
 
   /** One of the giant's many offices. */
   public StreetAddress branch(SeededRandom clerk) {
-    SeededRandom branch = circle.dice.about("branch").about(clerk.popular(GIANT_BRANCHES));
-    return Town.draw(branch, circle.town().country()).address(branch);
+    SeededRandom branch = community.random.split("branch").split(clerk.paretoRank(GIANT_BRANCHES));
+    return Town.draw(branch, community.town().country()).address(branch);
   }
 
   /** Sisters were registered together, so their numbers differ only in the last digit. */
   @Override
   public String identifier() {
     long scattered =
-        Math.floorMod(circle.id() * 387_420_489L + circle.world.seed(), 9_000_000_000L);
+        Math.floorMod(community.id() * 387_420_489L + community.world.seed(), 9_000_000_000L);
     return Long.toString((1_000_000_000L + scattered) * 10 + index);
   }
 
   public LocalDate incorporated() {
-    return LocalDate.ofEpochDay(BasePeriod.FIRST_DAY - dice.about("incorporated").below(9000));
+    return LocalDate.ofEpochDay(
+        BasePeriod.FIRST_DAY - random.split("incorporated").nextBelow(9000));
   }
 
   @Override
   public Phone phone() {
-    return Phone.draw(dice.about("phone"), circle.town().country());
+    return Phone.draw(random.split("phone"), community.town().country());
   }
 
   /** The number that the whole group and its officers give. */
   public Phone switchboard() {
-    return circle.company(0).phone();
+    return community.company(0).phone();
   }
 
   @Override
@@ -156,24 +157,24 @@ public final class Company implements TrueEntity {
 
   /** The group's, and kept through a change of name. */
   public String domain() {
-    CompanyName name = circle.company(0).name(BasePeriod.FIRST_DAY - 1);
+    CompanyName name = community.company(0).name(BasePeriod.FIRST_DAY - 1);
     return AsciiFolding.slug(name.brand().usual() + name.trade().usual())
-        + circle.dice.about("domain").code("-AA9.").toLowerCase(Locale.ROOT)
-        + circle.town().country().domain();
+        + community.random.split("domain").fillPattern("-AA9.").toLowerCase(Locale.ROOT)
+        + community.town().country().domain();
   }
 
   /** One of the three things that the group deals in. */
   public String speciality(SeededRandom clerk) {
-    return circle
-        .dice
-        .about("speciality")
-        .about(clerk.below(3))
-        .any(circle.trade().jargon())
+    return community
+        .random
+        .split("speciality")
+        .split(clerk.nextBelow(3))
+        .pick(community.industry().jargon())
         .usual();
   }
 
   /** The name of one of the group's two products or sites. */
   public String product(SeededRandom clerk) {
-    return BRANDS.coinUsual(circle.dice.about("product").about(clerk.below(2)));
+    return BRANDS.coinUsual(community.random.split("product").split(clerk.nextBelow(2)));
   }
 }

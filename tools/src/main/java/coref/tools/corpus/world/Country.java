@@ -60,12 +60,12 @@ public record Country(
         NamingConvention.from(words));
   }
 
-  static Country draw(SeededRandom dice) {
-    return dice.any(BY_PERCENT);
+  static Country draw(SeededRandom random) {
+    return random.pick(BY_PERCENT);
   }
 
   /** A name for a street or a small town. */
-  String placeName(SeededRandom dice) {
-    return naming.family().coinUsual(dice);
+  String placeName(SeededRandom random) {
+    return naming.family().coinUsual(random);
   }
 }

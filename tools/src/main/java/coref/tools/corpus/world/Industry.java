@@ -13,7 +13,7 @@ record Industry(
           .map(lists -> new Industry(lists.get(0), lists.get(1), lists.get(2)))
           .toList();
 
-  static Industry draw(SeededRandom dice) {
-    return dice.favoured(ALL);
+  static Industry draw(SeededRandom random) {
+    return random.pickSkewed(ALL);
   }
 }

@@ -34,20 +34,20 @@ record NamingConvention(
         words.has("family.first"));
   }
 
-  WordSpellings given(SeededRandom dice, boolean woman) {
-    return (woman ? female : male).draw(dice);
+  WordSpellings given(SeededRandom random, boolean woman) {
+    return (woman ? female : male).draw(random);
   }
 
-  WordSpellings middle(SeededRandom dice, boolean woman) {
-    return dice.chance(middleShare)
-        ? (woman ? femaleMiddle : maleMiddle).draw(dice)
+  WordSpellings middle(SeededRandom random, boolean woman) {
+    return random.chance(middleShare)
+        ? (woman ? femaleMiddle : maleMiddle).draw(random)
         : WordSpellings.NONE;
   }
 
-  WordSpellings family(SeededRandom dice, boolean woman) {
-    WordSpellings name = family.draw(dice);
+  WordSpellings family(SeededRandom random, boolean woman) {
+    WordSpellings name = family.draw(random);
     if (twoFamilyNames) {
-      return name.plus(" ", family.draw(dice));
+      return name.plus(" ", family.draw(random));
     }
     return woman && !feminine.isEmpty() ? name.inflect(feminine) : name;
   }

@@ -10,16 +10,16 @@ public final class RareWords {
   private RareWords() {}
 
   /** One of so many words. A higher offset makes the commonest less common. */
-  public static String draw(SeededRandom dice, long words, double offset) {
-    return ofRank(dice.zipf(words, offset));
+  public static String draw(SeededRandom random, long words, double offset) {
+    return ofRank(random.zipf(words, offset));
   }
 
   /** Three syllables that are scattered by the rank, so that common words are not all alike. */
   private static String ofRank(long rank) {
-    SeededRandom spelling = new SeededRandom(rank).about("spelling");
+    SeededRandom spelling = new SeededRandom(rank).split("spelling");
     StringBuilder word = new StringBuilder();
     for (int i = 0; i < 3; i++) {
-      int syllable = spelling.below(SYLLABLES);
+      int syllable = spelling.nextBelow(SYLLABLES);
       word.append(ONSETS[syllable % ONSETS.length]).append(ENDINGS[syllable / ONSETS.length]);
     }
     return word.toString();

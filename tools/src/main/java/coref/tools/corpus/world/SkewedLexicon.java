@@ -15,23 +15,23 @@ record SkewedLexicon(
     return Arrays.stream(text.split(";")).map(WordSpellings::list).toList();
   }
 
-  WordSpellings draw(SeededRandom dice) {
-    return dice.chance(coinedShare) ? coin(dice) : dice.favoured(common);
+  WordSpellings draw(SeededRandom random) {
+    return random.chance(coinedShare) ? coin(random) : random.pickSkewed(common);
   }
 
   /** A coined word in its usual spelling only, which costs much less. */
-  String coinUsual(SeededRandom dice) {
+  String coinUsual(SeededRandom random) {
     StringBuilder word = new StringBuilder();
     for (List<WordSpellings> choices : parts) {
-      word.append(dice.favoured(choices).usual());
+      word.append(random.pickSkewed(choices).usual());
     }
     return word.toString();
   }
 
-  private WordSpellings coin(SeededRandom dice) {
-    WordSpellings word = dice.favoured(parts.get(0));
+  private WordSpellings coin(SeededRandom random) {
+    WordSpellings word = random.pickSkewed(parts.get(0));
     for (int i = 1; i < parts.size(); i++) {
-      word = word.plus("", dice.favoured(parts.get(i)));
+      word = word.plus("", random.pickSkewed(parts.get(i)));
     }
     return word;
   }

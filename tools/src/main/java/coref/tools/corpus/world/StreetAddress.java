@@ -5,13 +5,14 @@ public record StreetAddress(Town town, int street, int house, int flat) {
 
   /** The house and the street, abbreviated or not. */
   public String line(SeededRandom clerk) {
-    SeededRandom dice = town.dice().about(street);
+    SeededRandom random = town.random().split(street);
     Country country = town.country();
     String line =
-        dice.favoured(country.streets())
+        random
+            .pickSkewed(country.streets())
             .spell(clerk, 0.3)
             .replace("#", Integer.toString(house))
-            .replace("@", country.placeName(dice));
+            .replace("@", country.placeName(random));
     if (flat == 0 || clerk.chance(0.15)) {
       return line;
     }
@@ -19,15 +20,15 @@ public record StreetAddress(Town town, int street, int house, int flat) {
   }
 
   public String postcode() {
-    String district = town.dice().about("postcode").code(town.country().postcode());
+    String district = town.random().split("postcode").fillPattern(town.country().postcode());
     char[] code = district.toCharArray();
-    SeededRandom dice = town.dice().about(street).about("postcode");
+    SeededRandom random = town.random().split(street).split("postcode");
     String pattern = town.country().postcode();
     for (int i = 0; i < code.length; i++) {
       if (pattern.charAt(i) == '0') {
-        code[i] = (char) ('0' + dice.below(10));
+        code[i] = (char) ('0' + random.nextBelow(10));
       } else if (pattern.charAt(i) == 'a') {
-        code[i] = (char) ('A' + dice.below(26));
+        code[i] = (char) ('A' + random.nextBelow(26));
       }
     }
     return new String(code);

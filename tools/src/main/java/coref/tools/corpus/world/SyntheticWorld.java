@@ -5,20 +5,21 @@ import coref.tools.corpus.world.Community.Kind;
 /**
  * All the circles under one seed.
  *
- * @param circles how many ordinary circles the base draws on. Days add more, with higher numbers
+ * @param communities how many ordinary circles the base draws on. Days add more, with higher
+ *     numbers
  * @param rareNames whether many family names come from a tail of millions, as real ones do
  */
-public record SyntheticWorld(long seed, long circles, boolean rareNames) {
-  private static final int CIRCLES_AN_AGENT = 5000;
+public record SyntheticWorld(long seed, long communities, boolean rareNames) {
+  private static final int COMMUNITIES_PER_AGENT = 5000;
 
-  public Community circle(Kind kind, long number) {
+  public Community community(Kind kind, long number) {
     return new Community(this, kind, number);
   }
 
   /** The circle of one of a country's formation agents. A few of them have most of the clients. */
-  Community agent(SeededRandom dice, Country country) {
-    long rank = dice.popular(2 + circles / CIRCLES_AN_AGENT);
-    return circle(Kind.AGENT, rank * Country.ALL.size() + Country.ALL.indexOf(country));
+  Community agent(SeededRandom random, Country country) {
+    long rank = random.paretoRank(2 + communities / COMMUNITIES_PER_AGENT);
+    return community(Kind.AGENT, rank * Country.ALL.size() + Country.ALL.indexOf(country));
   }
 
   /**
@@ -26,7 +27,7 @@ public record SyntheticWorld(long seed, long circles, boolean rareNames) {
    * quantiles of popularity, so each has between a few and a few dozen mentions at any size.
    */
   int mariaOkafor(long number) {
-    long step = circles / 80 + 1;
+    long step = communities / 80 + 1;
     return number > 0 && number % step == 0 && number / step <= 4 ? (int) (number / step) - 1 : -1;
   }
 }

@@ -5,28 +5,29 @@ public record Town(Country country, int rank) {
   private static final int TOWNS = 20_000;
   private static final int STREETS_IN_THE_LARGEST = 60_000;
 
-  static Town draw(SeededRandom dice, Country country) {
-    return new Town(country, (int) dice.zipf(TOWNS, 0.7));
+  static Town draw(SeededRandom random, Country country) {
+    return new Town(country, (int) random.zipf(TOWNS, 0.7));
   }
 
   public WordSpellings name() {
     return rank < country.towns().size()
         ? country.towns().get(rank)
-        : WordSpellings.of(country.placeName(dice().about("name")));
+        : WordSpellings.of(country.placeName(random().split("name")));
   }
 
   public WordSpellings region() {
     return country.regions().get(rank % country.regions().size());
   }
 
-  StreetAddress address(SeededRandom dice) {
-    int street = dice.below(20 + STREETS_IN_THE_LARGEST / (rank + 1));
-    int house = 1 + (int) (dice.unit() * dice.unit() * 250);
-    return new StreetAddress(this, street, house, dice.chance(0.25) ? dice.between(1, 40) : 0);
+  StreetAddress address(SeededRandom random) {
+    int street = random.nextBelow(20 + STREETS_IN_THE_LARGEST / (rank + 1));
+    int house = 1 + (int) (random.nextDouble() * random.nextDouble() * 250);
+    return new StreetAddress(
+        this, street, house, random.chance(0.25) ? random.nextBetween(1, 40) : 0);
   }
 
   /** The map is the same under every seed. */
-  SeededRandom dice() {
-    return new SeededRandom(rank).about(country.domain());
+  SeededRandom random() {
+    return new SeededRandom(rank).split(country.domain());
   }
 }

@@ -5,7 +5,7 @@ public sealed interface TrueEntity permits Person, Company {
   /** The planted truth: no two entities of a world have the same. */
   long id();
 
-  Community circle();
+  Community community();
 
   /** Where the person lives, or the company is registered. */
   StreetAddress address(int date);

@@ -36,9 +36,9 @@ public record WordSpellings(List<String> spellings, String script) {
   }
 
   /** One of the other spellings with this probability, if there are any. */
-  public String spell(SeededRandom dice, double otherwise) {
-    return spellings.size() > 1 && dice.chance(otherwise)
-        ? spellings.get(dice.between(1, spellings.size() - 1))
+  public String spell(SeededRandom random, double otherwise) {
+    return spellings.size() > 1 && random.chance(otherwise)
+        ? spellings.get(random.nextBetween(1, spellings.size() - 1))
         : usual();
   }
 

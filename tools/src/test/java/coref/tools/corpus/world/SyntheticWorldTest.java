@@ -38,7 +38,7 @@ class SyntheticWorldTest {
             "name and address",
             0.05,
             p -> name(p) + town(p) + p.address(DATE).street() + " " + p.address(DATE).house()),
-        person("name and employer", 0.05, p -> name(p) + name(p.circle().company(0))),
+        person("name and employer", 0.05, p -> name(p) + name(p.community().company(0))),
         person("phone", 0.05, p -> phone(p.phone())),
         person("landline", 0.05, p -> phone(p.landline(DATE))),
         person("email", 0.05, Person::email),
@@ -54,7 +54,7 @@ class SyntheticWorldTest {
   void fewOthersInTheWorldHaveTheSame(Evidence evidence) {
     long[] values =
         LongStream.range(0, SAMPLE)
-            .map(i -> Hashes.of(evidence.value.apply(WORLD.circle(Kind.ORDINARY, i * 13 + 1))))
+            .map(i -> Hashes.of(evidence.value.apply(WORLD.community(Kind.ORDINARY, i * 13 + 1))))
             .sorted()
             .toArray();
     long pairs = 0;
@@ -68,7 +68,8 @@ class SyntheticWorldTest {
   }
 
   private static Evidence person(String name, double mostOthers, Function<Person, String> value) {
-    return new Evidence(name, mostOthers, circle -> value.apply(circle.person(CommunityRole.HEAD)));
+    return new Evidence(
+        name, mostOthers, community -> value.apply(community.person(CommunityRole.HEAD)));
   }
 
   private static String name(Person person) {
