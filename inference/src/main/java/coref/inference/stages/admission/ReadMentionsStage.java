@@ -11,7 +11,6 @@ import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.SendDecisionsStage;
-import coref.inference.stages.fitting.DetectCommonValuesStage;
 import coref.model.codec.ByteWriter;
 
 /** Sends each mention of the source to the shard of its id. */

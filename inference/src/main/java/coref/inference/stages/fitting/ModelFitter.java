@@ -6,6 +6,7 @@ import coref.inference.moves.OwnedEntities;
 import coref.inference.moves.WorkCounter;
 import coref.inference.sampler.Sampler;
 import coref.inference.sampler.SamplerSettings;
+import coref.inference.stages.admission.DetectCommonValuesStage;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
@@ -44,7 +45,7 @@ public final class ModelFitter {
   /** Of the stored mentions and these, which are taken to be of the same kinds of source. */
   public static TrainingSampleBySource collectSample(Workers workers, MentionInput unread) {
     TrainingSampleBySource sample = surveyStored(workers, new Counters());
-    WordCounts words = SurveyUnread.addTo(sample, unread, workers);
+    WordCounts words = SampleUnreadMentionsStage.addTo(sample, unread, workers);
     sample.samples().stream().filter(TrainingSample::isSparse).forEach(own -> own.setWords(words));
     return sample;
   }

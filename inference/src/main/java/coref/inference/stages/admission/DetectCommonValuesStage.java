@@ -1,4 +1,4 @@
-package coref.inference.stages.fitting;
+package coref.inference.stages.admission;
 
 import coref.inference.context.ModelStore;
 import coref.inference.dataflow.Counters;
@@ -31,9 +31,9 @@ import java.util.stream.Stream;
 
 /**
  * Finds the names and identifiers that far more entities have than the model believes, before the
- * mentions that show it are resolved. {@link coref.inference.stages.admission.ReadMentionsStage}
- * sends a sample of their uses to each value's shard, where this stage adds them to those of
- * earlier epochs. It needs no exchange of its own.
+ * mentions that show it are resolved. {@link ReadMentionsStage} sends a sample of their uses to
+ * each value's shard, where this stage adds them to those of earlier epochs. It needs no exchange
+ * of its own.
  *
  * <p>Amending the model costs a scan of all mentions, and in a vast corpus some value passes any
  * fixed count every day. So a value is reported only if it <i>surges</i>: most of its mentions have
@@ -198,7 +198,7 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
    * The identifiers that a sample shows to be shared. A model that knows these from its fit never
    * has to be amended for a value that much of the corpus already holds.
    */
-  static CommonValues sharedIn(Stream<Mention> sample) {
+  public static CommonValues sharedIn(Stream<Mention> sample) {
     OccurrenceSender uses = new OccurrenceSender(null);
     sample.forEach(mention -> uses.offer(ShardLookup.keyOf(mention.id()), mention));
     Map<Long, Long> bearers = new HashMap<>();

@@ -29,15 +29,16 @@ import java.util.List;
  * @param sources as {@link SourceClassifier#writeTo} writes them
  * @param clanLimits by source, those of the stored mentions' samples
  */
-record SurveyUnread(MentionInput unread, byte[] sources, long[] clanLimits) implements Stage {
+record SampleUnreadMentionsStage(MentionInput unread, byte[] sources, long[] clanLimits)
+    implements Stage {
   /** Runs both stages, and returns the counts of the words. */
   static WordCounts addTo(TrainingSampleBySource sample, MentionInput unread, Workers workers) {
     ByteWriter sources = new ByteWriter();
     sample.sources().writeTo(sources);
     long[] limits = sample.samples().stream().mapToLong(TrainingSample::clanLimit).toArray();
-    Stage read = new SurveyUnread(unread, sources.toBytes(), limits);
+    Stage read = new SampleUnreadMentionsStage(unread, sources.toBytes(), limits);
     Stage collect =
-        new SurveyClans(sources.toBytes()).then(new CountWordsStage.SumWordCountsStage());
+        new SampleBlocksStage(sources.toBytes()).then(new CountWordsStage.SumWordCountsStage());
     WordCounts words = new WordCounts();
     for (Stage stage : List.of(read, collect)) {
       // Each shard leaves its sample, and then its words.
@@ -89,7 +90,7 @@ record SurveyUnread(MentionInput unread, byte[] sources, long[] clanLimits) impl
         SourceClassifier.read(new ByteReader(sources)), shard.sharding().shards());
   }
 
-  private record SurveyClans(byte[] sources) implements Stage {
+  private record SampleBlocksStage(byte[] sources) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       TrainingSampleBySource sample = emptySample(sources, shard);

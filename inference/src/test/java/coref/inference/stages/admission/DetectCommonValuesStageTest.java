@@ -1,11 +1,10 @@
-package coref.inference.stages.fitting;
+package coref.inference.stages.admission;
 
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.InMemoryWorkers;
-import coref.inference.stages.admission.ReadMentionsStage;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;

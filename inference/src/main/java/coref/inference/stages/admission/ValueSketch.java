@@ -1,4 +1,4 @@
-package coref.inference.stages.fitting;
+package coref.inference.stages.admission;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
