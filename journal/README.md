@@ -38,7 +38,7 @@ and some throwaway prototypes from before this repository.
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
 - [Taking a sealed entity apart](taking-entities-apart.md)
-- [Refitting without stopping](refit-beside-the-epochs.md), and [loading a base without a refit](loading-a-base.md)
+- [Refitting without stopping](refit-beside-the-epochs.md), and [the model that a load ends with](loading-a-base.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md)
 - [A failed epoch was repeated unchanged for ever: memory budgets and the quarantine](quarantine.md)
 - [An id that was lost within one epoch](ids-within-an-epoch.md)

@@ -1,4 +1,7 @@
-# Loading a base without a refit
+# The model that a load ends with
+
+We tried to spare a load its refit, and [took that back](#why-the-refit-is-back): the model that it kept failed the quality gate.
+Only a [bulk load](bulk-load.md) now does without one.
 
 **The problem.** A node should load and settle its 3 million mentions in 20 minutes. Eight nodes took 30, and then 11 more for a
 [refit](refit-beside-the-epochs.md): the first epoch's model had been fitted to a fifteenth of the corpus.
@@ -18,7 +21,7 @@ Eight real one-core nodes (AMD EPYC), commit `fc80200`, with async-profiler in e
 
 We had expected to tune the ingest path. But parsing was 2 CPU-seconds a node in three epochs, and Read and Admit 2% of the executor. What ingest cost was waiting and bytes.
 
-## The refit
+## Keeping the first model
 
 The model depends on the corpus's size mostly through one number, the odds against a match, which is the log of the number of entities.
 So a fit can be told that its sample stands for a larger corpus. `bench/vast/Ahead.java` fits on a load's first epoch, and resolves
@@ -36,7 +39,7 @@ some whole clans of the final corpus, and all entities that its days join or spl
 Four is enough for fifteen because entities grow more slowly than mentions: many in an early sample stand alone only for now. With an earlier model we tried the true
 factor, as an operator's hint would give it. That lost .0055 of F1, where 4 lost .0006. So there is no such setting.
 
-What we built:
+What we built then:
 
 - If a service's first full epoch has most of another waiting behind it, its model is made for four times its size.
 - When the load ends, a new model is fitted all the same, which takes seconds. The old one stays if the corpus is one to eight times what it was made for, and it passes
@@ -55,6 +58,38 @@ At `6cdf22f`, eight real nodes loaded and settled 20 million in 1,003 s, against
    .028 against .014, as above, which is too close. So size is judged by size, and regret guards against a change in the data: a source that gives everyone one stand-in identifier brings 4 to 5.
 
 **What it costs.** Precision at 24 million is .003 lower than after a refit, and a load of two or three epochs is now refitted where it was not. All of this rests on our generator.
+
+## Why the refit is back
+
+A load of 96 million still ended in a refit of 20 minutes. So we made the first model for twelve epochs (`d190dbfb`), and allowed it more regret for each doubling of the corpus (`cffe9b89`).
+Then `coref bench --quality` failed on a load of fifteen epochs. The gate allows B-cubed F1 to be .005 below resolving from scratch, and .02 on the entities that the days join or split.
+
+Was the model's size wrong, or its sample? `bench/vast/FirstModel.java` varies both, on a base of 400,000 and three days. These are differences from resolving from scratch, for seeds 1712, 1713 and 1714 (any hardware gives the same):
+
+    java -cp 'cli/target/jars/*' bench/vast/FirstModel.java 400000 1712 15:12 15:4 15:1 4:3 2:2 1:1 12 0
+
+| the model is fitted to | and made for | F1 overall | joined or split | regret |
+| --- | --- | --- | --- | --- |
+| a fifteenth | 12 times that | -.0044, -.0046, -.0043 | **-.055, -.027, -.034** | .082, .069, .064 |
+| a fifteenth | 4 times | -.0027, -.0025, -.0024 | **-.049, -.032, -.031** | .054, .060, .058 |
+| a fifteenth | its own size | -.0044, -.0040, -.0038 | **-.043, -.033, -.031** | .064, .058, .056 |
+| a quarter | 3 times | -.0010, -.0011, -.0012 | **-.030**, -.016, -.013 | .038, .033, .055 |
+| a half | 2 times | -.0003, +.0002, +.0003 | -.016, -.013, +.016 | .009, .010, .026 |
+| the whole base | its own size | -.0002, -.0001, -.0004 | -.007, -.009, -.017 | 0 |
+| **a fifteenth, and then refitted** | 12 times, until then | +.0004, +.0006, +.0005 | -.006, -.007, -.015 | |
+| the same | its own size, until then | .0000, -.0001, -.0003 | -.008, -.009, -.017 | |
+
+It is the sample. No size mends it, and most of the loss is precision: a father and a son at one address stay one entity although a day tells them apart.
+Our explanation, which we have not tested, is that a small part of a corpus has few entities of several mentions, and so teaches badly how one entity's mentions differ.
+
+We had hoped that only tiny first epochs suffer, since the sample is bounded anyway. They do not. With a first epoch of 1.6 million in 24 (`Ahead.java 15 4 12`, at `8fddf1ed`), joined and split entities
+have an F1 of .889, against .914 under a model of the whole. That model's regret is only .022, so the trial passed it even before `cffe9b89`: an average over all mentions does not see the 0.6% that the gate asks about.
+
+So a load that has grown the corpus by half since the fit ends in a refit, with no trial, and days do when they have doubled it. The trial is left to judge new sources.
+The first model is still made for a larger corpus, because the refit does not undo all false merges (the last two rows).
+
+**What it costs.** An ordinary load pays for its refit again: see [the comparison with a bulk load](bulk-load.md). A corpus that doubles each month is refitted each month, and not every third.
+And the gate has little room even under the right model: any two fits differ by about .01 on these 2,700 mentions.
 
 ## Ingest beside the epoch
 

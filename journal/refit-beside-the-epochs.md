@@ -1,7 +1,5 @@
 # Refitting without stopping
 
-A large load [no longer ends in a refit](loading-a-base.md).
-
 **The problem.** A snapshot has one model and an exact score. Stored summaries have the model's
 weights baked in, and keys depend on which values are rare. So a new model invalidates every entity
 and the whole key index, while mentions keep coming and ids have to last.
@@ -50,10 +48,14 @@ then `--model`; commit `6b7ed3f`):
 | F1 | .9523 | .9524 | .9525 | .9507 |
 
 Nearly nothing: the odds against a match and the weights of unseen values both grow with the corpus,
-which is our guess at why. Now a refit waits for eightfold growth, or fourfold at the end of a load,
+which is our guess at why. So we let a refit wait for eightfold growth, or fourfold at the end of a load,
 so that it does not fall on the clock of a day soon after. Only young models, whose samples were
-short, are refitted at every doubling. This rests on our generator, whose mentions are alike from
+short, were refitted at every doubling. This rests on our generator, whose mentions are alike from
 first to last. A register that takes on a new kind of source should ask for a refit.
+
+**That was wrong, because it looked at the overall F1 alone.** On the entities that a day joins or splits, a model of a quarter of the corpus
+[loses up to .030](loading-a-base.md#why-the-refit-is-back), where the gate allows .02. A refit is now due at every doubling, or at half of that after a load.
+It still waits for a lull, so a load pays for one refit and not for one at each doubling.
 
 ## What it costs
 

@@ -40,10 +40,7 @@ final class CutDebouncer {
   /** Nearly all that the gateways take. */
   private static final double BULK_LOAD_EPOCHS = 1.75;
 
-  /**
-   * For how many full epochs a load's model is made: about half of what a node's disk holds. A load
-   * of under a third of that ends in a refit, which at that size is cheap.
-   */
+  /** For how many full epochs a load's first model is made: about half of what a disk holds. */
   private static final int EPOCHS_AHEAD = 12;
 
   /** A cut of a load adds at least this share to the corpus, and an ordinary day far less. */

@@ -25,10 +25,14 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.fitting.ModelFitter;
 import coref.inference.stages.fitting.RefitTrial;
 import coref.inference.superentities.SuperEntityMember;
 import coref.inference.updates.SummaryRevision;
 import coref.model.Model;
+import coref.model.SourceClassifier;
+import coref.model.TrainingSample;
+import coref.model.TrainingSampleBySource;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -46,7 +50,6 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -113,7 +116,7 @@ final class EpochResolverTest {
       assertThat(next.model()).isEqualTo(first.model());
       assertThat(next.settled()).isTrue();
 
-      // A trial needs no room, so a model that is outgrown is still put to one.
+      // A model that is outgrown counts as tried, so that its refit is not begun every day.
       next = advance(resolver, workers, next, people.mentions("a", 6000, 2500), false);
       next = advance(resolver, workers, next, people.mentions("b", 6000, 2500), false);
       while (!next.settled()) {
@@ -146,21 +149,16 @@ final class EpochResolverTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"4, false, true", "4, true, false", "2, false, false"})
-  void aLoadKeepsItsFirstModelUnlessItEndsEarlyOrItsMentionsChange(
-      int epochs, boolean unlike, boolean kept) {
+  @ValueSource(ints = {1, 4})
+  void aLoadEndsWithAModelThatWasFittedToAllOfIt(int epochs) {
     try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
       resolver.advance(send(people.mentions("first", 5500, 80_000)).beginningLoad(64_000), false);
       ModelRef first = resolver.resolution().model();
-      // No epoch may find the corpus both tiny and doubled, or it would refit at once.
       for (int epoch = 1; epoch < epochs; epoch++) {
-        List<Mention> later = people.mentions(epoch + "-", 5000 + 500 * (epoch - 1), 80_000);
-        resolver.advance(send(unlike ? withSerialNumbers(later) : later), false);
+        resolver.advance(send(people.mentions(epoch + "-", 6000, 80_000)), false);
       }
-      ModelRef last = resolver.resolve(source(List.of())).model();
-      assertThat(last.corpusSize()).isEqualTo(corpus.size());
-      assertThat(last.version().equals(first.version())).isEqualTo(kept);
-      assertThat(last.madeFor()).isEqualTo(kept ? first.madeFor() : corpus.size());
+      assertThat(resolver.resolution().model().version()).isEqualTo(first.version());
+      assertThat(resolver.resolve(source(List.of())).model().madeFor()).isEqualTo(corpus.size());
     }
   }
 
@@ -174,12 +172,17 @@ final class EpochResolverTest {
     }
   }
 
-  /** The first figure is that of a load of 96 million mentions that are all alike. */
-  @Test
-  void theRegretThatComesOfGrowthAloneCallsForNoRefit() {
-    assertThat(new RefitTrial(null, 0.056).isWorthRescoring(15)).isFalse();
-    assertThat(new RefitTrial(null, 0.056).isWorthRescoring(1.1)).isTrue();
-    assertThat(new RefitTrial(null, 0.5).isWorthRescoring(32)).isTrue();
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aTrialCallsForARefitOnlyIfTheNewMentionsAreUnlikeTheOld(boolean unlike) {
+    TrainingSample sample = new TrainingSample(1);
+    people.mentions("first", 6000, 80_000).forEach(sample::offer);
+    Model old = ModelFitter.fit(sample);
+    List<Mention> later = people.mentions("later", 2500, 80_000);
+    (unlike ? withSerialNumbers(later) : later).forEach(sample::offer);
+    RefitTrial trial =
+        RefitTrial.of(old, new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)));
+    assertThat(trial.isWorthRescoring()).as("regret %f", trial.regret()).isEqualTo(unlike);
   }
 
   /** As from a source that numbers its filings where others identify people. Its layout is old. */

@@ -20,10 +20,7 @@ import java.util.Map;
  * @param regret in nats for each mention, of the type and source that have the most
  */
 public record RefitTrial(Model model, double regret) {
-  /**
-   * And as much again for each doubling of the corpus since the old model's fit. A larger sample
-   * differs by under half of that, at little cost in accuracy (journal/loading-a-base.md).
-   */
+  /** Just above that of a model of half the corpus (journal/loading-a-base.md). */
   private static final double MAX_REGRET = 0.03;
 
   public static RefitTrial of(Model old, TrainingSampleBySource sample) {
@@ -37,10 +34,8 @@ public record RefitTrial(Model model, double regret) {
             .orElseThrow());
   }
 
-  /** The corpus is so many times as large as when the old model was fitted or last tried. */
-  public boolean isWorthRescoring(double growth) {
-    double doublings = StrictMath.log(Math.max(1, growth)) / StrictMath.log(2);
-    return regret > MAX_REGRET * (1 + doublings);
+  public boolean isWorthRescoring() {
+    return regret > MAX_REGRET;
   }
 
   private static double regret(Model old, Model model, List<Mention> mentions) {

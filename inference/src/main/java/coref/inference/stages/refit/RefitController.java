@@ -36,27 +36,25 @@ import java.util.concurrent.CompletableFuture;
  * them. Finally each epoch reviews one slice of the entities under the new model. A corpus that is
  * tiny, or that this epoch has more than doubled, goes through all of it at once.
  *
- * <p>Rescoring is dear, so a load avoids it. A bulk load's model is fitted to all of its mentions
- * while they are in the log. That of another load is made for a larger corpus than it has seen. At
- * the end of the load it stays, if its size is about right and no new one beats it in a {@link
- * RefitTrial}.
+ * <p>A bulk load's model is fitted to all of its mentions while they are in the log. Any other load
+ * ends in a refit, and until then has a model that is made for a larger corpus than it has seen.
  */
 public final class RefitController {
   /**
-   * The growth since the fit that calls for another, at the next lull in ingest. A refit costs most
-   * of what resolving the corpus again would, and a model that is 16 times too small loses up to
-   * 0.009 of F1.
+   * The growth since the fit that calls for another, at the next lull in ingest. A small part of a
+   * corpus has few entities of several mentions to learn from. A model of a quarter can fail the
+   * gate on the entities that a day joins or splits (journal/loading-a-base.md).
    */
-  private static final int REFIT_GROWTH = 8;
+  private static final double REFIT_GROWTH = 2;
+
+  /** A load refits sooner, so that no day soon after it has to. */
+  private static final double GROWTH_BY_LOAD = 1.5;
 
   /** With this much, it does not wait for a lull. */
   private static final int REFIT_GROWTH_WHILE_BUSY = 32;
 
   /** A model that is so many times too large loses about 0.002 of F1. */
   private static final int MAX_OVERSIZE = 3;
-
-  /** A model of fewer mentions than this has much to learn, and is refitted when they double. */
-  private static final long SMALL_MODEL_MENTIONS = 50_000;
 
   private static final long TINY_CORPUS_MENTIONS = 10_000;
 
@@ -85,13 +83,13 @@ public final class RefitController {
     private static final double MIN_TYPE_SHARE = 0.01;
 
     /** Each type has weights of its own, and one may begin to come long after the other. */
-    boolean hasGrown(int times, ModelRef model) {
+    boolean hasGrown(double times, ModelRef model) {
       return mentions >= times * model.corpusSize()
           || hasGrown(times, model.companies(), companies)
           || hasGrown(times, model.corpusSize() - model.companies(), mentions - companies);
     }
 
-    private boolean hasGrown(int times, long then, long now) {
+    private boolean hasGrown(double times, long then, long now) {
       return now >= times * then && now >= MIN_TYPE_SHARE * mentions;
     }
   }
@@ -154,10 +152,11 @@ public final class RefitController {
     if (state.model == null) {
       return new ModelState(fit(workers, input, size, CommonValues.NONE), 0, 0, null);
     }
+    // A model that is made for a larger corpus waits for the end of its load.
+    boolean outgrown =
+        state.model.madeFor() <= size.mentions && size.hasGrown(REFIT_GROWTH, state.model);
     boolean due =
-        input.beginsLoad()
-            || (isCheap(previous, size.mentions)
-                && (requested || isOutgrown(state.model, previous, size)));
+        input.beginsLoad() || (isCheap(previous, size.mentions) && (requested || outgrown));
     if (!due || !models.mayRefitImmediately()) {
       return state;
     }
@@ -299,11 +298,8 @@ public final class RefitController {
   }
 
   private static boolean isOutgrown(ModelRef model, ResolutionState previous, CorpusSize size) {
-    // A load that grew the corpus by a quarter refits early, so that no day soon after has to.
     boolean loaded = 4 * size.mentions >= 5 * previous.mentionsWhenSettled();
-    int growth =
-        model.corpusSize() < SMALL_MODEL_MENTIONS ? 2 : loaded ? REFIT_GROWTH / 2 : REFIT_GROWTH;
-    return size.hasGrown(growth, model);
+    return size.hasGrown(loaded ? GROWTH_BY_LOAD : REFIT_GROWTH, model);
   }
 
   /** A load would outgrow the new model too. One quiet epoch may be its feeds backing off. */
@@ -339,12 +335,15 @@ public final class RefitController {
   private ModelState applyTrial(ModelState state) {
     RefitTrial trial = takeTrial();
     ModelRef old = state.model;
+    // The regret is an average, which hides what a model of too small a corpus gets wrong.
     boolean ofItsSize =
-        !isOversized(old, sampledCorpus) && sampledCorpus.mentions < REFIT_GROWTH * old.madeFor();
-    // The trial would average a new source's errors away, if the fit could not tell it apart.
+        !isOversized(old, sampledCorpus)
+            && !sampledCorpus.hasGrown(GROWTH_BY_LOAD, old)
+            && sampledCorpus.mentions < REFIT_GROWTH * old.madeFor();
+    // So it hides a new source's errors, if the fit could not tell that source apart.
     boolean stays =
         ofItsSize
-            && !trial.isWorthRescoring((double) sampledCorpus.mentions / old.corpusSize())
+            && !trial.isWorthRescoring()
             && !NewSourceDetector.hasUnfamiliar(old, sampledCorpus.mentions);
     fitting = stays ? null : CompletableFuture.completedFuture(trial);
     ModelRef tried =
