@@ -184,6 +184,9 @@ public final class EpochLoop implements AutoCloseable {
       return false;
     }
     Cut cut = storage.log().cut(published.cut());
+    if (inheritsLongAttempt(published, cut)) {
+      discardAttempts(collector);
+    }
     boolean mentionsWait = !LogMentionInput.between(published.cut(), cut).isEmpty();
     Optional<SnapshotRebuilder.RebuildJob> rebuild =
         dataLoss.ledgers().isEmpty()
@@ -216,6 +219,17 @@ public final class EpochLoop implements AutoCloseable {
     debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();
     return true;
+  }
+
+  /**
+   * Whether a predecessor was lost in an epoch of many passes, whose segments the disks cannot hold
+   * twice. What it leaves of a short epoch is not worth delaying the takeover for.
+   */
+  private boolean inheritsLongAttempt(Manifest published, Cut cut) {
+    long waiting = cut.mentionsSince(published.cut());
+    return status.failuresInARow == 0
+        && attempts.current().failures() > 0
+        && settings.search().passes(waiting, published.sharding().shards()) > 2;
   }
 
   private boolean isWorkWaiting(Manifest published) throws IOException {

@@ -36,6 +36,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
@@ -162,7 +163,11 @@ final class EpochLoopTest {
   }
 
   private void start(EpochLoop.SnapshotLoader loader) {
-    loop = new EpochLoop(watchedStorage(), builder(), loader, SETTINGS);
+    start(loader, SETTINGS);
+  }
+
+  private void start(EpochLoop.SnapshotLoader loader, EpochLoop.Settings settings) {
+    loop = new EpochLoop(watchedStorage(), builder(), loader, settings);
     running =
         new FutureTask<>(
             () -> {
@@ -334,6 +339,23 @@ final class EpochLoopTest {
         });
     await(() -> pointer().latest().epoch() == 2);
     assertThat(storedBlobs()).isEqualTo(blobsOf(first, pointer().latest()));
+  }
+
+  @Test
+  void aNewDistributorDiscardsALongAttemptOfItsPredecessorBeforeItBeginsAgain() throws Exception {
+    Manifest lost = build("a", "b", "c", "d", "e", "f", "g", "h");
+    pointer().record(EpochAttempts.of(1).running(null));
+    Set<Long> whileBuilding = new ConcurrentSkipListSet<>();
+    start(
+        candidate -> whileBuilding.addAll(storedBlobs()),
+        new EpochLoop.Settings(
+            SETTINGS.retention(),
+            SETTINGS.idlePoll(),
+            SETTINGS.burstWindow(),
+            SETTINGS.search().withFullMentions(1),
+            null));
+    await(() -> pointer().latest().epoch() == 1);
+    assertThat(whileBuilding).isNotEmpty().doesNotContainAnyElementsOf(blobsOf(lost));
   }
 
   @Test
