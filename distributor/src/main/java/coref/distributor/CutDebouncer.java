@@ -135,11 +135,14 @@ final class CutDebouncer {
 
   /**
    * Only in a bulk load can a cut be larger than two epochs. What it leaves to the next cut costs a
-   * third more, so it waits for as long as the feeds are fast. The gateways' limit ends that.
+   * third more, so it waits for as long as the feeds are fast. The gateways' limit ends that. A
+   * smaller cut waits too if the corpus is nearly empty, since only then is a model fitted to the
+   * whole load.
    */
-  private Cut awaitBulk(Cut published, Cut cut, int shards)
+  private Cut awaitBulk(Cut published, long held, Cut cut, int shards)
       throws IOException, InterruptedException {
-    boolean fast = search.passes(cut.mentionsSince(published), shards) > 2;
+    boolean fast =
+        search.passes(cut.mentionsSince(published), shards) > 2 || !search.isFull(held, shards);
     for (int looks = 0; fast && looks < MAX_BULK_POLLS; looks++) {
       Thread.sleep(WINDOWS_PER_BULK_POLL * window.toMillis());
       Cut before = cut;
@@ -150,13 +153,14 @@ final class CutDebouncer {
   }
 
   /** The cut to take: the one given if a steady feed goes on, or else one after a pause. */
-  Cut awaitCut(Cut published, Cut cut, int shards) throws IOException, InterruptedException {
+  Cut awaitCut(Cut published, long held, Cut cut, int shards)
+      throws IOException, InterruptedException {
     if (window.isZero()) {
       return cut;
     }
     if (search.isFull(cut.mentionsSince(published), shards)) {
       wasBurst = true;
-      return awaitBulk(published, cut, shards);
+      return awaitBulk(published, held, cut, shards);
     }
     MILLISECONDS.sleep(retryMillis);
     long unwatched = unwatchedFor.dividedBy(window);

@@ -209,7 +209,8 @@ public final class EpochLoop implements AutoCloseable {
     if (!base.cut().equals(published.cut())) {
       cut = storage.log().cut(base.cut());
     }
-    cut = debouncer.awaitCut(base.cut(), cut, base.sharding().shards());
+    cut =
+        debouncer.awaitCut(base.cut(), base.resolution().mentions(), cut, base.sharding().shards());
     long expectedCorpus =
         debouncer.expectedCorpus(base.cut(), base.resolution(), cut, base.sharding().shards());
     status = new LoopStatus(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);

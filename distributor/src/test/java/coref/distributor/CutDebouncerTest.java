@@ -106,6 +106,14 @@ class CutDebouncerTest {
     assertThat(taken(debouncer, 200_000)).isEqualTo(440_000);
   }
 
+  @Test
+  void aFullEpochIsWaitedForTooWhileTheCorpusIsNearlyEmpty() throws Exception {
+    IngestLog log = new GrowingLog(LongStream.of(90_000, 0).iterator());
+    CutDebouncer debouncer =
+        new CutDebouncer(log, WINDOW, InferenceSettings.STANDARD.withFullMentions(2000));
+    assertThat(debouncer.awaitCut(Cut.EMPTY, 5000, cutAt(128_000), 32)).isEqualTo(cutAt(218_000));
+  }
+
   @ParameterizedTest
   @CsvSource(
       textBlock =
@@ -147,7 +155,7 @@ class CutDebouncerTest {
   }
 
   private static long taken(CutDebouncer debouncer, long waiting) throws Exception {
-    return debouncer.awaitCut(Cut.EMPTY, cutAt(waiting), 32).mentionsSince(Cut.EMPTY);
+    return debouncer.awaitCut(Cut.EMPTY, 1_000_000, cutAt(waiting), 32).mentionsSince(Cut.EMPTY);
   }
 
   private static Cut cutAt(long mentions) {
