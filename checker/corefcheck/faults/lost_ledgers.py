@@ -51,9 +51,13 @@ def record_away(injector):
         expect_record_lost(injector)
         time.sleep(injector.rng.uniform(0, 10))
     with all_stopped(injector):
-        for name, file in {file.name: file for file in files}.items():
-            shutil.move(aside / name, file)
-    aside.rmdir()
+        for name in {file.name for file in files}:
+            # A bookie keeps the file of a ledger that was rebuilt elsewhere while it was away, and nobody asks it.
+            # All places but two include one of the ledger's three bookies, and usually no more.
+            places = sorted({file for file in files if file.name == name})
+            for place in places[2:] or places[-1:]:
+                shutil.copy2(aside / name, place)
+    shutil.rmtree(aside)
     injector.recover()
     injector.expect("nothing is listed as lost", lambda: not lost(injector)["ledgers"], "status")
     injector.expect_copies()
