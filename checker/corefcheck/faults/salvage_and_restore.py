@@ -144,9 +144,9 @@ def _export(injector, *options):
     folder = Path(tempfile.mkdtemp(prefix="export-", dir=injector.cluster.folder))
     command = ["export", "--url", _urls(injector), "--out", folder, *options]
     injector.expect("an export is made", lambda: _output(injector, *command))
-    injector.record.probe(
-        "exact", _output(injector, "verify", "--threads", 2, folder), f"{injector.kind}: the export verifies"
-    )
+    verified = _output(injector, "verify", "--threads", 2, folder)
+    if not injector.record.probe("exact", verified, f"{injector.kind}: the export verifies; see logs/commands.log"):
+        shutil.copytree(folder, folder.with_name(f"rejected-{folder.name}"))
     return folder
 
 
