@@ -162,3 +162,18 @@ Where it was wrong:
   a generated corpus, silence the writers, and fail if no epoch is published, with up to three corpora. That failure is how we saw bug 28, and their large epochs showed bug 27.
 
 Bug 26 needed no fault. It showed twice in 994 epochs, because the checker compares the entities of two epochs in a row. A fuzz test then found it in 21 of 35,000 changed entities.
+
+## A fifth reader: bulk loads and erasure
+
+This reader wrote none of the product either, and read only the lines that a planted bug patches.
+
+- **One machine for each run.** Eight runs on one busy VM had taken hours, and were lost with it. On 24 rented machines, 311 faults take 19 minutes and 43 core-hours, and each result is copied off as it comes.
+- **A bulk load sorts mentions by name,** so the checker's load has revisions under other names, whose bodies fall into different passes.
+
+Where it was wrong:
+
+- **A seed was written down without its kinds,** so seed 1602 cannot be repeated. A run now prints its command line, and [runs.txt](../checker/runs.txt) keeps them.
+- **It returned a lost ledger to a bookie that no longer counted** (seed 1818). It had taken every file of that name for one of the three copies. It now returns all but two, which is one unless a former bookie has the file too.
+- **It deleted the export that `coref verify` had rejected** (seed 1807), which was the best evidence of bug 32. Such an export is now kept.
+- **`huge-entity` relied on a bug.** Its entity passed the documented limit only through the merges that bug 31 was about. The size that it asks for on nodes of 4 GiB fell from 10,000 mentions to 4,000. So that nothing is
+  checked less, the old size is asked for in a second run, whose executors are larger and whose gateways are not.

@@ -15,6 +15,8 @@ REQUEST = 500
 """Mentions in each."""
 MAX_WIDE_MENTIONS = 120_000
 HUGE_MENTIONS = 20_000
+MEMORY_FOR_HUGE_ENTITY = 12_288
+"""MB of a node. On one of 4 GiB, the limit in docs/quarantine.md stops an entity at 7,500 of these mentions."""
 CODES = ["".join(pair) for pair in itertools.product(string.ascii_lowercase + string.digits, repeat=2)]
 
 
@@ -56,7 +58,8 @@ def huge_entity(injector):
                 allowed = (200, 503, 422) if path.endswith("/explanation") else (200, 503)
                 injector.record.probe("overload", status in allowed, f"{node.name} answers {path} ({status})")
     size = injector.read(entity)["size"]
-    injector.record.probe("checker", size > HUGE_MENTIONS // 2, f"the entity is huge ({size} mentions)")
+    min_size = HUGE_MENTIONS // (2 if cluster.memory >= MEMORY_FOR_HUGE_ENTITY else 5)
+    injector.record.probe("checker", size > min_size, f"the entity is huge ({size} mentions)")
     survived = servers == [node.roles().get("server") for node in cluster.nodes]
     injector.record.probe("overload", survived, "no read of a huge entity ends a server")
 
