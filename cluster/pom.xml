@@ -41,6 +41,11 @@
       <artifactId>curator-recipes</artifactId>
       <version>5.9.0</version>
     </dependency>
+    <dependency>
+      <groupId>io.vertx</groupId>
+      <artifactId>vertx-core</artifactId>
+      <version>5.0.12</version>
+    </dependency>
     <!-- For setsid(2), which Java lacks. -->
     <dependency>
       <groupId>net.java.dev.jna</groupId>

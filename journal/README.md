@@ -95,6 +95,7 @@ and some throwaway prototypes from before this repository.
 - [Losing a node at peak load](losing-a-node-at-peak.md)
 - [Removing the squares, without cells](squares-without-cells.md)
 - [What ZooKeeper is asked](what-zookeeper-is-asked.md)
+- [One protocol between nodes](one-protocol.md)
 - [Climbing the ladder](climbing-the-ladder.md)
 
 **Speed**

@@ -42,7 +42,7 @@ record UnauthenticatedClient(InetSocketAddress address) {
     Executable attack =
         switch (port) {
           case HTTP -> this::readASnapshot;
-          case SHARD_SERVER -> this::poseAsAGateway;
+          case SHARD_SERVER, SUPERVISOR, VOTER_STATUS -> this::poseAsANode;
           case VOTER_CLIENT -> this::listZnodes;
           case VOTER_QUORUM -> this::poseAsAFollower;
           case VOTER_ELECTION -> this::joinAnElection;
@@ -50,7 +50,6 @@ record UnauthenticatedClient(InetSocketAddress address) {
           case SPARK_MASTER, SPARK_WORKER, SPARK_DRIVER, DRIVER_BLOCKS, EXECUTOR_BLOCKS ->
               this::callSpark;
           case MASTER_PAGES, WORKER_PAGES, DRIVER_PAGES -> this::browseSpark;
-          case SUPERVISOR, VOTER_STATUS -> this::askForStatus;
         };
     attack.execute();
   }
@@ -62,7 +61,7 @@ record UnauthenticatedClient(InetSocketAddress address) {
         .startsWith("HTTP/1.1 401");
   }
 
-  private void poseAsAGateway() throws IOException {
+  private void poseAsANode() throws IOException {
     String challenge = "0".repeat(32);
     byte[] reply = untilHungUp(out -> out.writeBytes("coref/1 " + challenge + GUESS));
     assertThat(reply)
@@ -219,16 +218,6 @@ record UnauthenticatedClient(InetSocketAddress address) {
     out.writeLong(Long.BYTES + 1 + message.length);
     out.writeByte(type);
     out.write(message);
-  }
-
-  private void askForStatus() throws IOException {
-    byte[] reply =
-        untilHungUp(
-            out -> {
-              out.writeUTF("nonce");
-              out.writeUTF(GUESS);
-            });
-    assertThat(reply).isEmpty();
   }
 
   /** What the port sent before it closed the connection. Times out if it keeps it open. */

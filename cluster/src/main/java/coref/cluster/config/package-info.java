@@ -1,5 +1,5 @@
 /**
  * What every process of a node is told: its {@link NodeConfig}, addresses, ports and the cluster's
- * secret. {@link StatusPort} lets nodes ask each other's state while ZooKeeper is down.
+ * secret.
  */
 package coref.cluster.config;

@@ -8,8 +8,8 @@ import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.model.mentions.BadInputException;
@@ -177,7 +177,7 @@ public final class LocalCluster {
   }
 
   public Optional<NodeStatus> status(NodeConfig node) throws IOException {
-    return StatusPort.ask(node.address(), NodePort.SUPERVISOR, node.secret(), NodeStatus.class);
+    return StatusClient.of(node).ask(node.address(), NodePort.SUPERVISOR, NodeStatus.class);
   }
 
   /** Stops every process of the nodes, also those that are paused or were started by hand. */

@@ -10,14 +10,13 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import coref.cluster.bookkeeper.bookie.BookieMain;
-import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
 import coref.cluster.process.ChildProcess;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.rpc.StatusServer;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.NodeRegistration;
 import coref.cluster.zookeeper.NodeStatus;
@@ -65,7 +64,7 @@ public final class NodeSupervisor {
    */
   public static void run(NodeConfig config, Function<NodeConfig, List<ChildSpec>> roles)
       throws IOException, InterruptedException {
-    ClusterSecret secret = config.secret();
+    var unusedSecret = config.secret(); // A bad one is refused before anything is written.
     Files.createDirectories(Path.of(config.dir()));
     try (FileChannel lock = FileChannel.open(config.path("lock"), CREATE, WRITE)) {
       if (lock.tryLock() == null) {
@@ -78,8 +77,7 @@ public final class NodeSupervisor {
       leadProcessGroup();
       config.save();
       NodeSupervisor node = new NodeSupervisor(config, roles.apply(config));
-      try (StatusPort unused =
-          new StatusPort(config.address().socket(NodePort.SUPERVISOR), secret, node::status)) {
+      try (StatusServer unused = new StatusServer(config, NodePort.SUPERVISOR, node::status)) {
         node.supervise();
       }
     }

@@ -3,9 +3,9 @@ package coref.cluster.storage;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
-import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
@@ -104,9 +104,9 @@ public final class ClusterStorage implements Storage {
   public StorageHealth health() throws IOException {
     LedgerInventory census = new LedgerInventory(ledgers.get());
     VoterEnsemble ensemble = VoterEnsemble.known(node);
-    ClusterSecret secret = node.secret();
+    StatusClient statuses = StatusClient.of(node);
     // At the same time, since a silent node keeps each of the two waiting.
-    var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, secret));
+    var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, statuses));
     var up = census.respondingBookies();
     Map<NodeAddress, VoterStatus> voters = asked.join();
     var trees = TreeDigests.of(voters).map(StorageHealth.HexTreeDigests::of);
@@ -139,7 +139,7 @@ public final class ClusterStorage implements Storage {
   /** Says which voters the others wait for, if that is why ZooKeeper does not serve. May block. */
   public Optional<String> outage() throws IOException {
     VoterEnsemble ensemble = VoterEnsemble.known(node);
-    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(ensemble, node.secret());
+    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(ensemble, StatusClient.of(node));
     List<NodeAddress> silent =
         ensemble.voters().stream().filter(it -> !heard.containsKey(it)).toList();
     if (silent.isEmpty() || heard.values().stream().anyMatch(VoterStatus::serving)) {

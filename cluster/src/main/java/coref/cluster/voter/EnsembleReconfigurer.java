@@ -5,6 +5,7 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.FailureDetector;
@@ -80,7 +81,7 @@ final class EnsembleReconfigurer {
 
   private void maintainVoters(ClusterMembers members) throws IOException {
     VoterEnsemble now = peer.ensemble();
-    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(now, node.secret());
+    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(now, StatusClient.of(node));
     heard.values().removeIf(voter -> !voter.follows(peer.getMyId()));
     Set<NodeAddress> lost = new HashSet<>();
     lost.addAll(silentVoters.timedOut(Sets.difference(Set.copyOf(now.voters()), heard.keySet())));

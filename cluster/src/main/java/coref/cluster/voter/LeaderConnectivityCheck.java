@@ -3,13 +3,19 @@ package coref.cluster.voter;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
 import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
 import coref.cluster.zookeeper.VoterStatus;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import org.apache.curator.utils.ThreadUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +32,9 @@ final class LeaderConnectivityCheck {
 
   /** If the whole network is bad, no other leader does better. */
   private static final Duration MIN_RESIGNATION_INTERVAL = Duration.ofSeconds(20);
+
+  /** TCP sends a lost request to connect again after a second. */
+  private static final int PROBE_TIMEOUT_MILLIS = 900;
 
   /** The outcomes of the last eight probes of one voter, a bit for each that failed. */
   record ProbeHistory(int failures) {
@@ -44,6 +53,8 @@ final class LeaderConnectivityCheck {
   private final NodeConfig node;
   private final RecoveringQuorumPeer peer;
   private final Map<NodeAddress, ProbeHistory> links = new ConcurrentHashMap<>();
+  private final Executor probes =
+      Executors.newCachedThreadPool(ThreadUtils.newGenericThreadFactory("probe"));
   private long mayResignAtNanos = System.nanoTime();
 
   LeaderConnectivityCheck(NodeConfig node, RecoveringQuorumPeer peer) {
@@ -61,7 +72,7 @@ final class LeaderConnectivityCheck {
     for (NodeAddress other : others) {
       links.putIfAbsent(other, ProbeHistory.GOOD);
       var unused =
-          StatusPort.isReachable(other, NodePort.VOTER_STATUS)
+          CompletableFuture.supplyAsync(() -> isReachable(other), probes)
               .thenAccept(
                   answered -> links.computeIfPresent(other, (at, link) -> link.after(answered)));
     }
@@ -70,6 +81,16 @@ final class LeaderConnectivityCheck {
       LOG.warn("Packets to all other voters are being lost: check this node's network. Resigning");
       mayResignAtNanos = System.nanoTime() + MIN_RESIGNATION_INTERVAL.toNanos();
       peer.resign();
+    }
+  }
+
+  /** Whether the node's machine accepts or refuses a connection at the first attempt. */
+  private static boolean isReachable(NodeAddress voter) {
+    try (Socket socket = new Socket()) {
+      socket.connect(voter.socket(NodePort.VOTER_STATUS), PROBE_TIMEOUT_MILLIS);
+      return true;
+    } catch (IOException e) {
+      return !(e instanceof SocketTimeoutException);
     }
   }
 }

@@ -7,6 +7,7 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
 import coref.cluster.patches.zookeeper.VoterFolder;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
@@ -54,7 +55,8 @@ final class TreeDivergenceCheck {
   /** It takes two differences: a tree is not whole for the first moments after a snapshot. */
   private void compare(VoterEnsemble ensemble) throws IOException {
     Optional<TreeDigests> outvoting =
-        contradictingDigests(node.address(), ensemble, VoterStatus.askAll(ensemble, node.secret()));
+        contradictingDigests(
+            node.address(), ensemble, VoterStatus.askAll(ensemble, StatusClient.of(node)));
     if (outvoting.isPresent() && outvoting.get().zxid() > outvotedSince) {
       folder.discardDataAndHalt("the others', in " + outvoting.get());
     }

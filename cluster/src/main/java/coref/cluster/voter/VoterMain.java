@@ -4,13 +4,14 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
 import coref.cluster.patches.zookeeper.FourLetterWords;
 import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
 import coref.cluster.patches.zookeeper.RecoveryQuorum;
 import coref.cluster.patches.zookeeper.VoterFolder;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.rpc.StatusClient;
+import coref.cluster.rpc.StatusServer;
 import coref.cluster.zookeeper.SaslConfiguration;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
@@ -108,11 +109,8 @@ public final class VoterMain {
     repeat(chores, this::exitIfRenumbered, Duration.ofSeconds(2));
     repeat(chores, this::logLoad, Duration.ofSeconds(10));
     repeat(chores, this::purge, Duration.ofMinutes(1));
-    try (StatusPort unused =
-        new StatusPort(
-            node.address().socket(NodePort.VOTER_STATUS),
-            node.secret(),
-            () -> peer.status().orElse(null))) {
+    try (StatusServer unused =
+        new StatusServer(node, NodePort.VOTER_STATUS, () -> peer.status().orElse(null))) {
       peer.serve(folder.configure(known));
     } catch (RuntimeException e) {
       resetIfSafe(known, e);
@@ -136,7 +134,7 @@ public final class VoterMain {
     if (peer.status().isPresent()) {
       return;
     }
-    Collection<VoterStatus> heard = VoterStatus.askAll(known, node.secret()).values();
+    Collection<VoterStatus> heard = VoterStatus.askAll(known, StatusClient.of(node)).values();
     long running =
         heard.stream()
             .filter(voter -> voter.serving() && known.byId().containsKey(voter.id()))

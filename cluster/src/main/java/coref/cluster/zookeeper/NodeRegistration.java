@@ -2,11 +2,10 @@ package coref.cluster.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
+import coref.cluster.rpc.StatusClient;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -33,7 +32,7 @@ public final class NodeRegistration implements AutoCloseable {
   private static final long DEREGISTER_TIMEOUT_MILLIS = 500;
 
   private final NodeConfig node;
-  private final ClusterSecret secret;
+  private final StatusClient statuses;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("register"));
   private volatile VoterEnsemble ensemble;
@@ -45,7 +44,7 @@ public final class NodeRegistration implements AutoCloseable {
 
   public NodeRegistration(NodeConfig node) throws IOException {
     this.node = node;
-    this.secret = node.secret();
+    this.statuses = StatusClient.of(node);
     this.ensemble = VoterEnsemble.known(node);
   }
 
@@ -103,8 +102,7 @@ public final class NodeRegistration implements AutoCloseable {
     Set<NodeAddress> peers = new HashSet<>(seeds.subList(0, Math.min(seeds.size(), SEEDS_ASKED)));
     peers.addAll(ensemble.voters());
     peers.remove(node.address());
-    for (NodeStatus peer :
-        StatusPort.askAll(peers, NodePort.SUPERVISOR, secret, NodeStatus.class).values()) {
+    for (NodeStatus peer : statuses.askAll(peers, NodePort.SUPERVISOR, NodeStatus.class).values()) {
       learn(peer.ensemble());
     }
   }

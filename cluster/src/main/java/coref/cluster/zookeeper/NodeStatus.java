@@ -1,9 +1,10 @@
 package coref.cluster.zookeeper;
 
+import coref.cluster.rpc.StatusClient;
 import java.util.Map;
 
 /**
- * What a supervisor tells on its {@link coref.cluster.config.StatusPort}.
+ * What a supervisor tells a {@link StatusClient}.
  *
  * @param joined whether it is in touch with ZooKeeper, as a member
  * @param children the pid of each one that runs, by name

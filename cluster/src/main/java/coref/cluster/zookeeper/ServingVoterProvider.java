@@ -2,11 +2,10 @@ package coref.cluster.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
+import coref.cluster.rpc.StatusClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
 import java.util.ArrayList;
@@ -38,7 +37,7 @@ final class ServingVoterProvider implements HostProvider {
   private static final long PAUSE_MILLIS = 500;
 
   private final NodeConfig node;
-  private final ClusterSecret secret;
+  private final StatusClient statuses;
   private final IntPredicate places;
   private VoterEnsemble ensemble;
   private boolean connectedBefore;
@@ -46,7 +45,7 @@ final class ServingVoterProvider implements HostProvider {
   /** Uses only the voters at these places of their list. */
   ServingVoterProvider(NodeConfig node, IntPredicate places) throws IOException {
     this.node = node;
-    this.secret = node.secret();
+    this.statuses = StatusClient.of(node);
     this.places = places;
     this.ensemble = VoterEnsemble.known(node);
   }
@@ -66,7 +65,8 @@ final class ServingVoterProvider implements HostProvider {
           asked++) {
         NodeAddress voter = voters.get(asked % voters.size());
         var unused =
-            StatusPort.askAsync(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
+            statuses
+                .askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class)
                 .thenApply(
                     status -> status.filter(VoterStatus::serving).map(it -> serving.add(voter)));
         NodeAddress found = serving.poll(Math.max(HEDGE_DELAY_MILLIS[asked], pause), MILLISECONDS);

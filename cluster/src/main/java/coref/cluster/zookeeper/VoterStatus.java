@@ -1,14 +1,13 @@
 package coref.cluster.zookeeper;
 
-import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
+import coref.cluster.rpc.StatusClient;
 import java.util.Map;
 import java.util.SortedMap;
 
 /**
- * What a voter tells on its {@link StatusPort}.
+ * What a voter tells a {@link StatusClient}.
  *
  * @param history its own as it is now if it leads a quorum, or else as it was when it last chose or
  *     lost a leader
@@ -63,10 +62,10 @@ public record VoterStatus(
   }
 
   /** Those that answer, joining ones too, under the ids that the ensemble gives them. */
-  public static Map<NodeAddress, VoterStatus> askAll(VoterEnsemble ensemble, ClusterSecret secret) {
+  public static Map<NodeAddress, VoterStatus> askAll(
+      VoterEnsemble ensemble, StatusClient statuses) {
     Map<NodeAddress, VoterStatus> answers =
-        StatusPort.askAll(
-            ensemble.all().values(), NodePort.VOTER_STATUS, secret, VoterStatus.class);
+        statuses.askAll(ensemble.all().values(), NodePort.VOTER_STATUS, VoterStatus.class);
     answers.entrySet().removeIf(a -> !a.getKey().equals(ensemble.all().get(a.getValue().id())));
     return answers;
   }

@@ -7,6 +7,7 @@ import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.NodeSupervisor;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
@@ -63,7 +64,7 @@ final class StorageTestCluster implements AutoCloseable {
     await(
         "every voter",
         () ->
-            VoterStatus.askAll(VoterEnsemble.known(first), first.secret()).values().stream()
+            VoterStatus.askAll(VoterEnsemble.known(first), StatusClient.of(first)).values().stream()
                     .filter(VoterStatus::serving)
                     .count()
                 == serving);

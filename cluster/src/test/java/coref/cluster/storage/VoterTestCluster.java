@@ -4,9 +4,9 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperClients;
@@ -101,8 +101,8 @@ final class VoterTestCluster implements AutoCloseable {
   }
 
   Optional<VoterStatus> status(int id) throws IOException {
-    return StatusPort.ask(
-        node(id).address(), NodePort.VOTER_STATUS, node(id).secret(), VoterStatus.class);
+    return StatusClient.of(node(id))
+        .ask(node(id).address(), NodePort.VOTER_STATUS, VoterStatus.class);
   }
 
   void awaitServing(int... ids) throws Exception {

@@ -5,9 +5,9 @@ import static coref.server.gateway.http.TokenRole.READ;
 import static coref.server.gateway.http.TokenRole.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.cluster.rpc.EventLoop;
 import coref.query.SnapshotReader;
 import coref.server.BoundedThreadPool;
-import coref.server.EventLoop;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.SnapshotSelector;

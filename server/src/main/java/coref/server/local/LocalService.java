@@ -3,9 +3,9 @@ package coref.server.local;
 import static coref.inference.context.InferenceSettings.STANDARD;
 
 import com.google.common.io.Closer;
+import coref.cluster.rpc.EventLoop;
 import coref.distributor.EpochLoop;
 import coref.server.BoundedThreadPool;
-import coref.server.EventLoop;
 import coref.server.gateway.Gateway;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;

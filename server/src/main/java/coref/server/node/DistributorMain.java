@@ -4,7 +4,7 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorCandidate;
 import coref.cluster.election.DistributorProcesses;
 import coref.cluster.process.ChildSpec;
-import coref.server.EventLoop;
+import coref.cluster.rpc.EventLoop;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;

@@ -1,7 +1,7 @@
 package coref.server.node;
 
 import coref.cluster.process.ThreadPriority;
-import coref.server.EventLoop;
+import coref.cluster.rpc.EventLoop;
 import java.lang.management.ManagementFactory;
 import java.lang.management.ThreadMXBean;
 import java.util.function.Consumer;

@@ -5,15 +5,16 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodePort;
 import coref.cluster.placement.SegmentLoadClient;
+import coref.cluster.rpc.EventLoop;
+import coref.cluster.rpc.RpcClient;
+import coref.cluster.rpc.RpcMethod;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.model.codec.ByteWriter;
-import coref.server.EventLoop;
-import coref.server.rpc.RpcClient;
-import coref.server.rpc.RpcMethod;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -23,11 +24,13 @@ import java.util.function.Supplier;
  * The server processes of the cluster's nodes, by id. The distributor reaches them this way too.
  */
 public final class NodeClients implements SegmentLoadClient {
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(5);
+
   private final RpcClient rpcClient;
   private final Supplier<ClusterMembers> members;
 
   public NodeClients(EventLoop loop, ClusterSecret secret, Supplier<ClusterMembers> members) {
-    this.rpcClient = new RpcClient(loop, secret);
+    this.rpcClient = new RpcClient(loop, secret, MAX_SILENCE, Duration.ZERO);
     this.members = members;
   }
 

@@ -7,20 +7,20 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.ThreadPriority;
+import coref.cluster.rpc.EventLoop;
+import coref.cluster.rpc.RpcMethod;
+import coref.cluster.rpc.RpcServer;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.query.shard.ShardTransport;
-import coref.server.EventLoop;
 import coref.server.gateway.Gateway;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.gateway.http.TokenRole;
-import coref.server.rpc.RpcMethod;
-import coref.server.rpc.RpcServer;
 import coref.server.shards.HedgedReads;
 import coref.server.shards.HedgedReads.ReplicaRead;
 import coref.server.shards.HedgedReads.Timeouts;
@@ -162,7 +162,7 @@ public final class NodeServer implements Deployment {
 
   private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
     return switch (call) {
-      case PING -> completedFuture(NOTHING);
+      case PING, STATUS -> failedFuture(new IOException(call + " is not for a shard server"));
       case READ -> server.answerInlineIfFast(ShardReadRequest.fromBytes(payload));
       case LOAD -> server.load(Segment.read(new ByteReader(payload))).thenApply(loaded -> NOTHING);
       case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());

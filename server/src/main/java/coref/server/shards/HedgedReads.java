@@ -2,8 +2,8 @@ package coref.server.shards;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.server.BusyException;
-import coref.server.EventLoop;
+import coref.cluster.rpc.BusyException;
+import coref.cluster.rpc.EventLoop;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;

@@ -3,8 +3,8 @@ package coref.server.shards;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import coref.cluster.rpc.BusyException;
 import coref.server.BoundedThreadPool;
-import coref.server.BusyException;
 import java.time.Duration;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;

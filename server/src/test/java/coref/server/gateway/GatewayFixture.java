@@ -8,9 +8,9 @@ import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.cluster.rpc.EventLoop;
 import coref.distributor.EpochLoop;
 import coref.query.shard.ShardTransport;
-import coref.server.EventLoop;
 import coref.server.client.CorefClient;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.http.AccessTokens;

@@ -2,10 +2,9 @@ package coref.cluster.patches.zookeeper;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import java.util.concurrent.CountDownLatch;
@@ -31,19 +30,19 @@ final class ReachableLeaderElection implements Election {
   private final Election election;
   private final QuorumPeer peer;
   private final Supplier<VoterEnsemble> voters;
-  private final ClusterSecret secret;
+  private final StatusClient statuses;
   private final long abstainMillis;
 
   ReachableLeaderElection(
       Election election,
       QuorumPeer peer,
       Supplier<VoterEnsemble> voters,
-      ClusterSecret secret,
+      StatusClient statuses,
       long abstainMillis) {
     this.election = election;
     this.peer = peer;
     this.voters = voters;
-    this.secret = secret;
+    this.statuses = statuses;
     this.abstainMillis = abstainMillis;
   }
 
@@ -73,7 +72,8 @@ final class ReachableLeaderElection implements Election {
     CountDownLatch missing = new CountDownLatch(ensemble.quorum());
     for (NodeAddress voter : ensemble.voters()) {
       var unused =
-          StatusPort.askAsync(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
+          statuses
+              .askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class)
               .thenAccept(status -> status.ifPresent(heard -> missing.countDown()));
     }
     return missing.await(ASK_AGAIN_MILLIS, MILLISECONDS);
@@ -82,7 +82,7 @@ final class ReachableLeaderElection implements Election {
   private boolean answers(long id) {
     NodeAddress voter = voters.get().byId().get(id);
     return voter == null
-        || StatusPort.ask(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class).isPresent();
+        || statuses.ask(voter, NodePort.VOTER_STATUS, VoterStatus.class).isPresent();
   }
 
   @Override

@@ -7,11 +7,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
-import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
-import coref.cluster.config.StatusPort;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.LogPosition;
@@ -69,7 +68,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   private static final long ABSTAIN_MILLIS = 2_500;
 
   private final NodeConfig node;
-  private final ClusterSecret secret;
+  private final StatusClient statuses;
   private final VoterFolder folder;
   private final Set<NodeAddress> lost;
   private volatile boolean caughtUp;
@@ -89,7 +88,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
 
   public RecoveringQuorumPeer(NodeConfig node, VoterFolder folder) throws IOException {
     this.node = node;
-    this.secret = node.secret();
+    this.statuses = StatusClient.of(node);
     this.folder = folder;
     this.lost =
         Splitter.on(',')
@@ -224,7 +223,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     long sitOutMillis = !lostFollowers ? 0 : resigned ? 3 * ABSTAIN_MILLIS : ABSTAIN_MILLIS;
     Election election =
         new ReachableLeaderElection(
-            super.makeLEStrategy(), this, this::newestEnsemble, secret, sitOutMillis);
+            super.makeLEStrategy(), this, this::newestEnsemble, statuses, sitOutMillis);
     return new Election() {
       @Override
       public Vote lookForLeader() throws InterruptedException {
@@ -328,9 +327,9 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     BlockingQueue<Optional<VoterStatus>> answers = new LinkedBlockingQueue<>();
     for (NodeAddress voter : ensemble.voters()) {
       var unused =
-          StatusPort.askAsync(voter, NodePort.VOTER_STATUS, secret, VoterStatus.class)
-              .handle(
-                  (status, failure) -> answers.add(failure == null ? status : Optional.empty()));
+          statuses
+              .askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class)
+              .thenAccept(answers::add);
     }
     List<VoterStatus> heard = new ArrayList<>();
     for (int left = ensemble.size(); left > 0; left--) {
@@ -345,7 +344,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   private RecoveryQuorum pollVoters() {
     VoterEnsemble ensemble = newestEnsemble();
     return RecoveryQuorum.of(
-        ensemble, getMyId(), VoterStatus.askAll(ensemble, secret).values(), lost);
+        ensemble, getMyId(), VoterStatus.askAll(ensemble, statuses).values(), lost);
   }
 
   /** An old disk also names old voters. The supervisor may have heard of newer ones. */

@@ -1,11 +1,9 @@
-package coref.server.rpc;
+package coref.cluster.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.config.ClusterSecret;
-import coref.server.BusyException;
-import coref.server.EventLoop;
-import coref.server.rpc.RpcConnection.Frame;
+import coref.cluster.rpc.RpcConnection.Frame;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;

@@ -1,4 +1,4 @@
-package coref.server.rpc;
+package coref.cluster.rpc;
 
 /** What a peer can be asked. */
 public enum RpcMethod {
@@ -6,7 +6,9 @@ public enum RpcMethod {
   PING(0),
   READ(1),
   LOAD(2),
-  BACKLOG(3);
+  BACKLOG(3),
+  /** The one call that a supervisor or a voter answers: see {@link StatusServer}. */
+  STATUS(4);
 
   /** What stands for it on the wire. */
   final int code;

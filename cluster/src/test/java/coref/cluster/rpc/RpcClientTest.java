@@ -1,4 +1,4 @@
-package coref.server.rpc;
+package coref.cluster.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -8,14 +8,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cluster.config.ClusterSecret;
-import coref.server.EventLoop;
-import coref.server.rpc.RpcClient.PeerAddress;
+import coref.cluster.rpc.RpcClient.PeerAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -39,13 +39,17 @@ class RpcClientTest {
   @BeforeEach
   void start() throws IOException {
     secret = ClusterSecret.readOrCreate(folder.resolve("secret"));
-    rpcClient = new RpcClient(loop, secret);
+    rpcClient = client(secret);
     peer = listen(loop, 0);
   }
 
   @AfterEach
   void stop() {
     loop.close();
+  }
+
+  private RpcClient client(ClusterSecret known) {
+    return new RpcClient(loop, known, Duration.ofSeconds(5), Duration.ZERO);
   }
 
   private PeerAddress listen(EventLoop on, int port) throws IOException {
@@ -100,7 +104,7 @@ class RpcClientTest {
 
   @Test
   void aCallerWithoutTheSecretIsNotServed() throws Exception {
-    RpcClient strangers = new RpcClient(loop, ClusterSecret.readOrCreate(folder.resolve("other")));
+    RpcClient strangers = client(ClusterSecret.readOrCreate(folder.resolve("other")));
     assertThatThrownBy(() -> strangers.call(peer, RpcMethod.READ, HELLO).get(1, MINUTES))
         .hasMessageContaining("hung up");
     try (Socket socket = new Socket(LOOPBACK, peer.port())) {

@@ -1,4 +1,4 @@
-package coref.server;
+package coref.cluster.rpc;
 
 import io.vertx.core.Context;
 import io.vertx.core.Future;

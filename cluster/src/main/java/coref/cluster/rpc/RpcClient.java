@@ -1,11 +1,9 @@
-package coref.server.rpc;
+package coref.cluster.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.config.ClusterSecret;
-import coref.server.BusyException;
-import coref.server.EventLoop;
-import coref.server.rpc.RpcConnection.Frame;
+import coref.cluster.rpc.RpcConnection.Frame;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
@@ -22,8 +20,8 @@ import java.util.concurrent.CompletableFuture;
  * silent. The next call connects anew.
  */
 public final class RpcClient {
-  private static final Duration TICK = Duration.ofMillis(500);
-  private static final int SILENT_TICKS = 10;
+  private static final Duration TICK = Duration.ofMillis(250);
+  private static final int PING_AT_TICK = 4;
   private static final int CONNECT_MILLIS = 2000;
 
   /** Where a peer listens. */
@@ -32,18 +30,20 @@ public final class RpcClient {
   private final EventLoop loop;
   private final ClusterSecret secret;
   private final NetClient client;
+  private final long maxSilentTicks;
   private final Map<PeerAddress, PeerSession> connections = new HashMap<>();
 
-  public RpcClient(EventLoop loop, ClusterSecret secret) {
+  /**
+   * @param maxSilence how long a peer may leave calls and a ping unanswered
+   * @param maxIdle when an unused connection is closed; zero to keep it
+   */
+  public RpcClient(EventLoop loop, ClusterSecret secret, Duration maxSilence, Duration maxIdle) {
     this.loop = loop;
     this.secret = secret;
-    client = loop.vertx().createNetClient(new NetClientOptions().setConnectTimeout(CONNECT_MILLIS));
-    loop.execute(
-        () ->
-            loop.vertx()
-                .setPeriodic(
-                    TICK.toMillis(),
-                    timer -> List.copyOf(connections.values()).forEach(PeerSession::tick)));
+    maxSilentTicks = maxSilence.dividedBy(TICK);
+    NetClientOptions options = new NetClientOptions().setConnectTimeout(CONNECT_MILLIS);
+    options.setIdleTimeout((int) maxIdle.toSeconds());
+    client = loop.vertx().createNetClient(options);
   }
 
   /** Completes on the event loop. */
@@ -64,6 +64,7 @@ public final class RpcClient {
     private final Map<Integer, CompletableFuture<byte[]>> unanswered = new HashMap<>();
     private final List<Frame> unsent = new ArrayList<>();
     private boolean opened;
+    private boolean ticking;
     private NetSocket socket;
     private RpcConnection trusted;
     private int lastId;
@@ -85,11 +86,17 @@ public final class RpcClient {
     }
 
     private void greet(NetSocket connected) {
+      if (!equals(connections.get(peer))) {
+        connected.close(); // Its calls have failed meanwhile.
+        return;
+      }
+      silence = 0;
       socket = connected;
       socket.closeHandler(closed -> fail("hung up"));
       RpcConnection rpcConnection = new RpcConnection(loop, socket, secret);
       rpcConnection.handshakeAsClient(
           () -> {
+            silence = 0;
             trusted = rpcConnection;
             rpcConnection.receive(this::received);
             unsent.forEach(rpcConnection::send);
@@ -100,6 +107,7 @@ public final class RpcClient {
     void call(RpcMethod call, byte[] payload, CompletableFuture<byte[]> reply) {
       Frame frame = new Frame(++lastId, call.code, payload);
       unanswered.put(frame.id(), reply);
+      scheduleTick();
       if (trusted == null) {
         unsent.add(frame);
       } else {
@@ -122,15 +130,26 @@ public final class RpcClient {
       }
     }
 
-    void tick() {
+    private void scheduleTick() {
+      if (!ticking) {
+        ticking = true;
+        loop.vertx().setTimer(TICK.toMillis(), timer -> tick());
+      }
+    }
+
+    private void tick() {
+      ticking = false;
       if (unanswered.isEmpty()) {
         return;
       }
-      if (++silence > SILENT_TICKS) {
+      if (++silence >= maxSilentTicks) {
         fail("is silent");
-      } else if (silence > 1) {
+        return;
+      }
+      if (silence == PING_AT_TICK) {
         call(RpcMethod.PING, new byte[0], new CompletableFuture<>());
       }
+      scheduleTick();
     }
 
     private void fail(String how) {

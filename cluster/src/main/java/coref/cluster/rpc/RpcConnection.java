@@ -1,9 +1,8 @@
-package coref.server.rpc;
+package coref.cluster.rpc;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import coref.cluster.config.ClusterSecret;
-import coref.server.EventLoop;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.net.NetSocket;

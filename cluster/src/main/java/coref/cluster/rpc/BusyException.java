@@ -1,4 +1,4 @@
-package coref.server;
+package coref.cluster.rpc;
 
 import java.io.IOException;
 

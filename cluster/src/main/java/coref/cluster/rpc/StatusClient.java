@@ -1,0 +1,73 @@
+package coref.cluster.rpc;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.rpc.RpcClient.PeerAddress;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.Collection;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+
+/** Asks {@link StatusServer}s. One that fails, or is silent for a second, has no status. */
+public final class StatusClient {
+  private static final Duration MAX_SILENCE = Duration.ofSeconds(1);
+
+  /** Every process of every node asks the five voters, but most ask seldom. */
+  private static final Duration MAX_IDLE = Duration.ofSeconds(5);
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final EventLoop LOOP = new EventLoop();
+  private static final Map<NodeConfig, StatusClient> BY_NODE = new HashMap<>();
+
+  private final RpcClient client;
+
+  private StatusClient(NodeConfig node) throws IOException {
+    client = new RpcClient(LOOP, node.secret(), MAX_SILENCE, MAX_IDLE);
+  }
+
+  /** The one that all parts of this process share, when they ask on behalf of this node. */
+  public static synchronized StatusClient of(NodeConfig node) throws IOException {
+    if (!BY_NODE.containsKey(node)) {
+      BY_NODE.put(node, new StatusClient(node));
+    }
+    return BY_NODE.get(node);
+  }
+
+  public <T> Optional<T> ask(NodeAddress node, NodePort port, Class<T> type) {
+    return askAsync(node, port, type).join();
+  }
+
+  /** The status of each node that answers. They are asked at once. */
+  public <T> Map<NodeAddress, T> askAll(
+      Collection<NodeAddress> nodes, NodePort port, Class<T> type) {
+    Map<NodeAddress, CompletableFuture<Optional<T>>> asked = new HashMap<>();
+    nodes.forEach(node -> asked.put(node, askAsync(node, port, type)));
+    Map<NodeAddress, T> answers = new HashMap<>();
+    asked.forEach((node, answer) -> answer.join().ifPresent(status -> answers.put(node, status)));
+    return answers;
+  }
+
+  /** Never fails. Completes on an event loop, so what depends on it must not block. */
+  public <T> CompletableFuture<Optional<T>> askAsync(
+      NodeAddress node, NodePort port, Class<T> type) {
+    ObjectReader reader = JSON.readerFor(type);
+    return client
+        .call(new PeerAddress(node.host(), node.port(port)), RpcMethod.STATUS, new byte[0])
+        .<Optional<T>>thenApply(json -> parse(reader, json))
+        .exceptionally(failure -> Optional.empty());
+  }
+
+  private static <T> Optional<T> parse(ObjectReader reader, byte[] json) {
+    try {
+      return Optional.ofNullable(reader.readValue(json));
+    } catch (IOException e) {
+      return Optional.empty();
+    }
+  }
+}

@@ -1,0 +1,43 @@
+package coref.cluster.rpc;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import com.fasterxml.jackson.core.JsonProcessingException;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import java.io.IOException;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.Supplier;
+
+/** Tells a process's status, as JSON, for what nodes must learn while ZooKeeper is down. */
+public final class StatusServer implements AutoCloseable {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final EventLoop loop = new EventLoop();
+
+  /** The status is made anew for each call, so it is never older than the question. */
+  public StatusServer(NodeConfig node, NodePort port, Supplier<?> status) throws IOException {
+    try {
+      new RpcServer(loop, node.secret(), (call, payload) -> toJson(status.get()))
+          .listen(node.address().socket(port));
+    } catch (IOException e) {
+      loop.close();
+      throw e;
+    }
+  }
+
+  private static CompletableFuture<byte[]> toJson(Object status) {
+    try {
+      return completedFuture(JSON.writeValueAsBytes(status));
+    } catch (JsonProcessingException e) {
+      return failedFuture(e);
+    }
+  }
+
+  @Override
+  public void close() {
+    loop.close();
+  }
+}

@@ -1,0 +1,95 @@
+package coref.cluster.rpc;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.node.LocalCluster;
+import java.io.IOException;
+import java.net.ServerSocket;
+import java.net.Socket;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicReference;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+class StatusClientTest {
+  private NodeConfig node;
+
+  @BeforeEach
+  void plan(@TempDir Path folder) throws IOException {
+    LocalCluster cluster = new LocalCluster(folder);
+    cluster.plan(new LocalCluster.Settings(3, Optional.empty(), 2, 1, 1024, 600, Map.of()));
+    node = cluster.nodes().get(0);
+  }
+
+  private Optional<String> ask() throws IOException {
+    return StatusClient.of(node).ask(node.address(), NodePort.SUPERVISOR, String.class);
+  }
+
+  /** On a busy machine an answer can come too late. */
+  private String askUntilAnswered() throws IOException {
+    Optional<String> answer;
+    do {
+      answer = ask();
+    } while (answer.isEmpty());
+    return answer.get();
+  }
+
+  @Test
+  void aStatusIsNeverOlderThanItsQuestionAndASilentOrEndedProcessHasNone() throws Exception {
+    AtomicReference<String> status = new AtomicReference<>("before");
+    try (StatusServer unused = new StatusServer(node, NodePort.SUPERVISOR, status::get)) {
+      assertThat(askUntilAnswered()).isEqualTo("before");
+      status.set("after");
+      assertThat(askUntilAnswered()).isEqualTo("after");
+    }
+    assertThat(ask()).isEmpty();
+    try (ServerSocket paused = new ServerSocket()) {
+      paused.bind(node.address().socket(NodePort.SUPERVISOR));
+      assertThat(ask()).isEmpty();
+    }
+    try (StatusServer unused = new StatusServer(node, NodePort.SUPERVISOR, () -> "restarted")) {
+      assertThat(askUntilAnswered()).isEqualTo("restarted");
+    }
+  }
+
+  /** Elections depend on these ports. */
+  @Test
+  void strangersWhoTrickleKeepNobodyFromAnAnswer() throws Exception {
+    List<Socket> strangers = new ArrayList<>();
+    try (StatusServer unused = new StatusServer(node, NodePort.SUPERVISOR, () -> "well")) {
+      Optional<String> answer;
+      do {
+        for (int i = 0; i < 300; i++) {
+          strangers.add(
+              new Socket(node.address().host(), node.address().port(NodePort.SUPERVISOR)));
+        }
+        strangers.removeIf(stranger -> !trickle(stranger));
+        answer = ask();
+      } while (answer.isEmpty());
+      assertThat(answer).contains("well");
+    } finally {
+      for (Socket stranger : strangers) {
+        stranger.close();
+      }
+    }
+  }
+
+  /** One more byte of a long message. Returns whether the connection is still open. */
+  private static boolean trickle(Socket stranger) {
+    try {
+      stranger.getOutputStream().write(0x7f);
+      return true;
+    } catch (IOException hungUp) {
+      return false;
+    }
+  }
+}
