@@ -10,16 +10,16 @@ import coref.inference.stages.rounds.Rounds;
 import java.util.List;
 
 /**
- * Makes the entities obey the analysts' decisions, after the search of an epoch that has news of
- * any.
+ * Makes the entities obey the analysts' decisions. It runs after the search, in an epoch that has
+ * new or revoked decisions, or that revises a mention which a decision names.
  */
 final class ConstraintEnforcer {
   private ConstraintEnforcer() {}
 
   /**
-   * Returns the tallies of any further rounds.
+   * Returns the counters of any further rounds.
    *
-   * @param totals of the epoch's reading and dispatching; the docket's counts are added
+   * @param totals of the epoch's reading and dispatching; the decision store's counts are added
    * @throws ShardOverflowException if the decisions concern too much for one shard
    */
   static List<Counters> enforce(FusingWorkers workers, RoundContext context, Counters totals) {

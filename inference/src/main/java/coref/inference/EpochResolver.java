@@ -32,12 +32,17 @@ import coref.inference.stages.rounds.StoppingRule;
 import coref.model.Model;
 import java.util.List;
 
-/** Drives the stages of an epoch. It sees tallies and a bounded sample, never the corpus. */
+/**
+ * The distributor's part of inference: runs the stages of one epoch in order. It sees only counters
+ * and a bounded sample, never the corpus.
+ */
 public final class EpochResolver {
-  /** The new resolution, the whole epoch's {@link CounterNames}, and those of each round. */
+  /**
+   * The new state, the whole epoch's counters (see {@link CounterNames}), and those of each round.
+   */
   public record Result(ResolutionState resolution, Counters totals, List<Counters> rounds) {}
 
-  /** Of the mentions of an epoch. */
+  /** A share of an epoch's mentions. */
   private static final double NOTABLE_SHARE = 0.02;
 
   private final ModelStore models;
@@ -54,12 +59,13 @@ public final class EpochResolver {
   }
 
   /**
-   * Takes up the source's mentions and any work left over. Once the stages that it leaves deferred
-   * have run, every mention is assigned, and {@link InferenceTables#CHANGES} says what became
-   * different.
+   * Resolves the input's mentions, and continues any search left over from the last epoch. Once the
+   * stages that it leaves deferred have run, every mention is assigned, and {@link
+   * InferenceTables#CHANGES} lists those that changed.
    *
    * @param refit whether to begin a refit although the corpus has not outgrown its model
-   * @throws coref.inference.context.ShardOverflowException if the source has to be taken in shares
+   * @throws coref.inference.context.ShardOverflowException if the input has to be split over
+   *     several passes
    */
   public Result runEpoch(
       FusingWorkers workers, ResolutionState previous, MentionInput input, boolean refit) {
@@ -76,7 +82,8 @@ public final class EpochResolver {
         new ModelState(previous.model(), previous.generation(), previous.score(), previous.refit());
     long atMost = previous.mentions() + totals.get(ReadMentionsStage.READ);
     NamePass byName = input.namePass();
-    // Such a pass has all of the epoch's mentions of its names, which is no surge.
+    // A pass by name holds all of the epoch's mentions of its names, so their high counts do not
+    // mean that they turned common.
     Stage count =
         byName == null
             ? DetectCommonValuesStage.of(known, previous.mentions(), atMost)
@@ -128,7 +135,7 @@ public final class EpochResolver {
     RoundContext search = revisions.context();
     Counters dispatched = admitted;
     if (!stays || !state.model().equals(storedUnder)) {
-      // It drops the messages of an earlier SummarizeMentionsStage, and overwrites its rows.
+      // This replaces the messages and rows of an earlier SummarizeMentionsStage.
       dispatched = workers.run(summarizeMentions(revisions));
       totals.add(dispatched);
     }
@@ -189,10 +196,10 @@ public final class EpochResolver {
   }
 
   /**
-   * Whether the mentions that were marked for {@link coref.inference.updates.SubEntityExpander}
-   * call for an epoch of their own. A large day always marks a few, which wait for the next
-   * mentions. So do those of an idle epoch, or an entity that comes together again would keep the
-   * service busy for ever.
+   * Whether enough mentions are marked for {@link coref.inference.updates.SubEntityExpander} to
+   * justify an epoch of their own. A large day always marks a few, which can wait for the next
+   * mentions. Marks made by an idle epoch wait too: otherwise an entity that is expanded and merges
+   * again would keep the service busy for ever.
    */
   private static boolean isWorthExpandingNow(
       Counters totals, ResolutionState previous, Slice review) {
@@ -205,8 +212,9 @@ public final class EpochResolver {
   }
 
   /**
-   * Revisions are sent in the stage before {@link
-   * coref.inference.stages.attach.InitialClusteringStage}, which attaching puts off.
+   * Revisions have to be sent in the stage just before {@link
+   * coref.inference.stages.attach.InitialClusteringStage}. An epoch that attaches first has further
+   * stages in between, and sends them later.
    */
   private static Stage summarizeMentions(SendRevisionsStage revisions) {
     Stage dispatch = new SummarizeMentionsStage(revisions.context());

@@ -65,12 +65,12 @@ public class BatchJob {
         });
   }
 
-  /** Runs what the interceptor makes of each stage in its place. */
+  /** Replaces each stage with what the interceptor returns for it. */
   public void intercept(UnaryOperator<Stage> interceptor) {
     this.interceptor = interceptor;
   }
 
-  /** Takes up the mentions, and goes on until the search has settled. */
+  /** Adds the mentions, and runs epochs until the search has settled. */
   public ResolutionState resolve(MentionInput input) {
     advance(input, false);
     while (!resolution.settled()) {
@@ -79,7 +79,7 @@ public class BatchJob {
     return resolution;
   }
 
-  /** One epoch without new mentions. */
+  /** Runs one epoch without new mentions. */
   public ResolutionState advance() {
     return advance(NOTHING, false);
   }
@@ -138,7 +138,7 @@ public class BatchJob {
     return rounds;
   }
 
-  /** The entities likeliest to have swallowed others, the worst first. */
+  /** The entities likeliest to be false merges, the worst first. */
   public List<SuspectedFalseMerge> suspectedFalseMerges(int limit) {
     return FalseMergeDetector.run(workers, models, resolution, limit);
   }

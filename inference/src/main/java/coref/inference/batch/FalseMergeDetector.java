@@ -37,7 +37,7 @@ final class FalseMergeDetector {
   /** Two mentions contradict each other if, alone, they would lose this much by being together. */
   private static final long CONTRADICTION_LOSS = 5L * FixedPoint.NAT;
 
-  // No other stage runs between these, so they have the channels to themselves.
+  // No other stage runs between these, so their channel numbers cannot collide with any other.
   private static final int ON_PAGE = 0;
   private static final int HANDLES = 1;
   private static final int BODIES = 2;
@@ -109,7 +109,7 @@ final class FalseMergeDetector {
     }
   }
 
-  /** At a page's shard: turns places on the page into handles. */
+  /** At a page's shard: turns positions on the page into handles. */
   private record ReadPagesStage(int generation) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {

@@ -61,7 +61,7 @@ public final class FileMentionInput implements MentionInput {
     }
   }
 
-  /** One part answers for each file as a whole, and refuses it if it holds no mention. */
+  /** Exactly one part checks each file as a whole, and refuses it if it holds no mention. */
   private static void takeFile(InputFile file, Consumer<Mention> consumer) throws IOException {
     boolean empty = isSplittable(file) ? isBlank(file) : readWhole(file, consumer) == 0;
     if (empty && !file.inFolder()) {
@@ -91,7 +91,7 @@ public final class FileMentionInput implements MentionInput {
         consumer.accept(lines.mention());
       }
     } catch (BadInputException e) {
-      // Only a reader from the start knows the line's number, and which mistake is the first.
+      // Read from the start, to report the first error with its line number.
       readWhole(file, mention -> {});
       throw e;
     }

@@ -12,7 +12,10 @@ public interface InputFile extends Serializable {
   /** Its own name, or, for a file that was found in a folder, its path within that folder. */
   String shortName();
 
-  /** Whether it was found in a folder. Spark leaves empty files there, which are no mistake. */
+  /**
+   * Whether it was found in a folder. Spark leaves empty files in its output folders, so those are
+   * no error.
+   */
   boolean inFolder();
 
   long size();

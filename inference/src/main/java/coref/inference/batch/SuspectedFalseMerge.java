@@ -7,17 +7,17 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * An entity that may have swallowed others.
+ * An entity that may be a false merge of several.
  *
- * <p>A runaway is held together by a chain of weak links, so two of its mentions taken at random
- * contradict each other, which those of a true entity rarely do, however large it is.
+ * <p>A large false merge is held together by a chain of weak links, so two of its mentions taken at
+ * random often contradict each other. Those of a true entity rarely do, however large it is.
  *
  * @param contradictionRate the share of its sampled pairs of mentions that contradict each other
  * @param names a few of the names in it
  */
 public record SuspectedFalseMerge(
     long entity, long size, double contradictionRate, List<String> names) {
-  /** By about how many of its mentions are someone else's. */
+  /** By the estimated number of mentions that belong to someone else. */
   static final Comparator<SuspectedFalseMerge> WORST_FIRST =
       Comparator.comparingDouble(
               (SuspectedFalseMerge suspect) -> -suspect.size * suspect.contradictionRate)

@@ -11,8 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * A row of the key index: how many entities hold one key, and which, up to a cap. Of a fuller block
- * the largest are listed, since they are the likeliest to be meant.
+ * A row of the blocking index: how many entities hold one key, and which, up to a cap. Of a fuller
+ * block the largest are listed, since they are the likeliest to be meant.
  *
  * <p>Most rows are one small entity, in eight bytes. A row is a list of varints: an even one is a
  * {@linkplain EntityIds#reverseBits flipped} id of rank 0, and an odd one is that plus one,
@@ -33,7 +33,7 @@ public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
               ? Long.compare(one.entity(), other.entity())
               : other.rank() - one.rank();
 
-  /** The block in the row, which may be null, after the news. */
+  /** The block in the row, which may be null, with the updates applied. */
   public static BlockingIndexRow of(byte[] row, List<KeyUpdate> news) {
     List<KeyUpdate> listed =
         new ArrayList<>(news.size() + (row == null ? 0 : row.length / POSTING_BYTES));

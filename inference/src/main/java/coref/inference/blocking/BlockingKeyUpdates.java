@@ -13,11 +13,13 @@ import java.util.List;
 import java.util.function.LongPredicate;
 
 /**
- * Tells the key index how an entity's keys have changed, and by which it looks for candidates.
+ * Tells the blocking index how an entity's keys have changed, and under which keys the entity looks
+ * for candidates (it <i>probes</i> them).
  *
- * @param center of the super-entity that it was just sampled in, whose members have met already
- * @param signature the entity's {@link EntitySignature}. The index keeps the last that was posted
- *     under each key, so it may be that of an earlier state, in which the entity held the key too
+ * @param center of the super-entity that it was just sampled in, whose members have been compared
+ *     already
+ * @param signature the entity's {@link EntitySignature}. The index keeps the last one sent under
+ *     each key, which may describe an earlier state of the entity
  */
 public record BlockingKeyUpdates(
     RoundContext context, Exchange exchange, long entity, long center, int signature) {
@@ -28,13 +30,13 @@ public record BlockingKeyUpdates(
   private static final int PROBE_ALWAYS = 8;
   private static final int FLAGS = 4;
 
-  /** What an entity says of a key. */
+  /** What an entity asks of the index. */
   public enum Operation {
     ADD,
     REMOVE,
-    /** It holds the key, and may or may not have said so before. */
+    /** List the entity under the key, if it is not listed yet. */
     UPSERT,
-    /** A new mention holds the key, and asks who else does. */
+    /** Return the entities under the key to a new mention, without listing the mention. */
     LOOKUP;
 
     private static final Operation[] ALL = values();
@@ -47,9 +49,9 @@ public record BlockingKeyUpdates(
     ALL
   }
 
-  /** One entity's news about one key. {@code company} is a hash of the host. */
+  /** One entity's update for one key. */
   public record KeyUpdate(long entity, int flags, int signature, int centerHash) {
-    /** An entity that the index lists, and that has no news. */
+    /** An entity that the index lists already, and that has not changed. */
     static KeyUpdate stored(long entity, int rank, int signature) {
       return new KeyUpdate(entity, rank << FLAGS | Operation.UPSERT.ordinal(), signature, 0);
     }
@@ -65,7 +67,7 @@ public record BlockingKeyUpdates(
       return Operation.ALL[flags & 3];
     }
 
-    /** Whether it looks for candidates in a block of so many. */
+    /** Whether it looks for candidates in a block of this size. */
     public boolean probes(long holders) {
       return (flags & (holders <= MAX_RARE_BLOCK_SIZE ? PROBE_IF_RARE : PROBE_ALWAYS)) != 0;
     }
@@ -93,10 +95,10 @@ public record BlockingKeyUpdates(
   }
 
   /**
-   * Posts the difference between the entity's parts before and after, either of which may be none.
-   * Returns the keys by which it looks for candidates.
+   * Sends the difference between the entity's keys before and after. Either list of units may be
+   * empty. Returns the keys that it probes.
    *
-   * @param insists keys by which it looks for candidates, however many hold them
+   * @param insists keys to probe however large their blocks are
    */
   public long[] update(
       List<MoveUnit> before, List<MoveUnit> after, LongPredicate insists, ProbeScope probeScope) {
@@ -130,7 +132,7 @@ public record BlockingKeyUpdates(
     return probing.toLongArray();
   }
 
-  /** Posts the same news of each key, and looks for candidates only by those that it insists on. */
+  /** Sends the same operation for each key. Only the keys that the caller names are probed. */
   public void sendAll(Operation operation, long[] keys, int rank, LongPredicate insists) {
     for (long key : keys) {
       send(key, operation, probes(insists.test(key), false), rank);

@@ -8,12 +8,13 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * An entity that another shares keys with. Every shared key is a vote, and a rare key a strong one.
+ * An entity that shares blocking keys with another, and so may be worth scoring. Each shared key
+ * adds a weight, or vote, which is larger for a rarer key.
  */
 public final class Candidate {
   private static final int MAX_CANDIDATES = 5;
 
-  /** Where no candidate has these votes, none stands out, and more have to be tried. */
+  /** If no candidate reaches this weight, none stands out, and more of them are scored. */
   private static final double DECISIVE_WEIGHT = 1.5;
 
   private static final int MAX_CANDIDATES_IF_AMBIGUOUS = 16;
@@ -24,8 +25,8 @@ public final class Candidate {
   private static final double MIN_SHARE_OF_BEST = 0.25;
 
   /**
-   * The vote of one key that eleven entities hold. It is enough however good the best candidate is,
-   * since the two may be pieces of one entity, which only this newcomer connects.
+   * The vote of one key that eleven entities hold. Such a candidate is scored however good the best
+   * one is, since the two may be pieces of one entity that only this new mention connects.
    */
   private static final double SUFFICIENT_WEIGHT = 0.3;
 
@@ -35,7 +36,7 @@ public final class Candidate {
    */
   private static final double VOTES_PER_MISMATCH = 0.45;
 
-  /** Beside a candidate that stands out, more than the vote of any one key. */
+  /** The same when another candidate stands out: more than the vote of any one key. */
   private static final double VOTES_PER_MISMATCH_IF_CLEAR = 0.75;
 
   private final long entity;

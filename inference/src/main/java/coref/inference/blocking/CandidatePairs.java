@@ -6,7 +6,7 @@ import coref.model.codec.ByteReader;
 import coref.model.factors.EntitySignature;
 
 /**
- * Tells an entity of candidates, with which it shares a key that so many entities hold.
+ * Tells an entity of the candidates with which it shares one blocking key.
  *
  * @param mismatches of its {@link EntitySignature} with each candidate's
  */

@@ -3,7 +3,7 @@ package coref.inference.context;
 import coref.inference.dataflow.Counters;
 import coref.inference.moves.WorkCounter;
 
-/** The names of what the stages tally. */
+/** The names of the counters that stages report. */
 public final class CounterNames {
   /** Mentions whose id is new. */
   public static final String ADDED = "added";
@@ -30,19 +30,21 @@ public final class CounterNames {
   /** Pairs with something to gain. */
   public static final String EDGES = "edges";
 
-  /** Mentions whose entity left its home for a round. */
+  /** Mentions whose entity was sent to another shard for a round. */
   public static final String MOVED_MENTIONS = "moved_mentions";
 
-  /** Sealed mentions that were marked to be sampled again, one by one. */
+  /** Collapsed mentions that were marked to be sampled again, one by one. */
   public static final String EXPANDED = "unsealed";
 
-  /** Offers that were not scored, since the two entities together would be too large to hold. */
+  /**
+   * Candidate pairs that were not scored, since the merged entity would exceed the limit in bytes.
+   */
   public static final String OVERSIZED_PAIRS = "oversized_offers";
 
   /** The change in the number of mentions of companies. */
   public static final String COMPANIES = "companies";
 
-  /** The mentions of large entities with an edge that the round did not follow. */
+  /** The mentions in large entities that have a scored edge which the round did not follow. */
   public static final String LARGE_WAITING = "large_waiting";
 
   public static final String UNSETTLED = "restless";

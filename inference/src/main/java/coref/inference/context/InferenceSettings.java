@@ -7,8 +7,8 @@ import java.io.Serializable;
  * How an epoch searches.
  *
  * @param rounds the most rounds in one epoch; what is left then is carried to the next
- * @param sliceMentions how many of a shard's mentions one epoch of a refit takes on
- * @param fullMentions how many mentions a shard takes in an epoch of a load
+ * @param sliceMentions how many of a shard's mentions one epoch of a refit rescores
+ * @param fullMentions how many mentions for each shard fill an epoch of a load
  * @param taskBytes how much one task may hold in memory; see {@link ShardOverflowException}
  */
 public record InferenceSettings(
@@ -21,13 +21,15 @@ public record InferenceSettings(
     long taskBytes)
     implements Serializable {
 
-  /** Sampling an entity takes about so many times the bytes of its row. */
+  /** Sampling an entity takes about this many times the bytes of its row. */
   private static final int ENTITY_EXPANSION = 8;
 
   /** Indexing a moved entity's values takes about 26 times the bytes of its row. Leave room. */
   private static final int MOVE_EXPANSION = 64;
 
-  /** Summaries, their copies and their terms take at worst about so many times the text's bytes. */
+  /**
+   * Summaries, their copies and their terms take at worst about this many times the text's bytes.
+   */
   private static final int TEXT_EXPANSION = 16;
 
   public static final InferenceSettings STANDARD =
@@ -45,7 +47,10 @@ public record InferenceSettings(
     this(seed, samplerSettings, placement, rounds, sliceMentions, Integer.MAX_VALUE, taskBytes);
   }
 
-  /** Who owns what. Anything but {@link #EDGES} is a baseline, and keeps no key index. */
+  /**
+   * How entities are assigned to workers. Anything but {@link #EDGES} is a baseline, and keeps no
+   * blocking index.
+   */
   public enum PlacementStrategy {
     /** By name at first, then in super-entities along scored edges. */
     EDGES,
@@ -55,12 +60,12 @@ public record InferenceSettings(
     RANDOM
   }
 
-  /** Whether so many mentions fill an epoch. */
+  /** Whether this many mentions fill an epoch. */
   public boolean isFull(long mentions, int shards) {
     return mentions >= fullMentions * shards;
   }
 
-  /** In how many passes an epoch takes so many mentions, so that none is much more than full. */
+  /** The number of passes for this many mentions, so that no pass is much more than full. */
   public int passes(long mentions, int shards) {
     return 1 + (int) (mentions / (1.25 * fullMentions * shards));
   }

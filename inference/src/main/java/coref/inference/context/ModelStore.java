@@ -17,8 +17,9 @@ public interface ModelStore extends Serializable {
   }
 
   /**
-   * Whether the tables may be switched before this search. Not after an earlier pass of the epoch:
-   * new tables would forget which entities its mentions had in the last snapshot.
+   * Whether a refit may replace the tables before this search. It may not after an earlier pass of
+   * the epoch, since new tables would not record which entities the mentions had in the last
+   * snapshot.
    */
   default boolean mayRefitImmediately() {
     return true;

@@ -16,7 +16,10 @@ public record RecoveryPass(RecoveryAction action, KeyRange keys, String error)
   public enum RecoveryAction {
     /** The source's mentions are resolved as usual. */
     RESOLVE,
-    /** They are stored and quarantined. Some of them may be innocent, so all are pending. */
+    /**
+     * They are stored and quarantined as a group. Some may be harmless, so all are pending, to be
+     * tried again.
+     */
     SUSPECT,
     /** The source's one mention is stored and quarantined, until a retry is requested. */
     QUARANTINE,

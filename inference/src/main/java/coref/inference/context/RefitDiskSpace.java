@@ -1,6 +1,6 @@
 package coref.inference.context;
 
-/** What the disks leave for a refit, once an epoch's mentions have what they need. */
+/** Whether the disks have space for a refit, beyond what the epoch's mentions need. */
 public enum RefitDiskSpace {
   /** It may begin, or take its next slice. */
   ENOUGH,

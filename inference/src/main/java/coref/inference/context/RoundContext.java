@@ -7,7 +7,7 @@ import coref.model.Model;
 import coref.model.codec.Hashes;
 import java.io.Serializable;
 
-/** What every stage of a round is told. */
+/** The parameters that every stage of a round is given. */
 public record RoundContext(
     long epoch,
     int round,
@@ -18,13 +18,16 @@ public record RoundContext(
     BlockingMode mode)
     implements Serializable {
 
-  /** How entities use the key index. */
+  /** How entities use the blocking index. */
   public enum BlockingMode {
     /** It lists every entity, and those that change look for candidates. */
     INDEXING,
     /** It is only read, by new mentions that look for old entities to join. */
     ATTACHING,
-    /** It lists every entity, and none looks: a refit is filling tables that nobody reads yet. */
+    /**
+     * It lists every entity, but none looks for candidates: a refit is filling tables that nobody
+     * reads yet.
+     */
     RESCORING
   }
 
@@ -58,7 +61,10 @@ public record RoundContext(
     return InferenceTables.of(generation);
   }
 
-  /** Randomness that is the same whenever, and wherever, this round meets the key. */
+  /**
+   * A random seed that depends on the round and the key alone, so that a task which is run again
+   * draws the same.
+   */
   public long seed(long key) {
     return Hashes.of(Hashes.of(settings.seed(), key), Hashes.of(epoch, round));
   }

@@ -1,9 +1,9 @@
 package coref.inference.context;
 
 /**
- * A source would put more on one shard than its heap may hold: a flood of bodies under one id, say.
- * What the stages wrote is void. Take the source in {@linkplain
- * coref.inference.stages.admission.MentionInput#split shares}.
+ * The input would put more on one shard than a task may hold in memory, as very many bodies under
+ * one id would. Discard what the stages wrote, and resolve the input in {@linkplain
+ * coref.inference.stages.admission.MentionInput#split smaller shares}.
  */
 public final class ShardOverflowException extends RuntimeException {
   private static final long serialVersionUID = 1L;

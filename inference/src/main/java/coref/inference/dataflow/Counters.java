@@ -7,7 +7,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
-/** All that a stage tells the distributor: sums by name, and a few small notes. */
+/** All that a stage reports to the distributor: sums by name, and a few small payloads. */
 public final class Counters implements Serializable {
   private static final long serialVersionUID = 1L;
 
@@ -18,13 +18,13 @@ public final class Counters implements Serializable {
     sums.merge(name, amount, Long::sum);
   }
 
-  /** Adds another shard's tally. Shards are added in their order, and each exactly once. */
+  /** Adds another shard's counters. Shards are added in their order, and each exactly once. */
   public void add(Counters other) {
     other.sums.forEach(this::add);
     payloads.addAll(other.payloads);
   }
 
-  /** Leaves a note, whose size may not grow with the corpus or the day. */
+  /** Adds a payload, whose size must not grow with the corpus or the day. */
   public void addPayload(byte[] note) {
     payloads.add(note);
   }

@@ -9,14 +9,15 @@ import java.util.List;
 import java.util.function.Function;
 
 /**
- * What one shard received from the stage before, and what it sends to the stage after. Channels
- * keep kinds of message apart: below 32 for inference, 32 to 63 for the store.
+ * One task's view of the shuffle: the messages that its shard received from the stage before, and
+ * those that it sends to the stage after. Channels keep kinds of message apart: below 32 for
+ * inference, 32 to 63 for the store.
  */
 public final class Exchange {
   private static final int CHANNELS = 64;
   private static final int PACKET_BYTES = 1 << 20;
 
-  /** A decoded message, and what a stage makes of it, take about so many times its bytes. */
+  /** A decoded message, and what a stage makes of it, take about this many times its bytes. */
   private static final int EXPANSION = 4;
 
   /** For sorting a message by its key. */
@@ -53,12 +54,15 @@ public final class Exchange {
     received.forEach(packet -> budget.reserve(packet.bytes().length));
   }
 
-  /** The task's. Messages and writes are counted for it; a stage adds whatever else it collects. */
+  /**
+   * The task's memory budget. Messages and writes are charged to it; a stage charges whatever else
+   * it collects.
+   */
   public MemoryBudget budget() {
     return budget;
   }
 
-  /** How much has been posted to a shard, as of the last {@link #flush}. */
+  /** The bytes sent to a shard, as of the last {@link #flush}. */
   public long bytesTo(int shard) {
     return bytesTo[shard];
   }

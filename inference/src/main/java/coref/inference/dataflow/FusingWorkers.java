@@ -5,8 +5,8 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Workers that save an exchange where they can. On a cluster a stage that does nothing costs as
- * much as a small one, so a stage that nobody waits for is run in the task of the next.
+ * Workers that fuse stages to save shuffles. On a cluster even an empty stage has a fixed cost, so
+ * a stage whose messages the next one does not need is run in the same task as that one.
  */
 public final class FusingWorkers implements Workers {
   private final Workers workers;
@@ -27,14 +27,14 @@ public final class FusingWorkers implements Workers {
     deferred = deferred == null ? stage : deferred.then(stage);
   }
 
-  /** The tally includes those of the stages that were deferred. */
+  /** The counters include those of the stages that were deferred. */
   @Override
   public Counters run(Stage stage) {
     defer(stage);
     return flush();
   }
 
-  /** The same, for a round: the stage's tally is also added to the round's. */
+  /** The same, for a round: the stage's counters are also added to the round's. */
   public Counters run(Stage stage, Counters round) {
     Counters counters = run(stage);
     round.add(counters);
@@ -42,7 +42,7 @@ public final class FusingWorkers implements Workers {
     return counters;
   }
 
-  /** The stages that ran for a round, by their places among all that the workers ran. */
+  /** The stages that ran for a round, as indexes into all that the workers ran. */
   public IntStream stagesOf(Counters round) {
     return IntStream.range(0, accounts.size()).filter(stage -> accounts.get(stage) == round);
   }

@@ -2,7 +2,10 @@ package coref.inference.dataflow;
 
 import it.unimi.dsi.fastutil.longs.LongArrays;
 
-/** Where each message lies, to be put in the order of keys. Equal keys go by their places. */
+/**
+ * Sorts the positions of messages by their keys. Messages with equal keys stay in the order of
+ * their positions.
+ */
 final class MessageSorter {
   /** Few enough buckets that their ends stay in the processor's cache. */
   private static final int BUCKET_BITS = 11;
@@ -13,7 +16,7 @@ final class MessageSorter {
   private long[] offsets = new long[16];
   private int size;
 
-  /** Places have to be added in ascending order. */
+  /** Positions have to be added in ascending order. */
   void add(long key, long place) {
     if (size == keys.length) {
       keys = LongArrays.grow(keys, size + 1);
@@ -39,7 +42,10 @@ final class MessageSorter {
     sort(0, size, new long[size], new long[size]);
   }
 
-  /** Keys are hashes, so dealing them by their first bits that differ sorts them in two passes. */
+  /**
+   * An MSD radix sort. Keys are hashes, so distributing them by their first differing bits sorts
+   * them in two passes.
+   */
   private void sort(int from, int to, long[] spareKeys, long[] sparePlaces) {
     if (to - from <= INSERTION_SORT_THRESHOLD) {
       insertionSort(from, to);

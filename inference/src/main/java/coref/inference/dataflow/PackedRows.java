@@ -12,7 +12,9 @@ final class PackedRows {
   private static final int OFFSET_BITS = 18;
   private static final int MAX_CHUNK_BYTES = 1 << OFFSET_BITS;
 
-  /** A place is a chunk, an offset, and the length plus one, or 0 if the row is the whole chunk. */
+  /**
+   * A location is a chunk, an offset, and the length plus one, or 0 if the row is the whole chunk.
+   */
   private final SortedRowIndex locations = new SortedRowIndex();
 
   private List<byte[]> chunks = new ArrayList<>();

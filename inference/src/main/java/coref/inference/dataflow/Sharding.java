@@ -9,7 +9,7 @@ import java.io.Serializable;
 public record Sharding(int shards) implements Serializable {
   public static final int BUCKETS = 1 << 16;
 
-  /** A key whose lowest so many bits are zero is short: files store it in fewer bytes. */
+  /** A key is short if this many of its lowest bits are zero. Files store it in fewer bytes. */
   public static final int SHORT_KEY_ZEROS = 24;
 
   private static final int LOW_BITS = 47;

@@ -6,9 +6,9 @@ import java.util.Arrays;
 import java.util.function.LongUnaryOperator;
 
 /**
- * Where each row of a table lies, by key. Stages read and write by ascending key, so in sorted
+ * The location of each row of a table, by key. Stages read and write by ascending key, so in sorted
  * arrays the next key is a few steps from the last, where a hash table would miss the cache. New
- * keys that come out of order wait in a small one.
+ * keys that come out of order wait in a small hash table.
  */
 final class SortedRowIndex {
   static final long NONE = -1;
@@ -21,7 +21,7 @@ final class SortedRowIndex {
   /** Where the last search ended. Only a hint. */
   private int cursor;
 
-  /** Takes a key and its place, and says whether to go on. */
+  /** Takes a key and its location, and says whether to go on. */
   interface Visitor {
     boolean visit(long key, long place);
   }
@@ -30,7 +30,7 @@ final class SortedRowIndex {
     unsorted.defaultReturnValue(NONE);
   }
 
-  /** How many keys, with some that have no place any more. */
+  /** The number of keys, including some whose rows were deleted. */
   int size() {
     return size + unsorted.size();
   }
@@ -42,7 +42,7 @@ final class SortedRowIndex {
         : unsorted.isEmpty() ? NONE : unsorted.get(key);
   }
 
-  /** Returns the former place. Either may be {@link #NONE}. */
+  /** Returns the former location. Either may be {@link #NONE}. */
   long put(long key, long place) {
     int at = ceiling(key);
     if (at == size) {
@@ -104,7 +104,7 @@ final class SortedRowIndex {
     return low;
   }
 
-  /** Merges from the highest down. Every stray is below the last of the sorted keys. */
+  /** Merges from the highest key down. Every unsorted key is below the last of the sorted keys. */
   private void mergeUnsorted() {
     if (unsorted.isEmpty()) {
       return;

@@ -19,7 +19,7 @@ public interface Stage extends Serializable {
     return new FusedStage(this, next);
   }
 
-  /** Two stages in one task. Both read the same messages, and add to the same. */
+  /** Two stages in one task. They share their incoming messages and their outgoing ones. */
   record FusedStage(Stage first, Stage second) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {

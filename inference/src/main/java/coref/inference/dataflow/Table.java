@@ -10,7 +10,7 @@ import java.io.Serializable;
 public record Table(int id, String name, Kind kind) implements Serializable {
   public static final int MAX_TABLES = 64;
 
-  /** Keys that differ in no more than their lowest so many bits are a group. */
+  /** Keys that differ only in this many of their lowest bits form a group. */
   public static final int GROUP_BITS = 25;
 
   /** How the rows are best kept. */
@@ -23,7 +23,7 @@ public record Table(int id, String name, Kind kind) implements Serializable {
     GROUPED,
     /** The same, and mostly words. */
     GROUPED_TEXT,
-    /** Notes from one stage to a later one, gone when the epoch ends. */
+    /** Passes data from one stage to a later one, and is dropped when the epoch ends. */
     SCRATCH;
 
     public boolean isText() {

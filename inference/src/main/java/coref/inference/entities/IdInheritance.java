@@ -14,14 +14,16 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Which entity inherits which id, after merges and splits.
+ * Decides which entity inherits which id, after merges and splits.
  *
  * <p>An id goes with the largest part of its entity. Where two ids would go to the same entity, the
- * one that brings more stays and the other is retired. Users know only what a snapshot has shown,
- * so published ids count before fresh ones, and an id's parts are the mentions that the last
- * snapshot had under it, wherever earlier rounds have {@linkplain MovedMentions transferred} them.
- * An id that such a round has retired still goes with its largest part, and is revived where no
- * stronger one wants that entity. So mentions that end an epoch as they began it have their old id.
+ * one that brings more mentions stays and the other is retired.
+ *
+ * <p>Users know only what a snapshot has shown. So published ids take precedence over unpublished
+ * ones, and an id's parts are the mentions that the last snapshot had under it, wherever earlier
+ * rounds have {@linkplain MovedMentions moved} them. An id that an earlier round retired is revived
+ * if its largest part ends in an entity with no stronger claim. So mentions that end an epoch
+ * grouped as they began it keep their id.
  */
 public final class IdInheritance {
   private static final Comparator<IdClaim> STRONGEST_FIRST =
@@ -30,10 +32,10 @@ public final class IdInheritance {
           .thenComparingLong(claim -> claim.size)
           .reversed();
 
-  /** For each id that can be given out here, its claim on the heir with its largest part. */
+  /** For each id that can be given out here, its claim on the new entity with its largest part. */
   private final Long2ObjectMap<IdClaim> largest = new Long2ObjectLinkedOpenHashMap<>(2);
 
-  /** For each heir, where its published mentions were. Those that stay are listed too. */
+  /** For each new entity, where its published mentions were. Those that stay are listed too. */
   private final List<List<MovedMentions>> origins = new ArrayList<>();
 
   private final IdClaim[] winners;
@@ -42,7 +44,7 @@ public final class IdInheritance {
   /** An id that no entity inherits, and the id of the entity that holds most of its mentions. */
   public record RetiredId(StoredEntity entity, long successor) {}
 
-  /** How much of an id's entity went to one heir. */
+  /** How much of an id's entity went to one new entity. */
   private static final class IdClaim {
     final long id;
 
@@ -101,7 +103,7 @@ public final class IdInheritance {
     }
   }
 
-  /** A decision may have taken a mention off the page on which an earlier round sealed it. */
+  /** A decision may have taken a mention off the page on which an earlier round collapsed it. */
   private static Long2ObjectMap<List<MovedMentions>> byHandleOrPage(
       List<MovedMentions> transfers, List<UnpackedEntity> after) {
     Long2ObjectMap<List<MovedMentions>> byPlace = new Long2ObjectOpenHashMap<>(transfers.size());
@@ -201,7 +203,7 @@ public final class IdInheritance {
     return transfers;
   }
 
-  /** Whether the entity's row names other retired ids than its forebear's does. */
+  /** Whether the entity's row names other retired ids than its predecessor's does. */
   public boolean holdsOtherIds(int heir) {
     return !heldIn(movedMentions(heir)).equals(heldIn(predecessor(heir).movedMentions()));
   }

@@ -13,12 +13,12 @@ import it.unimi.dsi.fastutil.longs.LongSet;
  *
  * @param from their entity in the last snapshot
  * @param handle of a single mention, or else {@link EntityIds#NONE}
- * @param page a page of the sealed sub-entity that they are in, or else {@link EntityIds#NONE}
- * @param holdsId whether {@code from} is retired, and can be given back from here. At most one
- *     transfer holds an id, and a row has one owner at a time, so no id is given out twice
+ * @param page a page of the collapsed sub-entity that they are in, or else {@link EntityIds#NONE}
+ * @param holdsId whether {@code from} is retired, and can be revived from here. At most one of
+ *     these records holds an id, and a row has one owner at a time, so no id is given out twice
  */
 public record MovedMentions(long from, long handle, long page, long mentions, boolean holdsId) {
-  /** The same once these handles are sealed, and listed on that page. */
+  /** The same once these handles are collapsed, and listed on that page. */
   public MovedMentions afterCollapsing(LongSet handles, long onPage) {
     return page == EntityIds.NONE && handles.contains(handle)
         ? new MovedMentions(from, handle, onPage, mentions, holdsId)

@@ -16,25 +16,25 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * An entity as it is stored at its home, and as it travels. Most readers want only its sum, so its
- * parts are unpacked when asked for.
+ * An entity as it is stored at its home shard, and as it is sent to other shards. Most readers want
+ * only the sum of its summaries, so its units are unpacked on demand.
  *
  * <pre>
  * members    {@link EntityMembers}
  * stamp      the epoch that wrote the row, and whether the id had been published
- * transfers  if the stamp says so: how many, and each {@link MovedMentions}
- * sum        the summary of all the parts; left out if they are few and none is sealed
- * mentions   for each listed handle: whether it is fresh, and its summary
- * sealed     for each sub-entity: its number of pages, its fresh count, its keys and its summary
+ * moved      if the stamp says so: how many, and each {@link MovedMentions}
+ * sum        the summary of all the units; left out if they are few and none is collapsed
+ * mentions   for each listed handle: whether it is unpublished, and its summary
+ * collapsed  for each sub-entity: its pages, its unpublished count, its keys and its summary
  * </pre>
  *
- * <p>If there is a sum, the parts' summaries refer to its values and do not repeat them. The
- * largest sub-entity's summary is left out, being the sum less the others, so a giant is not stored
- * twice. Whatever an earlier epoch wrote has been published since: nothing has to be rewritten to
- * stop being fresh.
+ * <p>If there is a sum, the units' summaries refer to its values and do not repeat them. The
+ * largest sub-entity's summary is left out, being the sum less the others, so a very large entity
+ * is not stored twice. Whatever an earlier epoch wrote has been published since, so no row has to
+ * be rewritten to mark it as published.
  */
 public final class StoredEntity {
-  /** Fewer mentions than this are quickly added up. */
+  /** With fewer mentions than this no sum is stored, since they are quickly added up. */
   private static final int SUMMED_FROM = 3;
 
   private static final int PUBLISHED = 1;
@@ -55,7 +55,7 @@ public final class StoredEntity {
   private Summary summary;
   private List<MoveUnit> units;
 
-  /** The packed summaries of all the parts but the one that was left out. */
+  /** The packed summaries of all the units but the one that was left out. */
   private final List<byte[]> others = new ArrayList<>(0);
 
   public StoredEntity(long id, byte[] row, Model model, long epoch) {
@@ -189,7 +189,7 @@ public final class StoredEntity {
     return own;
   }
 
-  /** Its parts, with a sum of the caller's own. */
+  /** Its units, with a sum of the caller's own. */
   public UnpackedEntity unpacked() {
     return sum.length == 0
         ? UnpackedEntity.of(units(), model)

@@ -8,11 +8,12 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Informed proposals: the entities that some parts might join. A few parts are drawn from each of
- * their blocks, and each votes for its entity, the more the smaller the block.
+ * Informed proposals: finds the entities that some units might join. A few units are drawn from
+ * each of their blocks, and each adds weight to its entity, more for a smaller block.
  *
- * <p>The draws do not depend on the partition, and the parts that would move cast no vote. So a
- * move and its reverse see the same candidates. A block of any size costs the same.
+ * <p>The draws do not depend on the partition, and the units that would move add no weight. So a
+ * move and its reverse see the same candidates, which the proposal ratio relies on. A block of any
+ * size costs the same.
  */
 public final class CandidateSampler {
   private static final int MAX_EXHAUSTIVE_BLOCK = 6;
@@ -38,7 +39,7 @@ public final class CandidateSampler {
     this.excluded = new int[entities.units()];
   }
 
-  /** Where the moving parts could go, by the blocks of {@code part}. Valid until the next call. */
+  /** Where the moving units could go, by the blocks of {@code part}. Valid until the next call. */
   List<OwnedEntity> candidatesFor(int part, IntList moving) {
     begin();
     for (int i = 0; i < moving.size(); i++) {
@@ -48,7 +49,7 @@ public final class CandidateSampler {
     return best();
   }
 
-  /** The entities of the parts that come just before this one in its blocks. */
+  /** The entities of the units that come just before this one in its blocks. */
   public List<OwnedEntity> precedingCandidates(int part) {
     begin();
     int[] blocks = index.blocksOf(part);
@@ -63,7 +64,7 @@ public final class CandidateSampler {
     return best();
   }
 
-  /** The other entities that this one could merge with, by the blocks of a few of its parts. */
+  /** The other entities that this one could merge with, by the blocks of a few of its units. */
   List<OwnedEntity> candidatesFor(OwnedEntity entity) {
     begin();
     int size = entity.units.size();
@@ -75,7 +76,7 @@ public final class CandidateSampler {
     return best();
   }
 
-  /** A part that shares a key with this one, or the part itself. */
+  /** A unit that shares a key with this one, or the unit itself. */
   int randomBlockNeighbour(int part) {
     int[] blocks = index.blocksOf(part);
     if (blocks.length == 0) {

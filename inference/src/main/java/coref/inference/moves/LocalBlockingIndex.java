@@ -4,8 +4,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
- * Which owned parts share a key. A block is the parts of one key, if there are two or more. The
- * index does not change as parts move, which is what keeps proposal ratios simple.
+ * Which owned units share a key. A block is the units of one key, if there are two or more. The
+ * index does not change as units move, which is what keeps proposal ratios simple.
  */
 public final class LocalBlockingIndex {
   private final int[][] blocksOf;
@@ -59,7 +59,7 @@ public final class LocalBlockingIndex {
     return Arrays.binarySearch(members[block], part) >= 0;
   }
 
-  /** The key's block, or -1 if fewer than two parts hold it. */
+  /** The key's block, or -1 if fewer than two units hold it. */
   public int blockOf(long key) {
     int block = blockOfKey.get(key);
     return block < 0 || members[block] == null ? -1 : block;

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Moves one part to a candidate entity, or out on its own.
+ * Moves one unit to a candidate entity, or to a new entity of its own.
  *
- * <p>Every place but the present one is proposed in proportion to its probability: Liu's
- * Metropolised Gibbs step (Biometrika, 1996). At zero temperature that is the best place.
+ * <p>Every destination but the present one is proposed in proportion to its probability: Liu's
+ * Metropolised Gibbs step (Biometrika, 1996). At zero temperature that is the best destination.
  */
 public record MentionMoves(
     OwnedEntities entities,
@@ -19,7 +19,7 @@ public record MentionMoves(
     SplittableRandom random,
     WorkCounter work) {
 
-  /** At a temperature of 1, a place that loses this much is never proposed. */
+  /** At a temperature of 1, a destination that loses this much is never proposed. */
   private static final long PRUNING_LOSS = 7L * FixedPoint.NAT;
 
   public boolean propose(int part, double temperature, Move move) {
@@ -29,7 +29,7 @@ public record MentionMoves(
     int alone = places.size();
     int present = home.units.size() == 1 ? alone : places.indexOf(home);
     if ((present == alone && places.isEmpty()) || (present < 0 && temperature > 0)) {
-      return false; // Nowhere to go, or no way back.
+      return false; // There is no destination, or the reverse move is impossible.
     }
     Summary summary = present == alone ? home.summary : entities.summaryOf(part);
     long held = 0;
@@ -84,7 +84,7 @@ public record MentionMoves(
     return best;
   }
 
-  /** The log of the chance that {@link #draw} goes from one place to the other. */
+  /** The log of the probability that {@link #draw} goes from one destination to the other. */
   private static double logProposalProbability(long[] gains, int from, int to, double temperature) {
     long top = gains[best(gains, from)];
     return MetropolisHastings.logOdds(gains[to] - top, temperature)

@@ -5,7 +5,7 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
- * A proposal: some parts of one entity go to another entity, or to a new one. One object serves for
+ * A proposal: some units of one entity go to another entity, or to a new one. One object serves for
  * all the proposals of a search.
  */
 public final class Move {
@@ -26,7 +26,7 @@ public final class Move {
   /** The exact change in the score. */
   public long delta;
 
-  /** ln q(back) - ln q(forth). It has no meaning at zero temperature. */
+  /** The Hastings ratio: ln q(reverse) - ln q(forward). It has no meaning at zero temperature. */
   public double logProposalRatio;
 
   public void set(

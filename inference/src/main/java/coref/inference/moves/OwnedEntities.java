@@ -11,7 +11,7 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * The whole entities that one worker owns: a partition of parts, numbered in the order given.
+ * The whole entities that one worker owns: a partition of units, numbered in the order given.
  * Nobody else holds any of them, so every delta is exact without a lock.
  */
 public final class OwnedEntities {
@@ -25,12 +25,12 @@ public final class OwnedEntities {
   public static final class OwnedEntity {
     public final IntArrayList units = new IntArrayList(4);
 
-    /** While the entity has one part it borrows that part's summary, which is never changed. */
+    /** While the entity has one unit it borrows that unit's summary, which is never changed. */
     public Summary summary;
 
     boolean sharesSummary;
 
-    // The notes of CandidateSampler and of WorkQueue.
+    // Scratch fields of CandidateSampler and WorkQueue.
     int drawn;
     int votedIn;
     float votes;
@@ -40,7 +40,7 @@ public final class OwnedEntities {
     public long conflictsWhenVisited;
   }
 
-  /** Takes over the sums. */
+  /** Takes ownership of the entities' summaries, and changes them. */
   public OwnedEntities(Model model, List<UnpackedEntity> entities) {
     this.model = model;
     entities.forEach(entity -> units.addAll(entity.units()));
@@ -82,7 +82,7 @@ public final class OwnedEntities {
     return score;
   }
 
-  /** Each entity's parts, ascending, in the order of their first parts. */
+  /** Each entity's units, ascending, in the order of their first units. */
   public List<int[]> partition() {
     List<int[]> entities = new ArrayList<>(count);
     boolean[] listed = new boolean[units()];
@@ -121,7 +121,7 @@ public final class OwnedEntities {
     return units.get(part).summary();
   }
 
-  /** The summary of some parts, for reading only: that of a single part is not copied. */
+  /** The summary of some units, for reading only: that of a single unit is not copied. */
   Summary sum(IntList some) {
     if (some.size() == 1) {
       return summaryOf(some.getInt(0));
@@ -133,14 +133,14 @@ public final class OwnedEntities {
     return sum;
   }
 
-  /** A summary of one part that may be added to. */
+  /** A summary of one unit that may be added to. */
   Summary copyOf(int part) {
     Summary copy = model.empty();
     copy.add(summaryOf(part));
     return copy;
   }
 
-  /** Moves parts of one entity into another, or into a new one if that is null. Returns it. */
+  /** Moves units of one entity into another, or into a new one if that is null. Returns it. */
   public OwnedEntity move(IntList moved, OwnedEntity target) {
     OwnedEntity source = entityOf[moved.getInt(0)];
     boolean whole = moved.size() == source.units.size();

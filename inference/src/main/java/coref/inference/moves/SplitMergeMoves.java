@@ -11,9 +11,9 @@ import java.util.SplittableRandom;
 /**
  * Merges two entities, or splits one.
  *
- * <p>A split grows two sides from two anchors, dealing each other part to the side that it suits
- * (Dahl's sequential allocation, 2003). A merge is its reverse, so its proposal ratio is the chance
- * that this dealing would have made the two entities.
+ * <p>A split grows two sides from two anchors, allocating each other unit in turn by how well it
+ * suits each side (Dahl's sequential allocation, 2003). A merge is its reverse, so its proposal
+ * ratio is the probability that this allocation would have made the two entities.
  */
 public record SplitMergeMoves(
     OwnedEntities entities,
@@ -21,7 +21,10 @@ public record SplitMergeMoves(
     SplittableRandom random,
     WorkCounter work) {
 
-  /** A dealing costs the entity's size, and while annealing any of its parts may ask for one. */
+  /**
+   * An allocation costs time in the entity's size, and while annealing any of its units may propose
+   * one.
+   */
   private static final int MAX_RANDOM_SPLIT_SIZE = 12;
 
   /** Larger entities come apart by their sub-entities only. */
@@ -29,10 +32,10 @@ public record SplitMergeMoves(
 
   private static final int ANCHOR_CANDIDATES = 8;
 
-  /** Two parts that lose less than this by being together are no reason to try a split. */
+  /** Two units that lose less than this by being together are no reason to try a split. */
   private static final long MIN_SPLIT_CONFLICT = 2L * FixedPoint.NAT;
 
-  /** Takes the part and a neighbour: merges their entities, or splits the one that they share. */
+  /** Takes the unit and a neighbour: merges their entities, or splits the one that they share. */
   public boolean proposeAtRandom(int part, double temperature, Move move) {
     int other = candidates.randomBlockNeighbour(part);
     OwnedEntity ours = entities.entityOf(part);
@@ -88,7 +91,7 @@ public record SplitMergeMoves(
     return one.summary.gain(other.summary);
   }
 
-  /** Proposes to split the part's entity between the part and the member least like it. */
+  /** Proposes to split the unit's entity between the unit and the member least like it. */
   public boolean proposeSplit(int part, Move move) {
     OwnedEntity entity = entities.entityOf(part);
     int size = entity.units.size();
@@ -121,10 +124,15 @@ public record SplitMergeMoves(
     move.set(Move.Kind.SPLIT, allocation.second, null, delta, -allocation.logProbability);
   }
 
-  /** The parts that went with the second anchor, both sides' scores, and the chance of all that. */
+  /**
+   * The units that went with the second anchor, both sides' scores, and the probability of that
+   * allocation.
+   */
   private record Allocation(IntList second, long score, double logProbability) {}
 
-  /** Deals freely, or if {@code forced} is an entity, so that its parts make the second side. */
+  /**
+   * Allocates at random or, if {@code forced} is an entity, so that its units make the second side.
+   */
   private Allocation allocate(
       IntList parts, int first, int second, double temperature, OwnedEntity forced) {
     parts.sort(null);

@@ -8,8 +8,8 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Moves a latent sub-entity: the parts of one entity that share a key, such as all the filings from
- * one address. They hold each other in place, so none of them would leave alone.
+ * Moves a latent sub-entity: the units of one entity that share a blocking key, such as all the
+ * filings from one address. They attract each other, so none of them would gain by leaving alone.
  */
 public record SubEntityMoves(
     OwnedEntities entities,
@@ -18,12 +18,15 @@ public record SubEntityMoves(
     SplittableRandom random,
     WorkCounter work) {
 
-  /** While annealing, a holder of the key stays behind this often, so that there is a way back. */
+  /**
+   * While annealing, each unit with the key stays behind with this probability, so that the move is
+   * reversible.
+   */
   private static final double STAY_PROBABILITY = 0.2;
 
   private static final int MAX_RANDOM_BLOCK_SIZE = 32;
 
-  /** Proposes one of the part's sub-entities, to one of its candidates, both at random. */
+  /** Proposes one of the unit's sub-entities, to one of its candidates, both at random. */
   public boolean proposeAtRandom(int part, Move move) {
     int[] blocks = index.blocksOf(part);
     int block = blocks.length == 0 ? -1 : blocks[random.nextInt(blocks.length)];
@@ -39,7 +42,7 @@ public record SubEntityMoves(
     if (whole ? places.isEmpty() : !places.contains(home)) {
       return false;
     }
-    // Standing alone takes the present entity's place among the choices.
+    // Among the choices, the present entity stands for a new one.
     OwnedEntity chosen = places.get(random.nextInt(places.size()));
     OwnedEntity target = chosen == home ? null : chosen;
     int stayed = held - moving.size();
@@ -54,7 +57,7 @@ public record SubEntityMoves(
     return true;
   }
 
-  /** Proposes the first of the part's sub-entities that would be better off elsewhere. */
+  /** Proposes the first of the unit's sub-entities that would be better off elsewhere. */
   public boolean proposeBetter(int part, Move move) {
     OwnedEntity home = entities.entityOf(part);
     IntList tried = new IntArrayList();
@@ -71,7 +74,7 @@ public record SubEntityMoves(
     return false;
   }
 
-  /** Proposes the best of the places, or standing alone, for some but not all of an entity. */
+  /** Proposes the best destination, which may be a new entity, for a proper subset of an entity. */
   public boolean proposeBest(IntList moving, List<OwnedEntity> places, Move move) {
     if (moving.isEmpty()) {
       return false;
@@ -98,7 +101,7 @@ public record SubEntityMoves(
     return true;
   }
 
-  /** The entity's parts that are in the block. */
+  /** The entity's units that are in the block. */
   public IntList unitsInBlock(OwnedEntity entity, int block) {
     IntList holders = new IntArrayList();
     int[] members = index.members(block);

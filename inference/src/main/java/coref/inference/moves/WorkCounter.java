@@ -1,12 +1,15 @@
 package coref.inference.moves;
 
-/** What searches have spent. Budgets are counted in this, never in time, so a rerun is the same. */
+/**
+ * The work that searches have done. Budgets count work and never time, so a task that is run again
+ * gives the same result.
+ */
 public final class WorkCounter {
   private long proposals;
   private long accepted;
   private long work;
 
-  /** Counts one proposal whose delta was computed, from this many parts or mentions. */
+  /** Counts one proposal whose delta was computed, at a cost in units or mentions. */
   public void countProposal(long cost) {
     proposals++;
     work += cost;

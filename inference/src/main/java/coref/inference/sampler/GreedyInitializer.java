@@ -10,23 +10,23 @@ import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.ints.IntList;
 
 /**
- * Finds new mentions their obvious places, one after another, among the entities that those before
- * them have formed. Most have one good place and no other, and so are never sampled.
+ * Greedy sequential initialization: assigns each new mention to the best of the entities that the
+ * mentions before it have formed. Most have one clearly best entity, and are never sampled.
  */
 record GreedyInitializer(OwnedEntities entities, CandidateSampler candidates, WorkCounter work) {
-  /** A place that wins by less than this may lose once more mentions have come. */
+  /** A destination that wins by less than this may lose once more mentions have been assigned. */
   private static final long MARGIN = 4L * FixedPoint.NAT;
 
-  /** How clear a part's place is. */
+  /** How clearly one destination is the best. */
   enum Confidence {
-    /** The move to it has been set. */
+    /** One is clearly best, and the move to it has been filled in. */
     CLEAR,
     AMBIGUOUS,
     /** No entity so far suits it. */
     NONE
   }
 
-  /** Looks for the place of a part that stands alone. */
+  /** Looks for the best destination of a unit that is alone. */
   Confidence propose(int part, Move move) {
     Summary summary = entities.entityOf(part).summary;
     OwnedEntity best = null;

@@ -9,7 +9,7 @@ import java.util.List;
 /**
  * A partition to go back to, wherever a search has not improved on it.
  *
- * <p>Entities of the old and the new partition that share parts form components. The score is a sum
+ * <p>Entities of the old and the new partition that share units form components. The score is a sum
  * over entities, so each component can be kept or undone by itself, and one's gain never hides
  * another's loss. This is the partition crossover of Whitley, Hains and Howe (GECCO 2009).
  */
@@ -18,7 +18,7 @@ final class PartitionCheckpoint {
   private final List<int[]> partition;
   private final long[] scores;
 
-  /** A union-find forest over the parts. */
+  /** A union-find forest over the units. */
   private final int[] parent;
 
   PartitionCheckpoint(OwnedEntities entities) {

@@ -20,9 +20,10 @@ import java.util.List;
 import java.util.SplittableRandom;
 
 /**
- * Searches for the best partition of the entities that one worker owns: {@link #initialize} or
- * {@link #anneal} samples at falling temperatures, and {@link #finishGreedily} finishes greedily.
- * The result depends only on the entities, the tactics and the seed.
+ * Searches for the best partition of the entities that one worker owns, by simulated annealing.
+ * {@link #initialize} or {@link #anneal} makes Metropolis-Hastings moves at falling temperatures,
+ * and {@link #finishGreedily} then makes only moves that gain. The result depends only on the
+ * entities, the settings and the seed.
  */
 public final class Sampler {
   /** While annealing, the share of proposals that are of sub-entities, and of merges or splits. */
@@ -33,7 +34,7 @@ public final class Sampler {
    */
   private static final int WORK_PER_MENTION = 400;
 
-  /** In mentions. Sweeps over large sealed parts are dear, and hardly ever move them. */
+  /** In mentions. Sweeps over large collapsed units are expensive, and hardly ever move them. */
   private static final int MAX_REHEATED_UNIT = 4096;
 
   private final OwnedEntities entities;
@@ -73,7 +74,10 @@ public final class Sampler {
     splitMerge = new SplitMergeMoves(entities, candidates, random, work);
   }
 
-  /** New mentions, each alone, in the order for {@link #initialize}: the most telling first. */
+  /**
+   * New mentions, each alone, in the order for {@link #initialize}: those with the most evidence
+   * first.
+   */
   public static List<UnpackedEntity> initializationOrder(List<MoveUnit> mentions) {
     long[] order = new long[mentions.size()];
     Arrays.setAll(
@@ -87,8 +91,8 @@ public final class Sampler {
   }
 
   /**
-   * Places the mentions that were {@linkplain #initializationOrder lined up}, and anneals those in
-   * doubt.
+   * Assigns the mentions greedily, in {@linkplain #initializationOrder order}, and anneals those
+   * without a clear choice.
    */
   public void initialize() {
     if (!samplerSettings.informed()) {
@@ -113,7 +117,9 @@ public final class Sampler {
     doubtful.forEach(queue::onAdded);
   }
 
-  /** Visits every part at each of the falling temperatures, and leaves all of them to settle. */
+  /**
+   * Visits every unit at each of the falling temperatures, and queues all for the greedy finish.
+   */
   public void anneal() {
     for (int left = samplerSettings.sweeps(); left > 0; left--) {
       sweep(temperature(left));
@@ -121,7 +127,10 @@ public final class Sampler {
     enqueueAll();
   }
 
-  /** One proposal for each part. Repeated, it visits partitions at exp(score / temperature). */
+  /**
+   * One proposal for each unit. Its stationary distribution is proportional to exp(score /
+   * temperature).
+   */
   public void sweep(double temperature) {
     for (int part = 0; part < entities.units(); part++) {
       visit(part, temperature);
@@ -129,9 +138,9 @@ public final class Sampler {
   }
 
   /**
-   * Makes moves that raise the score, until nothing that changed has one or the budget is spent. If
-   * the tactics say so it then anneals, to get past moves that lose on the way to one that gains,
-   * and undoes whatever does not end with a higher score.
+   * Makes moves that raise the score, until the work queue is empty or the budget is spent. If the
+   * settings say so it then anneals once more, to escape a local optimum, and undoes whatever does
+   * not end with a higher score.
    */
   public void finishGreedily() {
     long size = 0;
@@ -158,7 +167,7 @@ public final class Sampler {
     }
   }
 
-  /** Puts a part on the agenda. */
+  /** Adds a unit to the work queue. */
   public void enqueue(int part) {
     queue.onAdded(part);
   }
@@ -168,8 +177,8 @@ public final class Sampler {
   }
 
   /**
-   * Tries the moves that an edge between two parts' entities was scored by: their merge, or else
-   * the holders of the key going from either to the other. Returns whether one was made.
+   * Tries the moves by which an edge between two units' entities was scored: their merge, or else
+   * moving the units with the key from either to the other. Returns whether a move was made.
    */
   public boolean tryEdgeMoves(int part, int other, long key) {
     OwnedEntity ours = entities.entityOf(part);
@@ -227,7 +236,9 @@ public final class Sampler {
     return mentions.propose(part, temperature, move);
   }
 
-  /** The cheapest kind of move first, so that the dearer ones meet entities that are tidy. */
+  /**
+   * Tries the cheapest kind of move first, so that the expensive ones start from a local optimum.
+   */
   private boolean proposeFromQueue() {
     while (true) {
       int part = queue.nextUnit();
@@ -250,7 +261,7 @@ public final class Sampler {
     }
   }
 
-  /** Looks for a fault line from one part, which has just come if any has. */
+  /** Proposes a split that is anchored at one unit, preferring a unit that has just joined. */
   private boolean proposeSplit(OwnedEntity entity) {
     IntList anchors = new IntArrayList(entity.units);
     anchors.removeIf(part -> !queue.isNewlyPlaced(part));

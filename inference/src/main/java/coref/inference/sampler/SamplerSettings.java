@@ -5,7 +5,7 @@ import java.io.Serializable;
 /**
  * How a worker searches. Anything but {@link #STANDARD} is a baseline to measure against.
  *
- * @param informed whether candidates come from the key index, or uniformly as in the paper
+ * @param informed whether candidates come from the blocking index, or uniformly as in the paper
  * @param subEntities whether groups of mentions move as one, in merges and splits too
  * @param temperature where annealing starts, in nats; 0 for a greedy search
  * @param sweeps how many times each mention is visited while the temperature falls to zero
@@ -17,7 +17,7 @@ public record SamplerSettings(
 
   public static final SamplerSettings STANDARD = new SamplerSettings(true, true, 1, 1);
 
-  /** The idle search has the time to anneal from so much higher, and for so much longer. */
+  /** The idle search has the time to start this many times hotter, and to anneal longer. */
   private static final int IDLE_TEMPERATURE = 3;
 
   private static final int IDLE_SWEEPS = 5;
@@ -26,7 +26,7 @@ public record SamplerSettings(
     this(informed, subEntities, temperature, sweeps, false);
   }
 
-  /** The same for the idle search. Greedy tactics stay greedy. */
+  /** The same for the idle search. Greedy settings stay greedy. */
   public SamplerSettings forIdleSearch() {
     return new SamplerSettings(
         informed,

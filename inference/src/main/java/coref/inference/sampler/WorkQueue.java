@@ -9,11 +9,11 @@ import java.util.ArrayDeque;
 import java.util.Queue;
 
 /**
- * The queue of what changed: parts that may want to move, and entities that may want to merge or to
- * come apart. When it is empty the entities have settled.
+ * The queue of what changed: units that may gain by moving, and entities that may gain by merging
+ * or splitting. When it is empty the entities have settled.
  */
 final class WorkQueue {
-  /** A move in a block this small may change the mind of everyone else in it. */
+  /** After a move in a block this small, every other unit in the block is queued. */
   private static final int SMALL_BLOCK = 6;
 
   private final OwnedEntities entities;
@@ -32,14 +32,14 @@ final class WorkQueue {
     this.newlyPlaced = new boolean[entities.units()];
   }
 
-  /** Notes a part that is new where it is, and so its entity. */
+  /** Queues a unit that has just joined an entity, and that entity. */
   void onAdded(int part) {
     newlyPlaced[part] = true;
     add(part);
     add(entities.entityOf(part));
   }
 
-  /** Notes what a move that was made may have unsettled. */
+  /** Queues whatever may gain by moving, now that this move was made. */
   void onMoved(Move move, OwnedEntity source, OwnedEntity target) {
     add(source);
     add(target);
@@ -57,7 +57,7 @@ final class WorkQueue {
     }
   }
 
-  /** The next part to visit, or -1. */
+  /** The next unit to visit, or -1. */
   int nextUnit() {
     if (units.isEmpty()) {
       return -1;
@@ -67,7 +67,7 @@ final class WorkQueue {
     return part;
   }
 
-  /** The next entity that may want to merge, or null. */
+  /** The next entity to try merging, or null. */
   OwnedEntity nextToMerge() {
     for (OwnedEntity entity; (entity = merges.poll()) != null; ) {
       entity.awaitsMerges = false;
@@ -79,9 +79,9 @@ final class WorkQueue {
   }
 
   /**
-   * The next entity that may want to come apart, or null. Looking costs the entity's size, so one
-   * that had settled before is looked at only if more of its mentions contradict each other, if it
-   * has shrunk, or if its size has passed a power of two. Then its parts are visited again too.
+   * The next entity to try splitting, or null. A try costs time in the entity's size. So an entity
+   * that had settled is tried only if more of its mentions contradict each other, if it has shrunk,
+   * or if its size has passed a power of two. Its units are then queued again too.
    */
   OwnedEntity nextToSplit() {
     for (OwnedEntity entity; (entity = splits.poll()) != null; ) {
@@ -105,7 +105,7 @@ final class WorkQueue {
     return null;
   }
 
-  /** Notes that nothing has settled yet. */
+  /** Queues everything. */
   void enqueueAll() {
     thorough = true;
     for (int part = 0; part < queued.length; part++) {
@@ -114,7 +114,8 @@ final class WorkQueue {
   }
 
   /**
-   * Takes an entity that was just formed for settled, but for its contradictions and its merges.
+   * Treats an entity that was just formed as settled, except that merges are tried, and splits if
+   * it has contradictions.
    */
   void onFormed(OwnedEntity entity) {
     entity.sizeWhenVisited = entity.summary.size();
@@ -122,7 +123,7 @@ final class WorkQueue {
     add(entity);
   }
 
-  /** Whether the part came to its entity during this search. */
+  /** Whether the unit came to its entity during this search. */
   boolean isNewlyPlaced(int part) {
     return newlyPlaced[part];
   }

@@ -24,7 +24,7 @@ public final class EntityIds {
 
   private EntityIds() {}
 
-  /** The first of a random sequence of ids in the neighbour's bucket that can be claimed. */
+  /** Draws random ids in the neighbour's bucket, and returns the first that can be claimed. */
   public static long allocate(long neighbour, long seed, LongPredicate claim) {
     for (int attempt = 0; ; attempt++) {
       long hash = Hashes.of(seed, attempt);
@@ -35,7 +35,10 @@ public final class EntityIds {
     }
   }
 
-  /** The id as an even number that is small if the id ends in zeros, and the other way round. */
+  /**
+   * Reverses the bits, so that an id that ends in zeros becomes a small even number. It is its own
+   * inverse.
+   */
   public static long reverseBits(long id) {
     return Long.reverse(id);
   }

@@ -10,7 +10,7 @@ import coref.inference.dataflow.Table.Kind;
  * @param assignments handle to {@link Assignment}
  * @param entities entity id to the entity's members and summaries
  * @param pages page id to the handles of up to a few thousand members of a large entity
- * @param keys the key index: key to the entities that hold it
+ * @param keys the blocking index: key to the entities that hold it
  */
 public record InferenceTables(Table assignments, Table entities, Table pages, Table keys) {
   /** Handle to the mention that is resolved under its id. */

@@ -12,11 +12,12 @@ import java.util.stream.Stream;
  * @param epoch how many epochs made it
  * @param model the model that {@code score} is under, or null while there are no mentions
  * @param generation which of the two sets of tables is in use: a refit builds the other
- * @param restless how many entities the search has still to look at
+ * @param restless how many entities are unsettled: the search has still to look at them. Manifests
+ *     store it under this name
  * @param refit the refit under way, or null
  * @param mentionsWhenSettled how many mentions the last settled resolution had
  * @param companies how many of the mentions are of companies
- * @param decisions how many of the analysts' decisions stand
+ * @param decisions how many of the analysts' decisions are active
  * @param contradicted how many of those are contradicted
  * @param quarantine the mentions that made epochs fail
  */
@@ -49,7 +50,7 @@ public record ResolutionState(
    * The counts of {@link InferenceTables#QUARANTINE}.
    *
    * @param pending how many of its mentions are to be tried again by the next epochs
-   * @param retryRequests how many requests to try them all again have been taken up
+   * @param retryRequests how many requests to try them all again have been processed
    */
   public record QuarantineCounts(long mentions, long pending, long retryRequests)
       implements Serializable {
@@ -74,8 +75,9 @@ public record ResolutionState(
   }
 
   /**
-   * This result of one pass, as the start of the next pass of the same epoch. That then knows what
-   * no snapshot has shown yet, and which entity each mention had in the last.
+   * This result of one pass, with the epoch number of {@code base}, as the start of the next pass
+   * of the same epoch. That pass can then tell what is still unpublished, and which entity each
+   * mention had in the last snapshot.
    */
   public ResolutionState atSameEpoch(ResolutionState base) {
     return with(base.epoch, entities, score, quarantine);

@@ -12,8 +12,9 @@ import java.util.List;
 import java.util.function.Supplier;
 
 /**
- * The least that the sampler moves: one mention, or a sealed sub-entity. The mentions of a sealed
- * sub-entity move as one and travel as one summary, while their handles stay behind on pages.
+ * The smallest thing that the sampler moves: one mention, or a collapsed sub-entity. The mentions
+ * of a collapsed sub-entity move as one and are sent as one summary, while their handles stay on
+ * pages at other shards.
  */
 public final class MoveUnit {
   private final long entity;
@@ -21,7 +22,7 @@ public final class MoveUnit {
   private final List<MemberPage> pages;
   private final long unpublished;
 
-  // A stored part is unpacked on first use, and written again as it was read.
+  // A stored unit is unpacked on first use, and written again as it was read.
   private final byte[] packed;
   private final Supplier<Summary> unpacker;
   private Summary summary;
@@ -76,7 +77,7 @@ public final class MoveUnit {
     return out.toBytes();
   }
 
-  /** The keys of all the parts, distinct and ascending. */
+  /** The keys of all the units, distinct and ascending. */
   public static long[] keysOf(List<MoveUnit> parts) {
     int count = 0;
     for (MoveUnit unit : parts) {
@@ -101,12 +102,12 @@ public final class MoveUnit {
     return entity;
   }
 
-  /** Of the mention, or {@link EntityIds#NONE} if sealed. */
+  /** Of the mention, or {@link EntityIds#NONE} if collapsed. */
   public long handle() {
     return handle;
   }
 
-  /** Where a sealed sub-entity's mentions are listed. */
+  /** Where a collapsed sub-entity's mentions are listed. */
   public List<MemberPage> pages() {
     return pages;
   }
@@ -127,7 +128,9 @@ public final class MoveUnit {
     return unpublished;
   }
 
-  /** Where the key index lists it. Strangers who come to share a short key are merely compared. */
+  /**
+   * Its keys in the blocking index. A collision of short keys only causes a needless comparison.
+   */
   public long[] keys() {
     if (keys == null) {
       long[] hashes = summary().keys();
@@ -141,7 +144,10 @@ public final class MoveUnit {
     return handle == EntityIds.NONE;
   }
 
-  /** How many mentions. Counted from the pages, since a sealed summary may be taken over. */
+  /**
+   * The number of mentions. It is counted from the pages, since another unit may have taken
+   * ownership of the summary.
+   */
   public long size() {
     long size = isCollapsed() ? 0 : 1;
     for (int i = 0; i < pages.size(); i++) {

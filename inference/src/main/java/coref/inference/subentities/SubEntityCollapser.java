@@ -13,14 +13,15 @@ import java.util.List;
 import java.util.function.ToLongFunction;
 
 /**
- * Keeps a large entity to a few parts, so that moving or changing it does not cost its size.
+ * Collapses a large entity into a few sub-entities, so that moving or changing it does not cost
+ * time in its size.
  *
- * <p>Each part joins the sub-entity that it suits best. One that suits none by a wide margin starts
- * another. So the seams between sealed sub-entities lie where the entity is weakest, and later
- * evidence can still part it there.
+ * <p>It is leader clustering: each unit joins the sub-entity that it suits best, and one that suits
+ * none by a wide margin starts another. So the boundaries between sub-entities lie where the entity
+ * is weakest, and later evidence can still split it there.
  */
 public final class SubEntityCollapser {
-  /** An entity of up to this many parts is left as it is. */
+  /** An entity of up to this many units is left as it is. */
   public static final int MAX_UNITS = 20;
 
   private static final int MAX_SUB_ENTITIES = 8;
@@ -30,7 +31,7 @@ public final class SubEntityCollapser {
 
   private SubEntityCollapser() {}
 
-  /** Whether an entity of these parts is stored as it is. */
+  /** Whether an entity of these units is stored as it is. */
   public static boolean areBelowLimit(List<MoveUnit> parts) {
     int sealed = 0;
     for (MoveUnit unit : parts) {
@@ -45,7 +46,7 @@ public final class SubEntityCollapser {
   }
 
   /**
-   * The parts to store for the entity. It takes over the summaries of those that were sealed.
+   * The units to store for the entity. It takes over the summaries of those that were collapsed.
    *
    * @param pageWriter stores a page of handles, and returns its id
    */
@@ -54,7 +55,7 @@ public final class SubEntityCollapser {
     if (areBelowLimit(parts)) {
       return parts;
     }
-    // The large and the well-described go first, so that they are what the sparse ones join.
+    // Large and well-described units go first, so that the sparse ones join them.
     List<MoveUnit> ordered = new ArrayList<>(parts);
     ordered.sort(
         Comparator.comparingLong(MoveUnit::size)
@@ -110,7 +111,9 @@ public final class SubEntityCollapser {
       }
     }
 
-    /** Keys that were sealed before are kept, and the commonest new ones fill what room is left. */
+    /**
+     * Keys that were collapsed before are kept, and the commonest new ones fill what room is left.
+     */
     MoveUnit toUnit(long entity, ToLongFunction<long[]> pageWriter) {
       LongArrayList offered = new LongArrayList(mentionKeys.keySet());
       offered.sort((long a, long b) -> mentionKeys.get(b) - mentionKeys.get(a));

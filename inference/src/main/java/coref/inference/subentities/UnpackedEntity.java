@@ -5,9 +5,9 @@ import coref.model.Summary;
 import java.util.List;
 
 /**
- * The parts of one entity, and their sum.
+ * The units of one entity, and their sum.
  *
- * @param shared whether the sum is the only part's own summary, and so may not be changed
+ * @param shared whether the sum is the only unit's own summary, and so may not be changed
  */
 public record UnpackedEntity(List<MoveUnit> units, Summary summary, boolean shared) {
   public static UnpackedEntity of(MoveUnit unit) {

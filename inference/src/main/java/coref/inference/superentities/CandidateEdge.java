@@ -9,10 +9,10 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * What a visitor and a host would gain by being sampled together.
+ * What a satellite and a center would gain by being sampled together.
  *
  * @param keys some that they share. The first leads to the gain
- * @param gain positive; or 0 if the host has no room for the visitor in this round; or {@link
+ * @param gain positive; or 0 if the center has no room for the satellite in this round; or {@link
  *     #NEAR_MISS}
  */
 public record CandidateEdge(long satellite, long center, long[] keys, long gain) {
@@ -20,8 +20,8 @@ public record CandidateEdge(long satellite, long center, long[] keys, long gain)
   public static final long NEAR_MISS = -2L * FixedPoint.NAT;
 
   /**
-   * A total order that both ends agree on. Among gains of the same whole nats the lowest host wins,
-   * as it does in the key index, so that many like pieces all make for one of them.
+   * A total order that both ends agree on. Among gains of the same whole nats the lowest center
+   * wins, as it does in the blocking index, so that many similar pieces all choose the same center.
    */
   public static final Comparator<CandidateEdge> WEAKEST_FIRST =
       Comparator.comparingLong(

@@ -10,11 +10,13 @@ import java.util.Collections;
 import java.util.List;
 
 /**
- * Gives each entity with an edge to exactly one owner. Only its home decides, and it sends exactly
- * one visit: to the host of its strongest edge, or to itself if that edge leads here.
+ * Forms the super-entities, and so gives each entity with an edge to exactly one worker. Only the
+ * entity's home shard decides, and it sends exactly one message: to the center of its strongest
+ * edge, or to itself if it is that center.
  *
- * <p>So a super-entity is a host and its visitors: a star, which cannot chain. The strongest edge
- * of any neighbourhood finds its host at home, so every round makes progress.
+ * <p>So a super-entity is a star: a center and its satellites. Stars cannot chain into one large
+ * component. The center of the strongest edge in any neighbourhood stays where it is, so every
+ * round makes progress.
  */
 public record FormSuperEntitiesStage(RoundContext context) implements Stage {
   @Override

@@ -27,7 +27,7 @@ public record NewMention(long handle, long nameKey, long secondaryKey, byte[] su
     exchange.send(MessageChannels.NEW_MENTIONS, home).key(handle).bytes(summary);
   }
 
-  /** The keys have done their work, and do not travel. */
+  /** The keys were needed only to choose the shard, and are not sent. */
   public static NewMention read(ByteReader in) {
     return new NewMention(in.key(), in.bytes());
   }

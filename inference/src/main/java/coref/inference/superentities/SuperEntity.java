@@ -10,8 +10,8 @@ import java.util.function.LongPredicate;
  *
  * @param center a key of this shard; new ids are made beside it
  * @param before the stored entities that it consists of
- * @param start their parts and any new ones, as the search finds them
- * @param rewrite whether the parts differ from the stored ones even if none moves
+ * @param start their units and any new ones, as the search finds them
+ * @param rewrite whether the units differ from the stored ones even if none moves
  * @param probeKeys keys by which to look for candidates, however many hold them
  */
 public record SuperEntity(

@@ -12,7 +12,7 @@ import coref.model.codec.ByteReader;
  * An entity that goes to the owner of a super-entity for one round.
  *
  * @param entity or the handle of a new mention, whose packed summary is then the row
- * @param row the entity, or no bytes if it is the host and stays at home
+ * @param row the entity, or no bytes if it is the center and stays at home
  * @param keys those of the edge that it follows
  * @param gain of that edge, or 0 if it follows none
  * @param otherKeys the keys of its other edges, which are looked at again in the next round
@@ -28,7 +28,7 @@ public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain,
         .keys(otherKeys);
   }
 
-  /** Sends it, and counts its mentions as moved if the host is on another shard. */
+  /** Sends it, and counts its mentions as moved if the center is on another shard. */
   void sendAndCount(long host, Shard home, Exchange exchange, Counters counters) {
     send(host, exchange);
     if (home.sharding().shardOf(host) != home.index()) {

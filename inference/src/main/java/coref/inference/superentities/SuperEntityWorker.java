@@ -30,7 +30,10 @@ import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 
-/** One worker in one stage: samples super-entities one after another, and sends the outcomes. */
+/**
+ * One worker in one stage: samples super-entities one after another, and sends the resulting {@link
+ * EntityUpdates}.
+ */
 public final class SuperEntityWorker {
   public static final LongPredicate ALL_KEYS = key -> true;
   public static final LongPredicate NO_KEYS = key -> false;
@@ -72,7 +75,7 @@ public final class SuperEntityWorker {
     gain -= entity.summary().score();
   }
 
-  /** Lets {@code opening} begin the search, settles it, and records what came out. */
+  /** Lets {@code opening} begin the search, finishes it greedily, and records the result. */
   public void sample(SuperEntity group, Consumer<Sampler> opening) {
     List<UnpackedEntity> after = group.start();
     if (after.size() > 1 || after.get(0).units().size() > 1) {
@@ -91,17 +94,18 @@ public final class SuperEntityWorker {
     record(group, after);
   }
 
-  /** Records the parts as they are, with no search. */
+  /** Records the units as they are, with no search. */
   public void storeUnchanged(SuperEntity group) {
     group.start().forEach(unpacked -> gain += unpacked.summary().score());
     record(group, group.start());
   }
 
-  /** Has the next epoch sample the sealed mentions among these one by one. */
+  /** Has the next epoch sample the collapsed mentions among these one by one. */
   public void markForExpansion(List<MoveUnit> parts) {
     long marked = SubEntityExpander.mark(parts, exchange);
     expanded += marked;
-    pagesMoved += Long.signum(marked); // Like a move, a mark takes a stage to reach the mentions.
+    pagesMoved +=
+        Long.signum(marked); // Like a move, a mark needs a further stage to reach the mentions.
   }
 
   public void report(Counters counters) {
@@ -193,8 +197,8 @@ public final class SuperEntityWorker {
   }
 
   /**
-   * Whether contradictions have passed a power of two in an entity that the sampler did not see
-   * mention by mention. So one that is rightly whole is seldom tried again.
+   * Whether the count of contradictions has passed a power of two in an entity with collapsed
+   * units. The doubling keeps a correct entity from being expanded again and again.
    */
   private boolean hasNewContradictions(StoredEntity before, UnpackedEntity after) {
     return !context.rescoring()
@@ -205,11 +209,12 @@ public final class SuperEntityWorker {
   }
 
   private ProbeScope probeScope(StoredEntity before, UnpackedEntity after, boolean shrank) {
-    // An entity that lost parts, or grew by half, may now suit a neighbour that it did not before.
+    // An entity that lost units, or grew by half, may now suit a neighbour that it did not before.
     if (shrank || 2 * after.summary().size() > 3 * before.size()) {
       return ProbeScope.ALL;
     }
-    // New mentions have probed by their own keys already, and bring those of their near misses.
+    // New mentions have already probed their own keys in this epoch, so only the keys of their near
+    // misses are probed.
     boolean attached =
         after.units().stream()
             .allMatch(unit -> unit.entity() == before.id() || unit.entity() == EntityIds.NONE);
@@ -220,7 +225,7 @@ public final class SuperEntityWorker {
     return new BlockingKeyUpdates(context, exchange, entity, host, signature);
   }
 
-  /** Records that new mentions have joined the host, with no search. */
+  /** Records that new mentions have joined the center, with no search. */
   public void attach(StoredEntity host, List<MoveUnit> mentions, UnpackedEntity joined) {
     for (MoveUnit mention : mentions) {
       assign(mention, host.id());
@@ -237,7 +242,10 @@ public final class SuperEntityWorker {
             context.epoch()));
   }
 
-  /** Most entities are sampled at home, and nobody else reads them before the next stage. */
+  /**
+   * Most entities are sampled at their home shard, and can be written directly: nobody else reads
+   * them before the next stage.
+   */
   private void store(long id, byte[] row) {
     if (shard.sharding().shardOf(id) == shard.index()) {
       shard.put(tables.entities(), id, row);
@@ -268,7 +276,7 @@ public final class SuperEntityWorker {
     return page;
   }
 
-  /** An id at home here, that is not in use and was never retired. */
+  /** An id on this shard that is not in use and was never retired. */
   private long allocateId(long host, MoveUnit first) {
     long name = first.isCollapsed() ? first.pages().get(0).id() : first.handle();
     return EntityIds.allocate(

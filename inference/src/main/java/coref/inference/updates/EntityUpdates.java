@@ -15,9 +15,9 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
 
 /**
- * What an owner tells other shards: an entity's new row or its end, and where mentions now belong.
- * The stage after the owner's applies them. A page that moved takes one stage more, since only the
- * page's shard knows its mentions.
+ * What a worker tells other shards after sampling: an entity's new row or its retirement, and the
+ * new assignments of mentions. The next stage applies them. A page that moved takes one stage more,
+ * since only the page's shard knows its mentions.
  */
 public final class EntityUpdates {
   private EntityUpdates() {}
@@ -80,7 +80,7 @@ public final class EntityUpdates {
                 handle,
                 new MentionChange(lookup.assignment(handle), null).toRow());
           }
-          // A mention has one owner at a time, whose last word holds.
+          // A mention has one owner at a time, so the last assignment is the right one.
           shard.put(lookup.tables().assignments(), handle, rows.get(rows.size() - 1));
         });
   }

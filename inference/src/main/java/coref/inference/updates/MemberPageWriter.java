@@ -7,7 +7,7 @@ import coref.inference.dataflow.Table;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 
-/** Writes the pages that list a sealed sub-entity's mentions. */
+/** Writes the pages that list a collapsed sub-entity's mentions. */
 public final class MemberPageWriter {
   private MemberPageWriter() {}
 

@@ -20,11 +20,11 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Lets the search take a sealed entity apart. The sampler moves a sealed sub-entity only as a
- * whole, so it cannot separate the strangers inside one. Their owner marks such mentions, and the
- * next epoch's {@link coref.inference.stages.attach.SummarizeMentionsStage} treats them as revised:
- * each starts alone again. The marks travel with a round's {@link EntityUpdates}, and need no stage
- * of their own.
+ * Expands collapsed sub-entities, so that the search can split them. The sampler moves a collapsed
+ * sub-entity only as a whole, and so cannot correct a false merge inside one. Its owner marks such
+ * mentions, and the next epoch's {@link coref.inference.stages.attach.SummarizeMentionsStage}
+ * treats them as revised: each starts alone again. The marks are sent with a round's {@link
+ * EntityUpdates}, and need no stage of their own.
  */
 public final class SubEntityExpander {
   /** The handles of the marked mentions. */
@@ -33,20 +33,23 @@ public final class SubEntityExpander {
   /** For one entity at a time, since its home is sent each of them. */
   private static final int MAX_MENTIONS = 1 << 14;
 
-  /** Blunders contradict fewer than one in so many mentions. */
+  /** Errors in the data make fewer than one in this many mentions contradict their entity. */
   private static final int MENTIONS_PER_DATA_ERROR = 8;
 
-  /** A former name is one rival value, and blunders add one in some dozens of mentions. */
+  /**
+   * A former name is one conflicting value, and errors in the data add one in some dozens of
+   * mentions.
+   */
   private static final int MIN_CONFLICTING_VALUES = 3;
 
   private static final int MENTIONS_PER_CONFLICTING_VALUE = 64;
 
-  /** So many of the largest entities can be unsealed at one home. */
+  /** The most entities that one shard expands at a time. The largest go first. */
   private static final int MAX_ENTITIES_PER_SHARD = 4;
 
   private SubEntityExpander() {}
 
-  /** Whether many mentions contradict the sub-entity that they are sealed in, in many ways. */
+  /** Whether many mentions contradict the sub-entity that they are collapsed in, in many ways. */
   public static boolean hidesContradictions(List<MoveUnit> parts) {
     return isContradictory(parts)
         && parts.stream().mapToLong(unit -> unit.summary().conflictingValues()).sum()
@@ -59,16 +62,18 @@ public final class SubEntityExpander {
   }
 
   /**
-   * Whether an entity that was sealed anew under another model may be more entities than its
-   * sub-entities show. A giant always has as many as it may, so that is no sign.
+   * Whether an entity that was collapsed anew under another model may hold more true entities than
+   * its sub-entities show. A very large entity always has the most sub-entities allowed, so their
+   * number says nothing.
    */
   public static boolean isDoubtfulAfterRefit(List<MoveUnit> parts) {
     return isFull(parts) || (size(parts) > SubEntityCollapser.MAX_UNITS && isContradictory(parts));
   }
 
   /**
-   * The sealed parts of an entity that had as many as it may and has split between them, or else
-   * none. Those parts may hold further strangers, and no entity will show that any more.
+   * If an entity had the most sub-entities allowed and has split between them, its collapsed units;
+   * otherwise none. Those units may still mix several true entities, and after the split nothing
+   * would show that.
    */
   public static List<MoveUnit> unitsIfSplitWhenFull(
       StoredEntity before, List<UnpackedEntity> after) {
@@ -95,7 +100,7 @@ public final class SubEntityExpander {
     return parts.stream().mapToLong(MoveUnit::size).sum();
   }
 
-  /** Marks the sealed mentions, of the most divided sub-entities first, and returns how many. */
+  /** Marks the collapsed mentions, of the most divided sub-entities first, and returns how many. */
   public static long mark(List<MoveUnit> parts, Exchange exchange) {
     Comparator<MoveUnit> mostDividedFirst =
         Comparator.comparingDouble(

@@ -17,15 +17,15 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Sends one shard's rescored mentions to their entities. The first few of a large entity go one by
- * one. The rest are sealed here, a bundle at a time, since no home has room for a summary of each
- * mention of a giant.
+ * A map-side combiner for one shard's rescored mentions. The first few of a large entity are sent
+ * one by one. The rest are collapsed here in batches, since the home shard of a very large entity
+ * has no memory for a summary of each mention.
  */
 public final class SummaryCombiner {
   /** How many mentions of an entity all shards together send one by one. */
   private static final int MAX_SENT_SINGLY = 4096;
 
-  /** How many summaries may wait here for their bundles. */
+  /** How many summaries may be buffered here. */
   private static final int MAX_BUFFERED = 16_384;
 
   private final RoundContext context;
@@ -65,7 +65,7 @@ public final class SummaryCombiner {
     }
   }
 
-  /** Sends all that waits. */
+  /** Sends all that is buffered. */
   public void flush() {
     buffers.long2ObjectEntrySet().forEach(bundle -> send(bundle.getLongKey(), bundle.getValue()));
     buffers.clear();

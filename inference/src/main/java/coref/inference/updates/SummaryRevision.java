@@ -20,7 +20,7 @@ import java.util.List;
 /**
  * Tells an entity's home to take a mention's old summary out, or to put one in.
  *
- * @param handle or {@link EntityIds#NONE} if {@code summary} is a row of sealed sub-entities
+ * @param handle or {@link EntityIds#NONE} if {@code summary} is a row of collapsed sub-entities
  */
 public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] summary) {
   public static void sendRemoval(Assignment from, long handle, Summary summary, Exchange exchange) {
@@ -48,7 +48,9 @@ public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] 
     return new SummaryRevision(in.varint() == 1, in.fixed64(), in.signed(), in.bytes());
   }
 
-  /** What is left of the entity after the withdrawals. It takes over the sealed summaries. */
+  /**
+   * What is left of the entity after the removals. It takes ownership of the collapsed summaries.
+   */
   public static List<MoveUnit> remaining(
       StoredEntity entity, List<SummaryRevision> all, Model model, Exchange exchange) {
     List<MoveUnit> parts = new ArrayList<>(entity.units());
@@ -69,7 +71,7 @@ public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] 
     return parts;
   }
 
-  /** The parts that are put in. Each single mention is assigned to the entity, on no page. */
+  /** The units that are put in. Each single mention is assigned to the entity, on no page. */
   public static List<MoveUnit> added(
       StoredEntity stored, List<SummaryRevision> all, Model model, Exchange exchange) {
     long entity = stored.id();
@@ -96,7 +98,9 @@ public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] 
     return 0;
   }
 
-  /** In one pass, since a giant that grew a little in each epoch has very many pages. */
+  /**
+   * In one pass, since a very large entity that grew a little in each epoch has very many pages.
+   */
   private static MoveUnit takeFromPages(
       MoveUnit unit, Long2ObjectMap<List<SummaryRevision>> byPage, Model model) {
     if (unit.pages().stream().noneMatch(page -> byPage.containsKey(page.id()))) {

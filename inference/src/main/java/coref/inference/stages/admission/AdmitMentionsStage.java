@@ -50,7 +50,10 @@ public record AdmitMentionsStage(int generation) implements Stage {
         (key, group) -> admitAll(key, group, shard, lookup, counters));
   }
 
-  /** Rivals are ranked among themselves, so that a stored body is read once and not for each. */
+  /**
+   * Bodies with the same id are ranked among themselves first, so that the stored body is read only
+   * once.
+   */
   public static void admitAll(
       long key, List<byte[]> bodies, Shard shard, ShardLookup lookup, Counters counters) {
     if (bodies.size() == 1

@@ -30,15 +30,15 @@ import java.util.OptionalLong;
 import java.util.stream.Stream;
 
 /**
- * Finds the names and identifiers that far more entities have than the model believes, before the
- * mentions that show it are resolved. {@link ReadMentionsStage} sends a sample of their uses to
- * each value's shard, where this stage adds them to those of earlier epochs. It needs no exchange
- * of its own.
+ * Finds the names and identifiers that far more entities have than the model believes, such as a
+ * placeholder or an agent's number, before they cause false merges. {@link ReadMentionsStage} sends
+ * a sample of their occurrences to each value's shard, where this stage adds them to those of
+ * earlier epochs. It needs no shuffle of its own.
  *
- * <p>Amending the model costs a scan of all mentions, and in a vast corpus some value passes any
- * fixed count every day. So a value is reported only if it <i>surges</i>: most of its mentions have
- * come at more than {@link #BACKGROUND_RATE}, by a cumulative sum (CUSUM) test. The others wait for
- * the next refit, which summarizes all mentions anyway: see {@link #underrated}.
+ * <p>Amending the model costs a scan of all mentions, and in a very large corpus some value passes
+ * any fixed count every day. So a value is reported only if it <i>surges</i>: most of its mentions
+ * have come at more than {@link #BACKGROUND_RATE}, by a cumulative sum (CUSUM) test. The others
+ * wait for the next refit, which summarizes all mentions anyway: see {@link #underrated}.
  *
  * @param before the size of the corpus before this epoch
  * @param mentions its size with this epoch
@@ -48,10 +48,13 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
   /** Value to its {@link History}. No score depends on it, so it may be lost or cleared. */
   private static final Table SKETCHES = new Table(14, "bearers", Table.Kind.PACKED);
 
-  /** One mention in so many is looked at. A value is found at about 64 mentions. */
+  /** One mention in this many is sampled. A value is found at about 64 mentions. */
   private static final int SAMPLING_INTERVAL = 4;
 
-  /** A name is reported if it has this many times more mentions than it should have bearers. */
+  /**
+   * A name is reported if its mentions exceed the expected number of entities with it by this
+   * factor.
+   */
   private static final int MIN_EXCESS_FACTOR = 64;
 
   /** A share of the arriving mentions. The names that a fit underrates are mostly far rarer. */
@@ -235,7 +238,7 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
     return CommonValues.NONE.with(reported(workers.run(new ListUnderratedValuesStage())));
   }
 
-  /** The values that the stage reported, each with a high estimate of its bearers. */
+  /** The values that the stage reported, each with a high estimate of how many entities have it. */
   public static Map<Long, Long> reported(Counters counters) {
     Map<Long, Long> bearers = new HashMap<>();
     for (byte[] note : counters.payloads()) {

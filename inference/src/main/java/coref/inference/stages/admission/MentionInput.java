@@ -15,7 +15,7 @@ public interface MentionInput extends Serializable {
   /** Reads one of {@code parts} shares, the same each time. Together they hold every mention. */
   void read(int part, int parts, Consumer<Mention> consumer);
 
-  /** The same, with the analysts' rulings among them, if it has any. */
+  /** The same, with the analysts' decision events among them, if it has any. */
   default void read(
       int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
     read(part, parts, mentions);
@@ -84,7 +84,7 @@ public interface MentionInput extends Serializable {
     return new Recovering(this, recovery);
   }
 
-  /** The mentions whose ids have these keys, and the rulings whose first mention has. */
+  /** The mentions whose ids have these keys, and the decision events whose first mention has. */
   default MentionInput within(KeyRange keys) {
     return (WithDecisions)
         (part, parts, mentions, rulings) -> {
@@ -120,8 +120,8 @@ public interface MentionInput extends Serializable {
   }
 
   /**
-   * One of so many sources that together hold what this one does. Items are dealt by a hash of
-   * their part and place, so that halving a share again and again parts any two.
+   * One of several inputs that together hold what this one does. Items are divided by a hash of
+   * their position, so that repeated halving separates any two.
    */
   default MentionInput split(long index, long of) {
     return (WithDecisions)
@@ -140,7 +140,7 @@ public interface MentionInput extends Serializable {
     };
   }
 
-  /** A source that may have rulings. */
+  /** A source that may have decision events. */
   interface WithDecisions extends MentionInput {
     @Override
     void read(int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings);

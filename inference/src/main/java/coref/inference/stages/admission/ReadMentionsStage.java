@@ -17,12 +17,12 @@ import coref.model.codec.ByteWriter;
 public record ReadMentionsStage(
     MentionInput input, long taskBytes, DetectCommonValuesStage.ModelToCheck modelToCheck)
     implements Stage {
-  /** About what a ruling may bring to one shard: two mentions and their entities. */
+  /** About what a decision event may bring to one shard: two mentions and their entities. */
   private static final long DECISION_EVENT_BYTES = 8 << 10;
 
   public static final String READ = "read";
 
-  /** Runs the stage, whose tally says how many mentions are on their way. */
+  /** Runs the stage. Its counters say how many mentions were sent. */
   public Counters runOn(Workers workers) {
     Counters counters = workers.run(this);
     if (counters.get(DecisionStages.DECISION_EVENTS)

@@ -40,14 +40,16 @@ public record UpdateQuarantineStage(
   public static final String MENTIONS = "quarantined";
   public static final String PENDING = "quarantine_pending";
 
-  /** A ruling is quarantined by way of its mentions: decisions on those are not enforced. */
+  /**
+   * A decision event is quarantined by way of its mentions: decisions on those are not enforced.
+   */
   static void sendMentionsOf(DecisionEvent event, Exchange exchange) {
     for (String id : event.decision().mentions()) {
       exchange.send(MessageChannels.SUSPECTS, ShardLookup.keyOf(id)).string(id);
     }
   }
 
-  /** The counts after a pass with this tally. */
+  /** The counts after a pass with these counters. */
   public static QuarantineCounts after(QuarantineCounts before, Counters totals) {
     return new QuarantineCounts(
         before.mentions() + totals.get(MENTIONS),
@@ -89,7 +91,7 @@ public record UpdateQuarantineStage(
     }
   }
 
-  /** Writes one shard's rows, and tallies how the counts change. */
+  /** Writes one shard's rows, and counts how the counts change. */
   private final class QuarantineWriter {
     private final Shard shard;
     private final ShardLookup lookup;
@@ -114,7 +116,7 @@ public record UpdateQuarantineStage(
       return handles;
     }
 
-    /** A new body gets a chance of its own. What it replaces is the placeholder. */
+    /** A new revision is released from the quarantine, and replaces the placeholder. */
     void releaseIfRevised(long handle) {
       if (lookup.isQuarantined(handle)) {
         MentionChange change = MentionChange.fromRow(shard.get(InferenceTables.CHANGES, handle));
@@ -127,7 +129,7 @@ public record UpdateQuarantineStage(
       }
     }
 
-    /** Has an old mention taken out of its entity, as it was summarized until now. */
+    /** Marks an old mention as revised, so that its former summary is taken out of its entity. */
     void markChanged(long handle) {
       if (shard.get(InferenceTables.CHANGES, handle) == null && lookup.assignment(handle) != null) {
         MentionChange change =
@@ -136,7 +138,9 @@ public record UpdateQuarantineStage(
       }
     }
 
-    /** All at once, whatever the pass is for, since the score is inexact until they are alone. */
+    /**
+     * Separates all of them in any kind of pass, since the score is inexact until each is alone.
+     */
     void separateAfterRebuild() {
       Map<Long, String> errors = new TreeMap<>();
       shard.scan(

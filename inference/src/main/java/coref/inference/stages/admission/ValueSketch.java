@@ -6,9 +6,10 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
- * The few mentions of one value that have the lowest hashes, each with its bearer: a bottom-k
- * sketch. It depends on the set of mentions alone, so a mention that is sent again changes nothing.
- * Its highest hash tells how many mentions there are, and its repeats how many bearers.
+ * A bottom-k sketch of one value's mentions: the few with the lowest hashes, each with its bearer,
+ * which is a hash of who seems to have the value. It depends on the set of mentions alone, so a
+ * mention that is sent again changes nothing. Its highest hash estimates the number of mentions,
+ * and its distinct bearers the number of entities.
  */
 final class ValueSketch {
   private static final int SIZE = 16;
@@ -23,7 +24,7 @@ final class ValueSketch {
   private static final int ENTITY_HINT_BITS = 16;
   private static final int ENTRY_BYTES = (RANK_BITS + ENTITY_HINT_BITS) / Byte.SIZE;
 
-  /** Those of a full sample. */
+  /** The size of a full sketch. */
   static final int MAX_BYTES = SIZE * ENTRY_BYTES;
 
   /** Ascending. Each is a mention's rank above its bearer. */

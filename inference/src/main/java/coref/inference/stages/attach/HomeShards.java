@@ -12,12 +12,13 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Where each of one shard's new mentions is sampled, unless it joins an old entity: at the key of
- * its name.
+ * Chooses the shard at which each new mention is first sampled, unless it joins an old entity:
+ * normally that of its name's key.
  *
- * <p>Ids fall on shards at random, so each shard's mentions are a fair sample of the epoch's, and
- * it can tell a hot name by counting its own. A hot name is divided by a further key, and a hot
- * further key at random. Shards may judge differently: scored edges mend every cut.
+ * <p>Ids fall on shards at random, so each shard's mentions are a fair sample of the epoch's, and a
+ * shard can detect a hot name by counting its own. A hot name is salted with a further key, and at
+ * random if that key is hot too. Shards may judge differently, which is harmless: the rounds merge
+ * entities that were formed apart.
  */
 final class HomeShards {
   /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */

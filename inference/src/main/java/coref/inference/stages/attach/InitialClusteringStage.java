@@ -32,12 +32,14 @@ import java.util.List;
  * The first sampling of an epoch. New mentions join the old entities that {@link
  * RouteMentionsStage} has chosen, and the other new mentions of each name are annealed into
  * entities. Old entities are also looked at if one of their mentions was revised, if the last epoch
- * left them restless, or if it is their turn to be reviewed under a new model.
+ * left them unsettled, or if it is their turn to be reviewed under a new model.
  *
  * @param review which entities to review, or null
  */
 public record InitialClusteringStage(RoundContext context, Slice review) implements Stage {
-  /** With no keys to probe by, an entity is sampled again, and then probes by all of its own. */
+  /**
+   * An empty list of keys means that the entity is sampled again, and then probes all of its keys.
+   */
   private static final long[] RESAMPLE = {};
 
   @Override
@@ -60,8 +62,9 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
         (host, visits) -> {
           long[] keys = restless.get(host);
           if (reworked.contains(host) || (keys != null && keys.length == 0)) {
-            // It will not be what they were scored against. They meet it in the next round, which
-            // pairs no entities that were sampled under one key.
+            // The entity has changed since these mentions were scored against it, so they are
+            // clustered apart, and paired with it in the next round. That needs another key, since
+            // entities that were sampled under one key are not paired.
             long home = Sharding.colocatedKey(host, ~host);
             resolve(home, visits.stream().map(SuperEntityMember::toNewMention).toList(), worker);
           } else {
@@ -119,7 +122,8 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
         new SuperEntity(entity.id(), List.of(entity), start, true, SuperEntityWorker.ALL_KEYS);
     if (placed.stream().anyMatch(unit -> unit.summary().isPlaceholder())) {
       worker.storeUnchanged(
-          group); // A mention enters the quarantine, perhaps since sampling this entity fails.
+          group); // A mention enters the quarantine. Sampling this entity may be what failed, so it
+      // is skipped.
     } else {
       worker.sample(group, Sampler::enqueueAll);
     }
@@ -128,7 +132,7 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
   private void revisit(long id, long[] keys, SuperEntityWorker worker) {
     StoredEntity entity = worker.load(id);
     if (entity == null) {
-      return; // A decision has retired it after it was left restless.
+      return; // A decision has retired it after it was left unsettled.
     }
     if (keys.length > 0) {
       worker.probe(entity, id, new LongOpenHashSet(keys)::contains);

@@ -18,11 +18,13 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * The commonest super-entity of a day: an old entity, and new mentions that would gain by joining
- * it. Each is a proposal whose exact delta the owner computes again, since others may have joined
- * first. If all gain and none contradicts, that needs only the entity's sum. Otherwise the sampler
- * takes the entity apart into its mentions, and may also split it. So it does when the size passes
- * a power of two, if some part is only loosely held.
+ * Attaches new mentions to the old entity that they would gain by joining: the commonest
+ * super-entity of a day.
+ *
+ * <p>Each mention is a proposal whose exact delta the owner computes again, since others may have
+ * joined first. If all gain and none contradicts the entity, that needs only the entity's summary.
+ * Otherwise the entity is unpacked and sampled, and may also be split. It is sampled too when its
+ * size passes a power of two, if one of its units is only weakly attached.
  */
 final class MentionAttacher {
   private static final Comparator<SuperEntityMember> BEST_FIRST =
@@ -30,7 +32,7 @@ final class MentionAttacher {
           .reversed()
           .thenComparingLong(SuperEntityMember::entity);
 
-  /** If every part would cost this much to take away, the sampler hardly ever finds a split. */
+  /** If every unit would cost this much to take away, the sampler hardly ever finds a split. */
   private static final long MIN_COHESION = 5L * FixedPoint.NAT;
 
   private final StoredEntity center;
@@ -38,7 +40,10 @@ final class MentionAttacher {
   private final List<MoveUnit> mentions = new ArrayList<>();
   private final SuperEntityWorker worker;
 
-  /** The keys of the mentions' other edges: the host may now want to merge with their ends. */
+  /**
+   * The keys of the mentions' other edges: the entity may now gain by merging with those
+   * candidates.
+   */
   private final LongSet probeKeys = new LongOpenHashSet(4);
 
   MentionAttacher(long center, List<SuperEntityMember> members, SuperEntityWorker worker) {
@@ -52,7 +57,7 @@ final class MentionAttacher {
     }
   }
 
-  /** Afterwards the host also probes by these keys, if it still holds them. */
+  /** Afterwards the center also probes by these keys, if it still holds them. */
   void run(long[] carriedOver) {
     probeKeys.addAll(LongArrayList.wrap(carriedOver));
     if (carriedOver.length > 0 || !attachAll()) {

@@ -28,12 +28,13 @@ import java.util.List;
  * Sends each revised mention's old and new summary to its entity, for {@link
  * InitialClusteringStage}.
  *
- * <p>If very many mentions of one entity are revised, only a group of them goes to its home, which
- * keeps the id alive. The others start afresh like new ones, and find it again by their edges.
+ * <p>If very many mentions of one entity are revised, only a group of them goes to its home shard,
+ * which keeps the id alive. The others are resolved like new mentions, and find it again as a
+ * candidate.
  *
  * <p>After the model's {@link CommonValues} have changed, each old mention that holds one of them
- * is treated as revised. Finding those takes a scan of all mentions. So is each mention that {@link
- * SubEntityExpander} has marked.
+ * is treated as revised. Finding those takes a scan of all mentions. Each mention that {@link
+ * SubEntityExpander} has marked is treated as revised too.
  *
  * @param storedUnder the address of the model under which the entities were stored
  * @param expanding false to drop the marks, which might be what made an epoch fail

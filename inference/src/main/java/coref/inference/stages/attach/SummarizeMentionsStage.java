@@ -24,13 +24,13 @@ import java.util.List;
 /**
  * Summarizes the new mentions, so that text never moves again. If the epoch {@linkplain
  * RoundContext#attaching attaches first}, each waits here for {@link RouteMentionsStage} and probes
- * the key index meanwhile. Otherwise it goes straight to a home chosen by its name.
+ * the blocking index meanwhile. Otherwise it goes straight to a home chosen by its name.
  *
  * <p>Mentions of a hot name never probe one by one: they may all be of one very large entity, whose
  * shard would have to score each. They are grouped at their homes first.
  */
 public record SummarizeMentionsStage(RoundContext context) implements Stage {
-  /** What a mention asks the key index. */
+  /** What a mention asks the blocking index. */
   private record BlockingProbe(long[] keys, int signature) {}
 
   @Override

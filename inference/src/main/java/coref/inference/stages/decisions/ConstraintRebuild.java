@@ -11,13 +11,13 @@ import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * The two stages that derive the docket's indexes and each mention's ties from the verdicts.
- * Nothing is judged again.
+ * The two stages that derive the decision store's indexes and each mention's constraints from the
+ * decision states. Nothing is judged again.
  */
 final class ConstraintRebuild {
   private ConstraintRebuild() {}
 
-  /** Counts and indexes the verdicts, and tells the mentions of each that stands. */
+  /** Counts and indexes the decision states, and tells the mentions of each that stands. */
   record SendConstraintsStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -38,7 +38,10 @@ final class ConstraintRebuild {
       writer.finish();
     }
 
-    /** Without a tie the mention still gets a row, by which a revision has it judged again. */
+    /**
+     * A mention without constraints still gets a row, so that revising it has its decisions
+     * rechecked.
+     */
     private static void send(String id, DecisionState state, Exchange exchange) {
       long[] ties = state.inForce() ? new long[] {state.decision().constraintEnd(id)} : new long[0];
       exchange.send(DecisionStages.CONSTRAINTS, ShardLookup.keyOf(id)).string(id).longs(ties);

@@ -106,7 +106,10 @@ final class ConstraintResolver {
     return groupOf(numbers.get(mention));
   }
 
-  /** By their places in the list, a mention that stands for all that must be with this one. */
+  /**
+   * The representative of the mention's must-link group. Both are indexes into the list of
+   * mentions.
+   */
   int groupOf(int mention) {
     return groups.find(mention);
   }

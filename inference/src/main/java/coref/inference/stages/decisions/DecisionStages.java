@@ -5,9 +5,9 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Workers;
 import java.util.List;
 
-/** Runs the stages that bring the docket up to date, and names what they tally. */
+/** Runs the stages that bring the {@link DecisionStore} up to date, and names their counters. */
 public final class DecisionStages {
-  /** Rulings that the epoch read. */
+  /** Decision events that the epoch read. */
   public static final String DECISION_EVENTS = "rulings";
 
   /** Mentions with decisions that the epoch revised. */
@@ -22,7 +22,7 @@ public final class DecisionStages {
   /** The change in the number of those that are contradicted. */
   public static final String CONTRADICTED = "contradicted";
 
-  /** How many an epoch can summon. One ruling concerns two circles, which always fit. */
+  /** The most that one pass can recheck. One decision concerns two components, which always fit. */
   public static final int MAX_RECHECKED = 3 * MustLinkComponents.MAX_DEGREE_SUM / 2;
 
   // The channels.
@@ -38,7 +38,7 @@ public final class DecisionStages {
 
   private DecisionStages() {}
 
-  /** Takes up the epoch's rulings and revisions, once every mention has its entity. */
+  /** Processes the epoch's decision events and revisions, once every mention has its entity. */
   public static Counters storeDecisions(Workers workers) {
     Counters counters = workers.run(new SendDecisionsStage());
     counters.add(workers.run(new StoreDecisionsStage()));
@@ -46,7 +46,7 @@ public final class DecisionStages {
   }
 
   /**
-   * Judges the mentions that {@link #storeDecisions} summoned, and sends the next stage their
+   * Judges the mentions that {@link #storeDecisions} rechecked, and sends the next stage their
    * {@link RegroupRequest}s.
    */
   public static Counters resolveConstraints(Workers workers, int generation) {
@@ -54,7 +54,7 @@ public final class DecisionStages {
     return workers.run(new ResolveConstraintsStage());
   }
 
-  /** Derives the mentions' ties from the verdicts, and counts those that stand. */
+  /** Derives the mentions' constraints from the decision states, and counts those that stand. */
   public static Counters rebuild(Workers workers) {
     Counters counters = workers.run(new ConstraintRebuild.SendConstraintsStage());
     workers.run(new ConstraintRebuild.StoreConstraintsStage());
@@ -62,8 +62,8 @@ public final class DecisionStages {
   }
 
   /**
-   * Enters an export's verdicts as they are, at the docket's shard, and returns their highest
-   * ticket. A decision on mentions of two slices comes twice, and is entered once.
+   * Enters an export's decision states as they are, at the decision store's shard, and returns
+   * their highest ticket. A decision on mentions of two slices comes twice, and is entered once.
    */
   public static long restore(List<DecisionState> verdicts, Shard shard) {
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, new Counters());
@@ -76,7 +76,10 @@ public final class DecisionStages {
     return highest;
   }
 
-  /** Deletes the verdicts on mentions that were lost. The notes are parts of a list of losses. */
+  /**
+   * Deletes the decision states on mentions that were lost. The notes are parts of a list of
+   * losses.
+   */
   public static Counters dropOrphans(Workers workers) {
     workers.run(new OrphanDecisionCleanup.AskForMentionsStage());
     workers.run(new OrphanDecisionCleanup.ReportMissingStage());

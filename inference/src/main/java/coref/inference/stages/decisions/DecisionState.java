@@ -11,10 +11,11 @@ import java.util.Locale;
 /**
  * What has become of a decision.
  *
- * @param made the ruling that made it stand; repeats leave it as it is
- * @param lastMade the highest ticket of a ruling that made it, or 0 if there was only a revocation
+ * @param made the decision event that made it stand; repeats leave it as it is
+ * @param lastMade the highest ticket of a decision event that made it, or 0 if there was only a
+ *     revocation
  * @param revoked the revocation with the highest ticket
- * @param inForce whether its mentions carry its ties
+ * @param inForce whether its mentions carry its constraints
  * @param contradicts some of the decisions that it cannot hold together with
  */
 public record DecisionState(
@@ -40,7 +41,7 @@ public record DecisionState(
     return new DecisionState(decision, Attribution.NONE, 0, Attribution.NONE, false, List.of());
   }
 
-  /** The highest ticket holds, in whatever order the rulings come. */
+  /** The highest ticket holds, in whatever order the decision events come. */
   DecisionState apply(DecisionEvent event) {
     Attribution signed = event.attribution();
     if (signed.ticket() <= (event.revokes() ? revoked.ticket() : lastMade)) {
@@ -56,7 +57,7 @@ public record DecisionState(
     return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts);
   }
 
-  /** Whether anybody has made it. A revocation can overtake the ruling that did. */
+  /** Whether anybody has made it. A revocation can overtake the decision event that did. */
   public boolean wasMade() {
     return lastMade > 0;
   }

@@ -9,10 +9,13 @@ import coref.model.codec.Hashes;
 
 /**
  * Reads the decisions. People make them, so they are few, and one shard has them all: a chain of
- * them is followed there without an exchange for each link.
+ * them is followed there without a shuffle for each link.
  */
 public record DecisionStore(RowReader rows) {
-  /** The first key of the docket's bucket. Whatever concerns the docket is sent here. */
+  /**
+   * The first key of the decision store's bucket. Whatever concerns the decision store is sent
+   * here.
+   */
   public static final long FIRST_KEY = 0;
 
   /** The last key of that bucket. */
@@ -21,10 +24,13 @@ public record DecisionStore(RowReader rows) {
   /** The {@link DecisionState}s, newest first. */
   public static final Table STATES = new Table(8, "verdicts", Kind.PACKED);
 
-  /** The keys of the contradicted verdicts, with empty rows. */
+  /** The keys of the contradicted decision states, with empty rows. */
   public static final Table CONTRADICTED = new Table(9, "contradicted", Kind.PACKED);
 
-  /** A hash of a mention's id to the keys of the verdicts on it. Two mentions may share a row. */
+  /**
+   * A hash of a mention's id to the keys of the decision states on it. Two mentions may share a
+   * row.
+   */
   static final Table BY_MENTION = new Table(10, "decided", Kind.PACKED);
 
   static long keyOf(String mention) {
@@ -35,7 +41,7 @@ public record DecisionStore(RowReader rows) {
     return DecisionState.fromRow(rows.get(STATES, key));
   }
 
-  /** The keys of all verdicts on the mention, and perhaps of others, ascending. */
+  /** The keys of all decision states on the mention, and perhaps of others, ascending. */
   public long[] keysOn(String mention) {
     byte[] row = rows.get(BY_MENTION, keyOf(mention));
     return row == null ? new long[0] : new ByteReader(row).longs();

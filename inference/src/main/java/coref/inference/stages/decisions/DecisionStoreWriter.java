@@ -10,14 +10,15 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.HashMap;
 import java.util.Map;
 
-/** Writes the {@link DecisionStore}, and tallies how its counts change. */
+/** Writes the {@link DecisionStore}, and counts how its counts change. */
 final class DecisionStoreWriter {
   private final DecisionStore store;
   private final Shard shard;
   private final Counters counters;
 
   /**
-   * The rows of {@link DecisionStore#BY_MENTION} in use. That of a much decided mention is long.
+   * The rows of {@link DecisionStore#BY_MENTION} that are being changed. A mention with many
+   * decisions has a long row.
    */
   private final Map<Long, LongSortedSet> lists = new HashMap<>();
 
@@ -27,7 +28,7 @@ final class DecisionStoreWriter {
     this.counters = counters;
   }
 
-  /** Before {@link #finish}, it lists no new verdict under its mentions. */
+  /** Before {@link #finish}, it lists no new decision state under its mentions. */
   DecisionStore store() {
     return store;
   }
@@ -37,7 +38,7 @@ final class DecisionStoreWriter {
     return key < 0 ? DecisionState.none(decision) : store.state(key);
   }
 
-  /** Writes a verdict, which is placed by the ticket if it is new. */
+  /** Writes a decision state, which is placed by the ticket if it is new. */
   void put(DecisionState before, DecisionState after, long ticket) {
     long key = find(after.decision());
     if (key < 0) {
@@ -50,7 +51,7 @@ final class DecisionStoreWriter {
     replace(key, before, after);
   }
 
-  /** Lists and counts a verdict that is stored already. */
+  /** Lists and counts a decision state that is stored already. */
   void index(long key, DecisionState state) {
     list(key, state.decision());
     count(key, DecisionState.none(state.decision()), state);
@@ -87,7 +88,7 @@ final class DecisionStoreWriter {
                 new ByteWriter().longs(keys.toLongArray()).toBytes()));
   }
 
-  /** The key of the decision's verdict, or -1. */
+  /** The key of the decision's decision state, or -1. */
   private long find(Decision decision) {
     LongSortedSet first = listOf(decision.first());
     LongSortedSet second = listOf(decision.second());

@@ -15,8 +15,9 @@ import coref.model.Summary;
 import coref.model.codec.ByteReader;
 
 /**
- * Carries out the docket's orders: each mention sends its host its summary with the old ties and
- * with the new, and its entity goes there too. So a sealed mention is reached like any other.
+ * Carries out the {@link RegroupRequest}s. Each mention sends the center its summary with the old
+ * constraints and with the new, and its entity is sent there too. So a mention inside a collapsed
+ * sub-entity is reached like any other.
  */
 public record ExtractConstrainedStage(RoundContext context) implements Stage {
   /** A mention that is taken out of its entity, and put into a group. */

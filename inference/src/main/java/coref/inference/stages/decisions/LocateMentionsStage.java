@@ -11,7 +11,7 @@ import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 
-/** Tells the docket what each summoned mention is, and where. */
+/** Tells the decision store the type and the entity of each mention that is being rechecked. */
 record LocateMentionsStage(int generation) implements Stage {
   record LocatedMention(String id, long handle, boolean person, long entity) {
     static List<LocatedMention> receive(Exchange exchange) {
@@ -36,7 +36,7 @@ record LocateMentionsStage(int generation) implements Stage {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
     if (lookup.isQuarantined(handle)) {
-      // It stays alone. The row of ties has its decisions judged again when it is released.
+      // It stays alone. The row of constraints has its decisions judged again when it is released.
       MentionConstraints.replace(shard, handle, new long[0]);
       exchange.send(DecisionStages.QUARANTINED, DecisionStore.FIRST_KEY).string(id);
     } else if (assignment == null) {

@@ -10,12 +10,15 @@ import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
-/** The ties in each mention's summary, kept at the mention's shard. */
+/** The constraints in each mention's summary, kept at the mention's shard. */
 public final class MentionConstraints {
-  /** Handle to ties, for each mention that was ever decided on. */
+  /** Handle to constraints, for each mention that was ever decided on. */
   private static final Table CONSTRAINTS = new Table(11, "ties", Kind.PACKED);
 
-  /** Handle to its ties in the snapshot before, for each mention that this epoch tied anew. */
+  /**
+   * Handle to its constraints in the last snapshot, for each mention whose constraints this epoch
+   * changed.
+   */
   static final Table PREVIOUS_CONSTRAINTS = new Table(12, "retied", Kind.SCRATCH);
 
   private static final long[] NONE = {};
@@ -27,13 +30,15 @@ public final class MentionConstraints {
     return row == null ? NONE : new ByteReader(row).longs();
   }
 
-  /** The ties that the mention had when this epoch began, or null if it has left them alone. */
+  /**
+   * The constraints that the mention had when this epoch began, or null if it has left them alone.
+   */
   public static long[] previous(RowReader rows, long handle) {
     byte[] row = rows.get(PREVIOUS_CONSTRAINTS, handle);
     return row == null ? null : new ByteReader(row).longs();
   }
 
-  /** Returns the ties that these replace. */
+  /** Returns the constraints that these replace. */
   public static long[] replace(Shard shard, long handle, long[] ties) {
     long[] old = current(shard, handle);
     if (shard.get(PREVIOUS_CONSTRAINTS, handle) == null) {
@@ -44,8 +49,9 @@ public final class MentionConstraints {
   }
 
   /**
-   * Takes a revised mention's ties off until its decisions are judged again, and returns them. It
-   * starts alone, and a tie that waits to be mended could pay for a move that breaks another.
+   * Removes a revised mention's constraints until its decisions are rechecked, and returns them.
+   * The mention starts alone, so its must-links are broken, and the reward for mending one could
+   * pay for a move that breaks another.
    */
   public static long[] release(Shard shard, long handle, Counters counters) {
     if (shard.get(CONSTRAINTS, handle) == null) {
@@ -56,7 +62,7 @@ public final class MentionConstraints {
     return previous(shard, handle);
   }
 
-  /** Replaces the ties of all of the shard's mentions, in a rebuild. */
+  /** Replaces the constraints of all of the shard's mentions, in a rebuild. */
   static void replaceAll(Shard shard, Long2ObjectMap<LongArrayList> ties) {
     shard.clear(CONSTRAINTS);
     ties.forEach(

@@ -9,11 +9,11 @@ import java.util.Queue;
 import java.util.Set;
 
 /**
- * The mentions that an epoch's news concerns. A mention's circle is all that chains of "same" join
- * to it. A circle is judged and sampled as a whole, by one worker, so its size is capped.
+ * The connected components of the "same" (must-link) decisions that an epoch's changes concern. A
+ * component is checked and sampled as a whole, by one worker, so its size is capped.
  */
 final class MustLinkComponents {
-  /** How many standing decisions a circle's mentions may have, counted at each of their ends. */
+  /** How many standing decisions a component's mentions may have, counted at each of their ends. */
   static final int MAX_DEGREE_SUM = 20_000;
 
   private final DecisionStore store;
@@ -28,7 +28,7 @@ final class MustLinkComponents {
     this.store = store;
   }
 
-  /** Every mention of the circles that were looked at. */
+  /** Every mention of the components that were looked at. */
   Set<String> mentions() {
     return components.keySet();
   }
@@ -55,7 +55,9 @@ final class MustLinkComponents {
     }
   }
 
-  /** Counts in a new decision on mentions that were added, unless a circle has no room for it. */
+  /**
+   * Counts a new decision on mentions that were added, unless it would make a component too large.
+   */
   boolean tryAdd(Decision decision) {
     Component one = componentOf(decision.first());
     Component other = componentOf(decision.second());

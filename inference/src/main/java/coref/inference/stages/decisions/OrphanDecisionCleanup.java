@@ -9,7 +9,10 @@ import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
 
-/** The three stages that delete each verdict on a mention that was lost. A rebuild must follow. */
+/**
+ * The three stages that delete each decision state on a mention that was lost. A rebuild must
+ * follow.
+ */
 final class OrphanDecisionCleanup {
   private OrphanDecisionCleanup() {}
 

@@ -33,12 +33,13 @@ import java.util.TreeMap;
 import java.util.function.Predicate;
 
 /**
- * Samples the groups that the docket has formed with what is left of their entities. Each group
- * starts as an entity of its own, so every decision in force is obeyed from the first move.
+ * Samples the must-link groups together with what is left of their entities. Each group starts as
+ * an entity of its own, so every decision in force is obeyed from the first move.
  *
- * <p>It searches from two starts, and keeps the better. With the old entities intact, the groups
- * find their way back. With those in pieces, two mentions that are different can each gather their
- * own kin, which no single move from the intact entity would begin.
+ * <p>It searches from two starts, and keeps the better. With the old entities intact, each group
+ * can rejoin one. With the old entities split into their units, two mentions that are decided to be
+ * different can each attract the mentions that resemble it, which no single move from the intact
+ * entity would begin.
  *
  * <p>Decisions can connect any number of entities of any size, so only the smallest are sampled, up
  * to a limit in bytes. Each of the others is unpacked alone and stays whole: it loses the mentions
@@ -207,7 +208,9 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     return entities;
   }
 
-  /** A sealed entity keeps few of its keys, so the sampler may never propose to go back to it. */
+  /**
+   * A collapsed entity keeps few of its keys, so the sampler may never propose to go back to it.
+   */
   private static void tryOriginalEntities(
       List<List<MoveUnit>> start, OwnedEntities entities, Sampler sampler) {
     Long2IntMap lastPart = new Long2IntOpenHashMap();

@@ -4,12 +4,16 @@ import coref.inference.dataflow.Exchange;
 import java.util.function.Consumer;
 
 /**
- * Tells a mention to leave its entity, with these ties, and to start anew in a group.
+ * Tells a mention to leave its entity, and to start in a group with these constraints.
  *
- * @param center the entity at whose home the group is sampled, with all that its mentions came from
+ * @param center the entity at whose home shard the group is sampled, with all the entities that its
+ *     mentions came from
  */
 public record RegroupRequest(long handle, long[] constraints, int group, long center) {
-  /** Tells an entity that some of its mentions have an order, and that it goes with them. */
+  /**
+   * Tells an entity that some of its mentions are regrouped, and that it has to be sent to the same
+   * center.
+   */
   public record EntityRequest(long entity, long center) {
     void send(Exchange exchange) {
       exchange.send(DecisionStages.ENTITY_REQUESTS, entity).fixed64(center);

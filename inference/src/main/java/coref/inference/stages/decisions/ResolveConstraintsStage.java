@@ -17,14 +17,14 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Judges the decisions on the summoned mentions, and gives each of those its {@link
+ * Judges the decisions on the rechecked mentions, and gives each of those its {@link
  * RegroupRequest}.
  */
 record ResolveConstraintsStage() implements Stage {
   private static final String LOST =
       "One of its mentions was lost. Make it again after sending the mention.";
 
-  /** A decision that stands, without the bulk of its verdict. */
+  /** A decision that stands, without the bulk of its decision state. */
   private record ActiveDecision(long key, long ticket, Decision decision) {}
 
   @Override
@@ -83,7 +83,7 @@ record ResolveConstraintsStage() implements Stage {
     return standing;
   }
 
-  /** An entity has one owner, so groups that draw on the same entity have the same host. */
+  /** An entity has one owner, so groups that draw on the same entity have the same center. */
   private static void sendRequests(
       List<LocatedMention> mentions,
       ConstraintResolver resolver,

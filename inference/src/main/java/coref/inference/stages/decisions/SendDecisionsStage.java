@@ -9,11 +9,14 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteWriter;
 
-/** Sends the docket the epoch's rulings, and the ids of the decided mentions that it revised. */
+/**
+ * Sends the decision store the epoch's decision events, and the ids of the decided mentions that it
+ * revised.
+ */
 public record SendDecisionsStage() implements Stage {
   private static final Table WAITING = new Table(13, "rulings", Table.Kind.SCRATCH);
 
-  /** Keeps a ruling at the shard that read it, until the search is over. */
+  /** Keeps a decision event at the shard that read it, until the search is over. */
   public static void keep(DecisionEvent event, Shard shard, Counters counters) {
     ByteWriter row = new ByteWriter();
     event.writeTo(row);

@@ -11,8 +11,8 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Enters the rulings in the docket, and summons the mentions whose decisions have to be judged
- * again: the {@link MustLinkComponents} of those that something happened to.
+ * Enters the decision events in the {@link DecisionStore}, and finds the mentions whose decisions
+ * have to be rechecked: the {@link MustLinkComponents} of those that were decided on or revised.
  */
 record StoreDecisionsStage() implements Stage {
   private static final String COMPONENT_TOO_LARGE =
@@ -46,7 +46,7 @@ record StoreDecisionsStage() implements Stage {
     }
   }
 
-  /** Then the stage is void, and the cut is taken in shares. */
+  /** If so, the stage's result is discarded, and the cut is split over several passes. */
   private static boolean isFull(MustLinkComponents components) {
     return components.mentions().size() > DecisionStages.MAX_RECHECKED;
   }

@@ -44,7 +44,7 @@ record CountWordsStage() implements Stage {
     return counter;
   }
 
-  /** Leaves one note, for {@link WordCounts#merge}. */
+  /** Adds one payload, for {@link WordCounts#merge}. */
   static void send(WordCounter counter, Exchange exchange, Counters counters) {
     counter
         .counts()

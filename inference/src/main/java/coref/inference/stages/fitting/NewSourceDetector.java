@@ -10,11 +10,12 @@ import java.util.Map;
 import java.util.TreeMap;
 
 /**
- * Notices a kind of source that the model was not fitted to, or only to the beginning of. Such a
+ * Detects a kind of source that the model was not fitted to, or saw only the beginning of. Such a
  * source may be far too small to show in the growth of the corpus.
  *
- * <p>Any source has some mentions that are laid out as none in its sample was. So those are counted
- * by a cumulative sum (CUSUM) of their excess over the usual share, which never falls below 0.
+ * <p>Any source has some mentions with a set of attributes that its sample lacked. So those are
+ * counted by a cumulative sum (CUSUM) of their excess over the usual share, which never falls below
+ * 0.
  */
 public final class NewSourceDetector {
   private static final String ARRIVED = "arrived of kind ";
@@ -27,7 +28,7 @@ public final class NewSourceDetector {
 
   private static final double USUALLY_UNSEEN = 0.1;
 
-  /** One new mention in so many is classified. */
+  /** One new mention in this many is classified. */
   private static final int SAMPLING_INTERVAL = 8;
 
   /** A smaller source would not be found in the sample, and is no reason to rescore the rest. */
@@ -37,7 +38,7 @@ public final class NewSourceDetector {
 
   private NewSourceDetector() {}
 
-  /** Tallies a new mention. */
+  /** Counts a new mention. */
   public static void count(long handle, Mention mention, Model model, Counters counters) {
     if (Hashes.of(handle, SAMPLING_INTERVAL) % SAMPLING_INTERVAL == 0) {
       int kind = model.kindOf(mention);
@@ -50,7 +51,7 @@ public final class NewSourceDetector {
     }
   }
 
-  /** Adds an epoch's tally, of so many new mentions, to what has arrived since the fit. */
+  /** Adds an epoch's counts of new mentions to what has arrived since the fit. */
   public static ModelRef add(ModelRef fitted, Counters counters, long added, ModelStore models) {
     Map<Integer, Long> all = new TreeMap<>(fitted.arrived());
     counters

@@ -13,9 +13,10 @@ import java.util.Map;
 /**
  * A new model, and whether it is worth rescoring the corpus for.
  *
- * <p>The sample's clans are resolved under the old model and under the new, and the new one scores
- * both outcomes. The difference is the old model's <i>regret</i>. Counting disagreements would not
- * do: any two fits differ on the cases that are too close to call, and those add no regret.
+ * <p>The sample's name groups are resolved under the old model and under the new, and the new one
+ * scores both outcomes. The difference is the old model's <i>regret</i>. Counting disagreements
+ * would not do: any two fits differ on the cases that are too close to call, and those add no
+ * regret.
  *
  * @param regret in nats for each mention, of the type and source that have the most
  */

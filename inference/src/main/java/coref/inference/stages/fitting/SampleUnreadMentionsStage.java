@@ -23,8 +23,9 @@ import java.util.List;
  * stored ones, so that a bulk load's model is fitted to all of it. It counts the words of both in
  * the same read.
  *
- * <p>A shard's sample has room only for a random share of each clan, and a share of the log may
- * hold whole clans. So the few mentions whose clans may be drawn go to the shards of their ids.
+ * <p>A shard's sample has room only for a random share of each name group, and a share of the log
+ * may hold whole name groups. So the few mentions whose name groups may be drawn go to the shards
+ * of their ids.
  *
  * @param sources as {@link SourceClassifier#writeTo} writes them
  * @param clanLimits by source, those of the stored mentions' samples
@@ -80,7 +81,7 @@ record SampleUnreadMentionsStage(MentionInput unread, byte[] sources, long[] cla
       sample.samples().get(source).offer(mention);
       return true;
     } catch (RuntimeException unreadable) {
-      // It is to fail in its own pass, which can find and quarantine it.
+      // It will fail in its own pass, which can find and quarantine it.
       return true;
     }
   }

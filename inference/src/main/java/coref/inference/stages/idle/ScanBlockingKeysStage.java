@@ -23,17 +23,19 @@ import java.util.List;
 
 /**
  * The map side of a self-join on one slice of the blocking keys. Every entity that holds such a key
- * sends the key's shard one of its parts that holds it, drawn anew in each pass.
+ * sends the key's shard one of its units that holds it, drawn anew in each pass.
  *
- * <p>The holders of a key that would overload that shard are divided by a min-hash of their values.
- * So the more alike two of them are, the likelier they meet, and each pass is another chance. If
- * that is not enough they are divided at random.
+ * <p>A block that would overload that shard is divided by a MinHash of each member's values. So the
+ * more alike two members are, the likelier they are compared, and each pass is another chance. If
+ * that is not enough the block is divided at random.
  */
 record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage {
   /** The bits of a short key that do not decide its shard, so that all shards share each slice. */
   private static final long SLICE_MASK = (1L << 23) - 1;
 
-  /** A larger sealed part sends no summary, which it would repeat for each of hundreds of keys. */
+  /**
+   * A larger collapsed unit sends no summary, which it would repeat for each of hundreds of keys.
+   */
   private static final int MAX_SUMMARIZED = 32;
 
   /** The holders of one key may take this fraction of the receiving task's memory. */

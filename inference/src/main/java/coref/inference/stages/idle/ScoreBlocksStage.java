@@ -20,17 +20,17 @@ import java.util.List;
 
 /**
  * The reduce side of the self-join that {@link ScanBlockingKeysStage} begins. It sees all holders
- * of a key, where the key index lists only a few, and scores their parts against each other. Only
- * the pairs that may gain become candidates.
+ * of a key, where the blocking index lists only a few, and scores their units against each other.
+ * Only the pairs that may gain become candidates.
  */
 record ScoreBlocksStage(RoundContext context) implements Stage {
-  /** The rest of two entities may make up for what their two parts lose. */
+  /** The rest of two entities may make up for what their two units lose. */
   private static final long LOSS_TOLERANCE = 6L * FixedPoint.NAT;
 
   /** For one holder of one key. */
   private static final int MAX_CANDIDATES = 2;
 
-  /** The smaller entity of a pair is the one that would travel. */
+  /** The smaller entity of a pair is the one that would be sent to the other. */
   private static final Comparator<BlockMember> LARGEST_FIRST =
       Comparator.comparingLong(BlockMember::size).reversed().thenComparingLong(BlockMember::entity);
 
@@ -38,7 +38,7 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
    * An entity that holds a key.
    *
    * @param size of the whole entity
-   * @param summary of a part that holds the key; no bytes if that is large
+   * @param summary of a unit that holds the key; no bytes if that is large
    */
   record BlockMember(long key, long entity, long size, byte[] summary) {
     void send(long address, Exchange exchange) {
@@ -77,14 +77,17 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
         });
   }
 
-  /** Their summaries stayed at home, so each smaller holder tries one of them there. */
+  /**
+   * These members sent no summaries, so each smaller member is paired with one of them, to be
+   * scored at its home shard.
+   */
   private void pairWithUnsummarized(
       List<BlockMember> holders, Exchange exchange, Counters counters) {
     LongArrayList large = new LongArrayList(0);
     for (BlockMember member : holders) {
       if (!large.isEmpty()) {
         int drawn = Math.floorMod(context.seed(member.key ^ member.entity), large.size());
-        // With the true count of holders it ranks below the candidates that have been scored.
+        // With the block's true size, this pair ranks below the candidates that have been scored.
         new CandidatePairs(member.key, holders.size(), new long[] {large.getLong(drawn)})
             .send(member.entity, exchange);
         counters.add(CounterNames.PAIRS, 1);

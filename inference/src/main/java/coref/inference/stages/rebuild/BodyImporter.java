@@ -38,8 +38,8 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
   }
 
   /**
-   * Keeps bodies as what the export says that they are. {@link AdmitMentionsStage} would rank them
-   * again.
+   * Stores each body in the role that the export gives it. {@link AdmitMentionsStage} would rank
+   * them again.
    */
   private record StoreBodiesStage(boolean conflicts) implements Stage {
     @Override

@@ -61,7 +61,7 @@ public final class DerivedTableRebuild {
     void read(Mention mention);
   }
 
-  /** Runs stages on shards whose entities, pages and key index have been dropped. */
+  /** Runs stages on shards whose entities, pages and blocking index have been dropped. */
   public interface PassExecutor {
     /** Runs the stages, and stores what they wrote for the passes that follow. */
     default <T> T run(Function<FusingWorkers, T> stages) {
@@ -139,7 +139,7 @@ public final class DerivedTableRebuild {
     }
   }
 
-  /** Reading every mention an extra time is dear, so it is done only after a failure. */
+  /** Reading every mention an extra time is expensive, so it is done only after a failure. */
   private Counters quarantineUnreadable() {
     String address = fitted == null ? null : fitted.address();
     Stage stage = new QuarantineUnreadableStage(models, address, passes.mentionCheck());
@@ -205,8 +205,8 @@ public final class DerivedTableRebuild {
   }
 
   /**
-   * What a refit had rescored is gone with the other derived tables. The model that it has replaced
-   * may be lost too, so that one is let go: its common values are found again when they are used.
+   * What a refit had rescored is gone with the other derived tables. The model that it replaced may
+   * be lost too, so it is dropped: its common values are detected again when they next occur.
    */
   private static RefitProgress restarted(RefitProgress refit) {
     if (refit == null) {

@@ -56,7 +56,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
   private static final int EVICTIONS = 4;
   private static final int NOT_ALONE = 5;
 
-  /** Returns a tally whose notes are the parts of a {@link LossList}. */
+  /** Returns counters whose notes are the parts of a {@link LossList}. */
   public Counters run(Workers workers) {
     Counters lost =
         workers.run(new RequestPagesStage(this).then(new PromoteOlderBodiesStage(this)));

@@ -92,7 +92,7 @@ record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, 
   }
 
   /**
-   * The stage that takes up what this one has left of the slice, or null if it has left nothing.
+   * The stage that processes what this one has left of the slice, or null if it has left nothing.
    */
   SummarizeForRebuildStage remainder(Counters counters) {
     long[] next =

@@ -41,7 +41,7 @@ import java.util.concurrent.CompletableFuture;
  */
 public final class RefitController {
   /**
-   * The growth since the fit that calls for another, at the next lull in ingest. A small part of a
+   * The growth since the fit that calls for another, at the next pause in ingest. A small part of a
    * corpus has few entities of several mentions to learn from. A model of a quarter can fail the
    * gate on the entities that a day joins or splits (journal/loading-a-base.md).
    */
@@ -50,10 +50,10 @@ public final class RefitController {
   /** A load refits sooner, so that no day soon after it has to. */
   private static final double GROWTH_BY_LOAD = 1.5;
 
-  /** With this much, it does not wait for a lull. */
+  /** With this much, it does not wait for a pause. */
   private static final int REFIT_GROWTH_WHILE_BUSY = 32;
 
-  /** A model that is so many times too large loses about 0.002 of F1. */
+  /** A model that is this many times too large loses about 0.002 of F1. */
   private static final int MAX_OVERSIZE = 3;
 
   private static final long TINY_CORPUS_MENTIONS = 10_000;
@@ -244,7 +244,7 @@ public final class RefitController {
     return Math.toIntExact(Math.max(byCount, byBytes));
   }
 
-  /** Takes the place of {@link #afterSearch}: the refit stands still, or is given up. */
+  /** Takes the place of {@link #afterSearch}: the refit is paused, or is given up. */
   public ModelState duringRecovery(
       Workers workers, ModelState state, CorpusSize size, long epoch, RecoveryPass recovery) {
     if (recovery.action() == RecoveryPass.RecoveryAction.ABANDON_REFIT) {
@@ -302,7 +302,10 @@ public final class RefitController {
     return size.hasGrown(loaded ? GROWTH_BY_LOAD : REFIT_GROWTH, model);
   }
 
-  /** A load would outgrow the new model too. One quiet epoch may be its feeds backing off. */
+  /**
+   * A load would outgrow the new model too, so wait for it to end. One quiet epoch may only be its
+   * feeds backing off.
+   */
   private static RefitProgress awaitQuietEpochs(RefitProgress due, boolean quiet) {
     Slice lull = new Slice(0, QUIET_EPOCHS);
     if (quiet) {
@@ -311,7 +314,7 @@ public final class RefitController {
     return lull == null ? TRYING : new RefitProgress(RefitPhase.DUE, null, lull, 0);
   }
 
-  /** Begins the fit if need be. An epoch that has added nothing can afford to wait for it. */
+  /** Begins the fit if need be. An epoch that has added nothing waits for it to finish. */
   private boolean hasFitted(Workers workers, ModelState state, CorpusSize size, long added) {
     if (fitting == null) {
       Model old = models.load(state.model.address());
@@ -331,7 +334,10 @@ public final class RefitController {
     return fitted.join();
   }
 
-  /** Either way the old model counts as tried, so that a refit without room is not begun daily. */
+  /**
+   * Either way the old model counts as tried, so that a refit without disk space is not begun
+   * daily.
+   */
   private ModelState applyTrial(ModelState state) {
     RefitTrial trial = takeTrial();
     ModelRef old = state.model;

@@ -15,7 +15,7 @@ import coref.inference.updates.SummaryRevision;
 import java.util.List;
 
 /**
- * Builds the entities that {@link SummarizeForRefitStage} describes, and tallies their score.
+ * Builds the entities that {@link SummarizeForRefitStage} describes, and counts their score.
  * Nothing is moved.
  */
 public record RescoreEntitiesStage(RoundContext context) implements Stage {

@@ -26,7 +26,7 @@ import coref.model.mentions.Mention;
  * slice the two generations hold the same partition, under the same ids.
  *
  * <p>Slices go by entity, so that a small one is built once, and by page within a large one, so
- * that an epoch takes its share of a giant and no more.
+ * that an epoch takes its share of a very large entity and no more.
  *
  * @param context of the generation that is being filled
  * @param dispatched whether the epoch's revisions have reached their entities yet

@@ -14,7 +14,7 @@ import coref.inference.updates.EntityUpdates;
 import coref.model.codec.ByteWriter;
 
 /**
- * Applies the last outcomes.
+ * Applies the last round's {@link EntityUpdates}.
  *
  * @param carry whether the pairs that no round has scored are kept for the next epoch
  */

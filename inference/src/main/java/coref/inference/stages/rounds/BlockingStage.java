@@ -20,10 +20,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * Brings the key index up to date, and pairs each changed entity with others that share a key. The
- * smaller entity of a pair is told, since it is the one that would travel.
+ * Blocking: updates the blocking index, and pairs each changed entity with others that share a key.
+ * Each pair is sent to its smaller entity, since that is the one that would move.
  *
- * <p>A probe makes a bounded number of pairs however many hold its key: with all of a small block,
+ * <p>A probe makes a bounded number of pairs however large the block is: with all of a small block,
  * with the largest and a few others of a crowded one, and in a hot one only with very large
  * entities.
  *
@@ -35,7 +35,7 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
   private static final int OTHERS_TO_PAIR = 4;
   private static final int VERY_LARGE_RANK = BlockingKeyUpdates.rank(64);
 
-  /** For each count, the numbers below it. */
+  /** For each n, the array 0 to n - 1. */
   private static final int[][] FIRST_PLACES =
       IntStream.rangeClosed(0, BlockingIndexRow.MAX_LISTED)
           .mapToObj(count -> IntStream.range(0, count).toArray())
@@ -106,14 +106,14 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
       if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
         hosts.add(theirs);
       } else if (!probes || block.size() > BlockingIndexRow.MAX_LISTED) {
-        // In a small block two probers are paired once, by the later.
+        // In a small block, two entities that both probe are paired once, by the later one.
         visitors += send(key, block.size(), theirs, List.of(ours), exchange);
       }
     }
     return visitors + send(key, block.size(), ours, hosts, exchange);
   }
 
-  /** Tells the visitor of the hosts. Returns how many they are. */
+  /** Sends the satellite its candidate centers. Returns their number. */
   private static int send(
       long key, long holders, KeyUpdate visitor, List<KeyUpdate> hosts, Exchange exchange) {
     long[] candidates = new long[hosts.size()];
@@ -128,7 +128,7 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
     return candidates.length;
   }
 
-  /** The places in the block that the prober looks at. */
+  /** The indexes of the block's members that the probing entity is paired with. */
   private int[] others(long key, BlockingIndexRow block, KeyUpdate prober) {
     List<KeyUpdate> listed = block.listed();
     if (block.size() <= BlockingIndexRow.MAX_LISTED) {

@@ -26,7 +26,7 @@ public final class Rounds {
     this.context = context;
   }
 
-  /** Returns the tally of the first sampling, and of each round after it. */
+  /** Returns the counters of the first sampling, and of each round after it. */
   public static List<Counters> search(
       FusingWorkers workers,
       RoundContext context,
@@ -49,7 +49,7 @@ public final class Rounds {
 
   /**
    * Samples what {@link coref.inference.stages.decisions.ExtractConstrainedStage} has sent, and
-   * lets the entities that come of it look around once.
+   * runs one round for the resulting entities.
    */
   public static List<Counters> regroup(FusingWorkers workers, RoundContext context) {
     Rounds search = new Rounds(workers, context);
@@ -117,7 +117,10 @@ public final class Rounds {
     return true;
   }
 
-  /** Applies the last outcomes. The probes that they would lead to are kept for the next epoch. */
+  /**
+   * Applies the last round's updates. The probes that they would lead to are kept for the next
+   * epoch.
+   */
   private void end() {
     if (current().get(CounterNames.PAGES_MOVED) > 0) {
       run(new BlockingStage(context, false));

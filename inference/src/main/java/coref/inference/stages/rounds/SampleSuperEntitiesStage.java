@@ -87,7 +87,7 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage {
     for (int i = 0; i < visits.size(); i++) {
       int parts = entities.get(i).units().size();
       boolean followed = hosted && i > 0 && sampler.tryEdgeMoves(first, 0, visits.get(i).keys()[0]);
-      // A lone mention that has joined its host has just been scored there.
+      // A lone mention that has joined its center has just been scored there.
       boolean settled = visits.get(i).stays() || (followed && parts == 1);
       for (int part = first; part < first + parts && !settled; part++) {
         sampler.enqueue(part);

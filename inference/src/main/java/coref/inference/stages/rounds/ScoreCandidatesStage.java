@@ -26,30 +26,33 @@ import java.util.Comparator;
 import java.util.List;
 
 /**
- * Scores each offer against its candidate, exactly, before anything moves. An edge is worth
- * following if the two would merge, or if the holders of a shared key would rather change sides.
+ * Scores each candidate pair exactly, before any entity is moved. A pair becomes an edge if the two
+ * would gain by merging, or by moving the units that hold a shared key from one to the other.
  */
 record ScoreCandidatesStage(RoundContext context) implements Stage {
-  /** The cap on a super-entity: a host takes no more than this many bytes of visitors a round. */
+  /**
+   * The cap on a super-entity: a center takes no more than this many bytes of satellites a round.
+   */
   private static final long MAX_SATELLITE_BYTES = 8 << 20;
 
-  /** How many sub-entities of each side are tried for one offer. */
+  /** How many sub-entities of each side are tried for one pair. */
   private static final int SUB_ENTITIES = 3;
 
-  /** A sub-entity of more parts than this hardly ever changes sides by itself. */
+  /** A sub-entity of more units than this hardly ever changes sides by itself. */
   private static final int MAX_MOVING_PARTS = 4;
 
   /**
-   * Trying parts means unpacking them all. They seldom leave an entity whose score for each mention
-   * is above this, times the votes of the keys that it shares with the other side.
+   * Trying to move units means unpacking all of them, so it is skipped for a cohesive entity: one
+   * whose score for each mention exceeds this, times the weight of the keys that the pair shares.
    */
   private static final long COHESION_PER_VOTE = 20L * FixedPoint.NAT;
 
-  /** A merge that loses less than this may pay once a newcomer has joined another entity. */
+  /** A merge that loses less than this may pay once a new mention has joined another entity. */
   private static final long NEAR_MISS_LOSS = 15L * FixedPoint.NAT;
 
   /**
-   * If a merge loses more than this, parts hardly ever change sides; sooner if one key is shared.
+   * If a merge loses more than this, moving units hardly ever gains. The limit is lower if only one
+   * key is shared.
    */
   private static final long PRUNING_LOSS = 50L * FixedPoint.NAT;
 
@@ -58,7 +61,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
   /**
    * The best that can be gained, and the key that leads to it.
    *
-   * @param nearMiss whether they, or some of their parts, are nearly worth joining
+   * @param nearMiss whether they, or some of their units, are nearly worth joining
    */
   private record BestGain(long key, long gain, boolean nearMiss) {
     BestGain or(BestGain other) {
@@ -66,7 +69,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       return new BestGain(better.key, better.gain, nearMiss || other.nearMiss);
     }
 
-    /** The keys, with its own first. */
+    /** The keys, with the one that leads to this gain first. */
     long[] before(long[] keys) {
       for (int i = 1; i < keys.length; i++) {
         if (keys[i] == key) {
@@ -110,7 +113,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     CounterNames.add(work, counters);
   }
 
-  /** Tells each visitor of its edge, and the host of its best. Returns how many there are. */
+  /** Tells each satellite of its edge, and the center of its best. Returns how many there are. */
   private int score(
       EdgeEnd ours,
       List<SelectCandidatesStage.ScoreRequest> copies,
@@ -136,7 +139,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       }
     }
     edges.forEach(edge -> edge.send(edge.satellite(), exchange));
-    // While mentions attach, no entity travels, so a host need not be told to stay.
+    // While mentions attach, no entity moves, so a center need not be told to stay.
     if (!edges.isEmpty() && !context.attaching()) {
       Collections.max(edges, CandidateEdge.WEAKEST_FIRST).send(host, exchange);
     }
@@ -168,7 +171,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     private final StoredEntity entity;
     private final Summary summary;
 
-    /** The sums of some sets of parts, by their bits. */
+    /** The summaries of some sets of units, by their bit masks. */
     private final Long2ObjectMap<Summary> subEntities = new Long2ObjectOpenHashMap<>(0);
 
     EdgeEnd(StoredEntity entity, Model model) {
@@ -201,7 +204,8 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     }
 
     /**
-     * The lesser half at most; and in a large entity one sealed part, since sums of them are dear.
+     * At most half of the entity may move. In a large entity only one collapsed unit may, since
+     * adding their summaries is expensive.
      */
     private boolean isWorthTrying(long parts) {
       int count = Long.bitCount(parts);
@@ -211,7 +215,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
           && (count == 1 || summary.size() <= 256);
     }
 
-    /** The parts that hold the key, one bit each. Sealing keeps parts few enough. */
+    /** A bit mask of the units that hold the key. Collapsing keeps an entity's units few enough. */
     private long unitsWithKey(long key) {
       long holders = 0;
       for (int part = 0; part < entity.units().size(); part++) {

@@ -26,17 +26,17 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
 
   /**
    * More than the vote of any one key. A mention with no such candidate will probably start an
-   * entity, which probes in the next round. Offering it now too would score the same pairs twice.
+   * entity, which probes in the next round. Scoring it now too would score the same pairs twice.
    */
   private static final double MIN_ATTACH_WEIGHT = 0.75;
 
   /**
-   * A copy of an entity.
+   * A copy of an entity, to be scored against a candidate at the candidate's shard.
    *
    * @param keys some that it shares with the candidate, the rarest first
    * @param votes see {@link Candidate}
-   * @param close whether they share so much that, if they do not merge, a part may be misplaced
-   * @param row all of it if they are close, and otherwise only its sum
+   * @param close whether they share so much that, if they do not merge, a unit may be misplaced
+   * @param row the whole entity if they are close, and otherwise only its summary
    */
   record ScoreRequest(long entity, long[] keys, float votes, boolean close, byte[] row) {
     private static final float STEPS_PER_VOTE = 16;

@@ -5,13 +5,14 @@ import coref.inference.dataflow.Counters;
 import java.util.List;
 
 /**
- * When another round is worth its five exchanges. A round makes about a tenth of the gain of the
- * one before. What the last round leaves undone is taken up by the next epoch.
+ * Decides whether another round is worth its five shuffles. A round makes about a tenth of the gain
+ * of the one before. What the last round leaves undone is carried to the next epoch.
  *
  * @param minRounds after the first sampling
  * @param gainShare another round follows one that made more than this share of the epoch's gain
- * @param maxWaiting or that left large entities with more than so many mentions waiting. Two halves
- *     of a very large entity gain no more by merging than two mentions do, and matter far more
+ * @param maxWaiting another round also follows if large entities with more than this many mentions
+ *     have an edge left. Two halves of a very large entity gain no more by merging than two
+ *     mentions do, but matter far more
  */
 public record StoppingRule(int minRounds, double gainShare, long maxWaiting) {
   /** For a first load, a batch job or a review, which no other epoch may follow. */
@@ -20,12 +21,12 @@ public record StoppingRule(int minRounds, double gainShare, long maxWaiting) {
   /** For the few entities that decisions have changed. */
   static final StoppingRule ONE_ROUND = new StoppingRule(1, Double.POSITIVE_INFINITY, 0);
 
-  /** For so many mentions that have been attached first, or that are a pass by name. */
+  /** The rule for an epoch whose mentions were attached first, or for a pass by name. */
   public static StoppingRule afterAttaching(long mentions) {
     return new StoppingRule(1, 0.1, mentions / 100);
   }
 
-  /** Given the tally of the first sampling, and of each round since. */
+  /** Given the counters of the first sampling, and of each round since. */
   boolean shouldContinue(List<Counters> rounds) {
     Counters last = rounds.get(rounds.size() - 1);
     long gained = rounds.stream().mapToLong(round -> Math.abs(round.get(CounterNames.GAIN))).sum();
