@@ -34,6 +34,7 @@ and some throwaway prototypes from before this repository.
 **The search**
 
 - [Attach first: a day in 14 stages](attach-first.md)
+- [Rejecting candidates without reading them](fewer-offers.md)
 - [Searching while nothing arrives, and where Metropolis-Hastings beats greedy search](idle-search.md)
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)

@@ -1,7 +1,7 @@
 # What a Spark stage costs, and light mail through the driver
 
 **The problem.** [On stock Spark](stock-spark.md) a stage with almost nothing to do took 0.36 s on eight one-core VMs, against 0.06 s on our own scheduler, and 0.6 to 1 s on 128.
-Fewer stages are one remedy. This entry is about the cost of each. **The gain is small: a sixth of a tiny epoch's CPU, and we expect little of it in a day.**
+Fewer stages are one remedy. This entry is about the cost of each. **The gains are small: a sixth of a tiny epoch's CPU, later a fifth more, and we expect little of either in a day on a few nodes.**
 
 ## Where it goes
 
@@ -47,11 +47,40 @@ The CPU of all roles for an epoch, the mean of the last ten. The first two rows 
 
 It also gives each core a relay, where two shards a node would have left half of them without. That has not run on a large cluster.
 
+## Fewer messages for each task
+
+With a thousand nodes the driver is the limit, since it handles several messages for each of 4,000 tasks in each stage. Half of them came from Spark's cache, which asks and tells the driver about every block of writes.
+
+- **An executor keeps the epoch's writes itself** (`969bdf32`), under the attempt, the stage and the shard. They are in the shuffle too, and every run of a task gives the same bytes. So an entry may be lost or written twice at any
+  time, and a task that moves to another executor reads the shuffle. We had put this off because we would have to manage the memory. The entries are soft references, and once an epoch's writes pass an eighth of the heaps, later stages use Spark's cache as before.
+- **Each relay keeps to one executor** (the same commit). Before, relays ran anywhere, so in time each executor fetched from every other, and paid a connection and a key exchange for each.
+- **The disks are measured in the first stage** (`1c3ee935`), and not in one of their own. That makes a day 15 stages.
+
+We timed the three together:
+
+    coref bench --nodes 4 --cores 1 --shards 128 --mentions 40000 --day-mentions 400 --days 10 --queries 0 --no-verify --seed 1575 --set spark.shuffle.readHostLocalDisk=false
+
+| ten epochs of 400 mentions on 128 shards | stages each | wall, s | CPU of all roles, s |
+| --- | --- | --- | --- |
+| before (`053d4a71`) | 15.1 | 176 | 443 |
+| **`1c3ee935`** | 14.1 | **129** | **352** |
+
+One run each, side by side on the same shared VM, at a load of about 100. A run on 1,200 shards of one machine went from 43 s for a tiny day to 28; that figure is from notes, and its logs were lost.
+`3e913281` and `bd4f7aa7` size the driver's young generation and event queues for a large cluster, compress the placement, and have workers ask the master for one field. We have no figures for those.
+
+## Fewer shards for slower nodes, again
+
+Our own scheduler gave [a slower node fewer shards](slow-nodes.md), and on Spark only a node that is three times slower is passed over. `db31485b` brought the finer rule back. With a busy loop on one node's core:
+
+    coref bench --nodes 4 --first-cpu 20 --mentions 300000 --day-mentions 100000 --days 6 --queries 40 --warm-up 3 --seed 1572 --no-verify
+
+Six days took 110 s with it and 90 s without. That is one run each, on different cores of the shared VM at a load of 40 to 80, so it does not show that the rule does harm. It showed no gain either, and we removed it (`570eccab`).
+Real machines of unequal speed would be the fair test, and we have not run it.
+
 ## Not built
 
 - **One task for all of a node's shards** would have a quarter of the tasks and a sixteenth of the blocks. But Spark recomputes a whole task in one place, and a node's shards have different second holders.
   Either one node fetches three shards, or nodes share all their shards in pairs and a loss doubles the epoch, or the epoch starts again in other groups. Each recovers worse than today.
 - **Two shards a node** get half of that with no code (the last row). But a lost node then adds half to its partners' work, not a quarter, and a load needs twice the epochs, since an epoch's size is bounded for each shard.
   We have not timed either cost, so the ladder stays at four.
-- **Writes kept by the executor,** with the shuffle only as their fallback, would save two RPCs a task and by the profile 1% of a day. We would have to manage their memory, which Spark now spills.
 - **Two task slots on a core** would overlap the waiting, and halve each task's memory. An earlier run gained less than its noise. It is what we would time next.

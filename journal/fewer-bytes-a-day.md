@@ -74,6 +74,29 @@ from front to back. The writer falls back on the hash if the keys are too uneven
 
 **In CPU on one machine all this is a wash.** The gain is in bytes, which cost little on loopback. We have not measured it apart from others' changes on real nodes, or with a page cache too small for the tables.
 
+## A second look at merges and look-ups
+
+The same two commands with `--seed 1571`, on the same busy VM; one run each.
+
+| bytes of one copy | written: the load | days 1-20 | days 6-20 | at rest after day 20 | a shard's segments |
+| --- | --- | --- | --- | --- | --- |
+| **as it is** (`4601aba1`) | 1,023 | 863 | 933 | **419** | **132** |
+| tiers of 37 for entities and keys too, and all shards draw the same merges (`f8d66feb`) | 861 | 775 | 798 | 501 | 231 |
+| and the draws spread evenly over successive epochs (`bd4e187f`) | 850 | 817 | 854 | 452 | 172 |
+
+**Wider tiers lost.** They write a tenth less, but part of that is only put off: the disk holds up to a fifth more, and the manifest up to three quarters more entries. The disk is the tighter limit, so we removed both (`38ec2399`).
+The shared draw was meant to keep one node from merging while the others wait for it. Two shards in one process cannot show that, so it is untested.
+
+For CPU we ran the load and ten days, each pair side by side. The figures are the whole process's seconds.
+
+| | without | with | |
+| --- | --- | --- | --- |
+| a stage keeps its position and one buffer in each layer (`20038f61`) | 493 | 480 | kept |
+| a key is hashed once for all filters, sorted messages are touched in batches, and ASCII is folded by a table (`dd9c7d65`, `8a384226`, `bd4d73f3`) | 464 | 452 | kept; the segments are the same, byte for byte |
+| a stage makes a row's patch while it has the old row, which saves reading that again (`37c811cc`) | 440 | 442 | removed |
+
+Each gain is under 3%, which one run on this machine cannot tell from noise.
+
 ## A denser disk
 
 Four local nodes, each on a disk of its own that stands for 8 GiB at a quarter of the mentions. The figures for a real node are **extrapolated** from that.
