@@ -1,10 +1,14 @@
 """A running service for the tests in this folder, which know it only as its users do."""
 
+import shutil
 from collections.abc import Iterator
 
 import pytest
 from coref import Client
-from running import Service, coref, started
+from playwright.sync_api import Browser, expect, sync_playwright
+from running import TIMEOUT_MILLIS, Service, coref, started
+
+expect.set_options(timeout=TIMEOUT_MILLIS)
 
 
 def pytest_addoption(parser: pytest.Parser) -> None:
@@ -24,3 +28,9 @@ def service(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFac
 @pytest.fixture(scope="session")
 def client(service: Service) -> Client:
     return Client(service.url, service.token, retry_for=300)
+
+
+@pytest.fixture(scope="module")
+def browser() -> Iterator[Browser]:
+    with sync_playwright() as playwright:
+        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))

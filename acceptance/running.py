@@ -16,6 +16,9 @@ from urllib.parse import urlsplit
 ROOT = Path(__file__).parent.parent
 LAUNCHER = ROOT / "coref"
 
+# How long a browser waits for what a test expects.
+TIMEOUT_MILLIS = int(os.environ.get("COREF_PATIENCE_SECONDS", 120)) * 1000
+
 # Short runs on what may be two cores are faster without the optimising compiler. The small heap is for
 # the fuzzer: a request that takes unbounded memory ends the service.
 ENVIRONMENT = os.environ | {"COREF_JAVA_OPTS": "-XX:TieredStopAtLevel=1 -Xmx512m -XX:+ExitOnOutOfMemoryError"}
@@ -78,3 +81,26 @@ def unreachable_url() -> Iterator[str]:
     with socket.socket() as held:
         held.bind(("127.0.0.1", 0))
         yield f"http://127.0.0.1:{held.getsockname()[1]}"
+
+
+def free_port() -> int:
+    with socket.create_server(("127.0.0.1", 0)) as probe:
+        return probe.getsockname()[1]
+
+
+@contextmanager
+def daemon(port: int, *command: object) -> Iterator[None]:
+    """Runs another project's server, which is to listen on this port."""
+
+    def listens() -> bool:
+        assert process.poll() is None, f"{command[0]} has ended"
+        with socket.socket() as probe:
+            return probe.connect_ex(("127.0.0.1", port)) == 0
+
+    # In a group of its own, since Apache signals its whole group when it stops.
+    with subprocess.Popen([str(part) for part in command], start_new_session=True) as process:
+        try:
+            eventually(listens)
+            yield
+        finally:
+            process.terminate()

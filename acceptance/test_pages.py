@@ -1,19 +1,14 @@
 """The pages in a real browser. Any error in a script, breach of the content policy or outside request fails a test."""
 
 import csv
-import os
 import re
-import shutil
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from coref import Client, Mention
-from playwright.sync_api import Browser, Page, Response, expect, sync_playwright
-from running import Service, eventually, started
-
-PATIENCE_MILLIS = int(os.environ.get("COREF_PATIENCE_SECONDS", 120)) * 1000
-expect.set_options(timeout=PATIENCE_MILLIS)
+from playwright.sync_api import Browser, Page, Response, expect
+from running import TIMEOUT_MILLIS, Service, eventually, started
 
 LEEDS = {"birth_date": "1971-04-09", "city": "Leeds", "identifier": "ZX4471902"}
 YORK = {"birth_date": "1944-12-21", "city": "York", "identifier": "LM9930017"}
@@ -38,17 +33,11 @@ def namesakes(client: Client) -> None:
     client.ingest([*filings("leeds", 30, LEEDS), *filings("york", 2, YORK), HOSTILE, twin], wait=True)
 
 
-@pytest.fixture(scope="module")
-def browser() -> Iterator[Browser]:
-    with sync_playwright() as playwright:
-        yield playwright.chromium.launch(executable_path=shutil.which("chromium"))
-
-
 @pytest.fixture
 def page(browser: Browser) -> Iterator[Page]:
     troubles: list[str] = []
     with browser.new_context() as context:
-        context.set_default_timeout(PATIENCE_MILLIS)
+        context.set_default_timeout(TIMEOUT_MILLIS)
         page = context.new_page()
         page.on("pageerror", lambda error: troubles.append(str(error)))
         page.on("console", lambda m: troubles.append(m.text) if "Content Security Policy" in m.text else None)
@@ -116,7 +105,7 @@ def test_a_shared_link_opens_after_signing_in_and_a_wrong_token_is_explained(pag
     expect(page.locator("tbody tr")).to_have_text([re.compile("1944-12-21")])
 
     page.goto(f"{service.url}/#/compare?a=york0&b=leeds0")
-    expect(page.get_by_text("Your token may only read")).to_be_visible()
+    expect(page.get_by_text("You lack the right to decide")).to_be_visible()
     page.get_by_role("button", name="Sign out").click()
     expect(page.get_by_role("heading", name="Sign in")).to_be_visible()
     assert page.evaluate("localStorage.length + sessionStorage.length") == 0

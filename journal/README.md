@@ -52,6 +52,7 @@ and some throwaway prototypes from before this repository.
 - [Reading a huge entity in bounded memory](reading-huge-entities.md)
 - [Wrong answers that a new user met](wrong-answers.md)
 - [Pages without a build tool](pages-without-a-build.md)
+- [Named users, and an audit trail beside erasure](named-users.md)
 - [Reading CSV and Parquet](tables-in.md)
 - [A feed of changes that rides on the directory](the-feed-of-changes.md)
 

@@ -2,11 +2,26 @@
 
 from .client import Client
 from .errors import BadInput, CorefError, Expired, NotFound, Refused, Unavailable
-from .records import Alternative, Change, Decision, Entity, Explanation, Mention, Resolved, Snapshot
+from .records import (
+    Alternative,
+    AuditEntry,
+    Caller,
+    Change,
+    Decision,
+    Entity,
+    Explanation,
+    Mention,
+    Resolved,
+    Snapshot,
+    Token,
+    User,
+)
 
 __all__ = [
     "Alternative",
+    "AuditEntry",
     "BadInput",
+    "Caller",
     "Change",
     "Client",
     "CorefError",
@@ -19,5 +34,7 @@ __all__ = [
     "Refused",
     "Resolved",
     "Snapshot",
+    "Token",
     "Unavailable",
+    "User",
 ]

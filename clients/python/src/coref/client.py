@@ -6,7 +6,23 @@ from typing import Any, Literal
 from urllib.parse import quote
 
 from .feed import Feed
-from .records import Change, Decision, Entity, Explanation, Json, Mention, Resolved, Snapshot, Type, parse
+from .records import (
+    AuditEntry,
+    Caller,
+    Change,
+    Decision,
+    Entity,
+    Explanation,
+    Json,
+    Mention,
+    Resolved,
+    Right,
+    Snapshot,
+    Token,
+    Type,
+    User,
+    parse,
+)
 from .transport import Transport
 
 _PAGE = 1000
@@ -92,15 +108,27 @@ class Client:
         return parse(Explanation, self._get(f"/v1/mentions/{_segment(mention)}/explanation"))
 
     def decide(
-        self, kind: Literal["same", "different"], a: str, b: str, *, author: str | None = None, note: str | None = None
+        self,
+        kind: Literal["same", "different"],
+        a: str,
+        b: str,
+        *,
+        author: str | None = None,
+        note: str | None = None,
+        reference: str | None = None,
     ) -> Decision:
-        """Rules on two mentions. It is durable at once, and shows within two epochs."""
+        """Rules on two mentions. It is durable at once, and shows within two epochs.
+
+        `author` is for shared tokens. `reference` is a case number, which the audit trail keeps.
+        """
         ruling = {"kind": kind, "mentions": [a, b], "author": author, "note": note}
         body = json.dumps({key: value for key, value in ruling.items() if value is not None}).encode()
-        return parse(Decision, self._transport.send("POST", "/v1/decisions", body=body).json())
+        return parse(Decision, self._transport.send("POST", "/v1/decisions", {"reference": reference}, body).json())
 
-    def revoke(self, decision: str, *, author: str | None = None) -> None:
-        self._transport.send("DELETE", f"/v1/decisions/{_segment(decision)}", {"author": author})
+    def revoke(self, decision: str, *, author: str | None = None, reference: str | None = None) -> None:
+        self._transport.send(
+            "DELETE", f"/v1/decisions/{_segment(decision)}", {"author": author, "reference": reference}
+        )
 
     def decisions(
         self, *, mention: str | None = None, status: Literal["held", "contradicted", "revoked"] | None = None
@@ -113,6 +141,47 @@ class Client:
         """The entities that were created, merged and split between two epochs."""
         items = self._items("/v1/changes", "changes", **{"from": after, "to": up_to})
         return (parse(Change, item) for item in items)
+
+    def me(self) -> Caller:
+        return parse(Caller, self._get("/v1/me"))
+
+    def users(self) -> list[User]:
+        return [parse(User, user) for user in self._get("/v1/users")["users"]]
+
+    def set_rights(self, user: str, rights: Iterable[Right]) -> None:
+        """Adds the user, or replaces their rights."""
+        self._send_json("PUT", f"/v1/users/{_segment(user)}", rights=list(rights))
+
+    def remove_user(self, user: str) -> None:
+        """Takes all their rights, and revokes their tokens."""
+        self._transport.send("DELETE", f"/v1/users/{_segment(user)}")
+
+    def create_token(self, user: str, *, read_only: bool = False) -> Token:
+        return parse(
+            Token, self._send_json("POST", "/v1/tokens", user=user, read_only=read_only) | {"read_only": read_only}
+        )
+
+    def revoke_token(self, id: str) -> None:
+        """When it returns, no node accepts the token."""
+        self._transport.send("DELETE", f"/v1/tokens/{_segment(id)}")
+
+    def log_searches(self, on: bool) -> None:
+        self._send_json("PUT", "/v1/audit/settings", log_searches=on)
+
+    def audit(
+        self,
+        *,
+        user: str | None = None,
+        action: str | None = None,
+        about: str | None = None,
+        reference: str | None = None,
+    ) -> Iterator[AuditEntry]:
+        """The oldest first. `about` is the id of a mention, entity, decision or token, or a user's name."""
+        items = self._items("/v1/audit", "entries", user=user, action=action, about=about, reference=reference)
+        return (parse(AuditEntry, item) for item in items)
+
+    def _send_json(self, method: str, path: str, /, **body: object) -> Json:
+        return self._transport.send(method, path, body=json.dumps(body).encode()).json()
 
     def _get(self, path: str, /, **query: object) -> Json:
         return self._transport.send("GET", path, query).json()

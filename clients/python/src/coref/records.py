@@ -6,6 +6,7 @@ from datetime import datetime
 from typing import Any, Literal, TypeVar
 
 Type = Literal["person", "company"]
+Right = Literal["read", "decide", "ingest", "erase", "admin", "proxy"]
 Json = dict[str, Any]
 R = TypeVar("R")
 
@@ -99,6 +100,45 @@ class Change:
     into: Mapping[str, int]
 
 
+@dataclass(frozen=True)
+class Caller:
+    """`user` is None for a shared token. `token` is the token's id, by which it is revoked."""
+
+    user: str | None
+    rights: list[Right]
+    token: str
+
+
+@dataclass(frozen=True)
+class Token:
+    """`token` is the secret. Only `Client.create_token` gives it."""
+
+    id: str
+    token: str | None = field(default=None, repr=False)
+    read_only: bool = False
+    revoked: bool = False
+
+
+@dataclass(frozen=True)
+class User:
+    name: str
+    rights: list[Right]
+    tokens: list[Token]
+
+
+@dataclass(frozen=True)
+class AuditEntry:
+    id: str
+    time: datetime
+    user: str | None
+    token: str
+    action: str
+    details: Json
+    proxy: str | None = None
+    reference: str | None = None
+    imported: Json | None = None
+
+
 def parse(record: type[R], answer: Json) -> R:
     """Passes over the fields that a newer service may add."""
     names = {known.name for known in fields(record)}  # type: ignore[arg-type]
@@ -113,6 +153,8 @@ def _value(name: str, value: Any) -> Any:
             return parse(Mention, value)
         case "alternatives", list():
             return [parse(Alternative, other) for other in value]
+        case "tokens", list():
+            return [parse(Token, token) for token in value]
         case "terms", list():
             return {term["name"]: term["score"] for term in value}
         case "into", list():

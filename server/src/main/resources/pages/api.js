@@ -13,24 +13,42 @@ export class Problem extends Error {
   }
 }
 
-/** Who is signed in, as {name, token}, or null. */
+let current = null;
+
+/** Who is signed in, as {name, rights, token}, or null. Behind a proxy there is no token. */
 export function user() {
-  return JSON.parse(sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY));
+  return current;
 }
 
+/** Asks the gateway who is signed in: by the token that this browser has kept, or else by a proxy. */
+export async function identify() {
+  const { name, token } = JSON.parse(sessionStorage.getItem(KEY) ?? localStorage.getItem(KEY)) ?? {};
+  try {
+    const me = await call("GET", "me", { token });
+    current = { name: me.user ?? name, rights: me.rights, token };
+  } catch (problem) {
+    // Someone without any right is signed in all the same, and must be able to sign out.
+    if (problem.status === 403) current = { name: "", rights: [], token };
+    if (token || problem.status !== 401) throw problem;
+  }
+}
+
+/** A personal token names its user, so the name that was typed counts only with a shared one. */
 export async function signIn(name, token, lasting) {
-  await call("GET", "backlog", { token });
+  const me = await call("GET", "me", { token });
+  if (!me.user && !name) throw new Problem(400, "This token is a shared one, so please give your name.");
   (lasting ? localStorage : sessionStorage).setItem(KEY, JSON.stringify({ name, token }));
 }
 
 export function signOut() {
+  current = null;
   localStorage.removeItem(KEY);
   sessionStorage.clear();
 }
 
 /** The gateway decides. This only spares a reader the buttons that would be refused. */
 export function mayDecide() {
-  return !user().token.startsWith("read-");
+  return user().rights.includes("decide");
 }
 
 /** A template tag for paths, which encodes what is put in. */
@@ -77,13 +95,19 @@ async function send(method, resource, { query = {}, body, token = user()?.token 
   try {
     response = await fetch(`v1/${resource}${given.length ? "?" : ""}${new URLSearchParams(given)}`, {
       method,
-      headers: { Authorization: `Bearer ${token}`, "Content-Type": "application/json" },
+      headers: {
+        ...(token && { Authorization: `Bearer ${token}` }),
+        "Content-Type": "application/json",
+        // Behind a proxy, this shows that no other site has forged the request.
+        "X-Requested-With": "XMLHttpRequest",
+      },
       body: body && JSON.stringify(body),
       signal: AbortSignal.timeout(PATIENCE_MILLIS),
     });
     answer = await response.json();
   } catch {
-    throw new Problem(response?.ok === false ? response.status : 0, "The service did not answer.");
+    const status = response?.ok === false ? response.status : 0;
+    throw new Problem(status, status === 401 ? "Your session has ended; reload the page." : "The service did not answer.");
   }
   if (!response.ok) throw new Problem(response.status, answer.detail, answer.epoch);
   return answer;

@@ -96,16 +96,15 @@ function agreement(values) {
 }
 
 function decisionForm(sides) {
-  if (!mayDecide())
-    return h("p", { class: "muted" }, "Your token may only read. To decide, sign in with a write token.");
+  if (!mayDecide()) return h("p", { class: "muted" }, "You lack the right to decide. Your operator can grant it.");
   const outcome = h("div");
   const mentions = sides.map(({ mention }) => mention.id);
   const entities = sides.map(({ entity }) => entity);
-  function submitted({ kind, note }) {
+  function submitted({ kind, note, reference }) {
     if (kind === "same" && entities[0] !== entities[1]) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
     const body = { kind, mentions, author: user().name, note: note.trim() || undefined };
     takeEffect(
-      () => call("POST", "decisions", { body }),
+      () => call("POST", "decisions", { body, query: { reference: reference || null } }),
       ({ status }) => status !== "revoked",
       outcome,
     );
@@ -116,6 +115,11 @@ function decisionForm(sides) {
     // Enter in the note presses a form's first button, and must not decide anything.
     h("button", { disabled: true, hidden: true }),
     field("Note (optional)", { name: "note", maxlength: 250, autocomplete: "off" }),
+    field("Case number (optional)", {
+      name: "reference",
+      pattern: "[A-Za-z0-9._\\/:#\\-]{1,64}",
+      title: "The audit trail keeps it for good. Letters, digits and ._/:#- without spaces",
+    }),
     h("button", { class: "primary", name: "kind", value: "same" }, "Same"),
     h("button", { class: "primary against", name: "kind", value: "different" }, "Different"),
     h(

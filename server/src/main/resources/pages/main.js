@@ -1,7 +1,7 @@
 // Shows the view that the address names. A view is an async function from the address's parameters to
 // {title, epoch, content}. It may add `reloadMillis`, to be kept up to date.
 
-import { Problem, signOut, user } from "./api.js";
+import { Problem, identify, signOut, user } from "./api.js";
 import { changes } from "./changes.js";
 import { compare } from "./compare.js";
 import { decisions } from "./decisions.js";
@@ -19,6 +19,7 @@ const VIEWS = new Map(Object.entries({ search, entity, mention, compare, decisio
 const RETRY_MILLIS = 5000;
 const TROUBLES = {
   400: "This address asks for something that cannot be",
+  403: "You lack the right to see this",
   404: "Not found",
   410: "This list has expired",
 };
@@ -59,15 +60,25 @@ async function show(isReload) {
 }
 
 async function load(name, parameters) {
-  if (!user()) return signInView();
   try {
+    if (!user()) await identify();
+    if (!user()) return signInView();
     if (!VIEWS.has(name)) throw new Problem(404, "There is no such page.");
     return await VIEWS.get(name)(parameters);
   } catch (problem) {
     if (problem.status !== 401) return trouble(problem, name, parameters);
+    if (user() && !user().token) return sessionEnded(problem);
     signOut();
-    return signInView("Your token is no longer valid. Ask the operator for the new one.");
+    return signInView(problem.message);
   }
+}
+
+/** Loading the page again lets the proxy send the browser to its sign-in. */
+function sessionEnded(problem) {
+  const again = h("button", { class: "primary", onclick: () => location.reload() }, "Sign in again");
+  const title = "You are signed out";
+  const content = h("section", { class: "card empty", role: "alert" }, h("h1", {}, title), h("p", {}, problem.message), again);
+  return { title, content };
 }
 
 function trouble(problem, name, parameters) {
@@ -117,7 +128,10 @@ addEventListener("refresh", () => show(false));
 addEventListener("keydown", onKey);
 document.getElementById("skip").addEventListener("click", () => main.focus());
 document.getElementById("sign-out").addEventListener("click", () => {
+  const behindProxy = !user().token;
   signOut();
-  refresh();
+  // The proxy holds the session, and ends it at this address.
+  if (behindProxy) location.assign("sign-out");
+  else refresh();
 });
 show(false);

@@ -20,7 +20,7 @@ export function signInView(reason) {
     submitted,
     h("h1", {}, "Sign in"),
     h("p", { class: "muted" }, "Find which filings name the same person or company."),
-    field("Your name", { name: "name", required: true, autofocus: true, autocomplete: "username" }),
+    field("Your name", { name: "name", autofocus: true, autocomplete: "username" }),
     field("Token", {
       name: "token",
       type: "password",
@@ -36,7 +36,7 @@ export function signInView(reason) {
     ),
     message,
     h("button", { class: "primary" }, "Sign in"),
-    h("p", { class: "muted small" }, "Your operator has the token. Your name goes on the decisions that you make."),
+    h("p", { class: "muted small" }, "Your operator gives you a token. A personal one says who you are, so you can leave the name empty."),
   );
   return { title: "Sign in", content };
 }

@@ -2,6 +2,7 @@ package coref.cli;
 
 import coref.batch.ResolveCommand;
 import coref.batch.options.ExitCodes;
+import coref.cli.client.AuditCommand;
 import coref.cli.client.ExportCommand;
 import coref.cli.client.IngestCommand;
 import coref.cli.client.QuarantineCommand;
@@ -10,6 +11,7 @@ import coref.cli.client.SalvageCommand;
 import coref.cli.client.SearchCommand;
 import coref.cli.client.StatusCommand;
 import coref.cli.client.TokenCommand;
+import coref.cli.client.UserCommand;
 import coref.cli.client.VerifyCommand;
 import coref.cli.demo.DemoCommand;
 import coref.cli.service.ClusterCommand;
@@ -54,7 +56,9 @@ public final class Main {
           ExportCommand.class,
           RestoreCommand.class,
           SalvageCommand.class,
+          UserCommand.class,
           TokenCommand.class,
+          AuditCommand.class,
           BenchCommand.class,
           CommandLine.HelpCommand.class);
 

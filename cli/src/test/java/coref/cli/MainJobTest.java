@@ -2,8 +2,10 @@ package coref.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Lists;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
@@ -143,6 +145,31 @@ class MainJobTest {
   }
 
   @Test
+  @Order(2)
+  void aNewTokenWorksAtEveryNodeAndOnceRevokedAtNoneNotEvenOneThatWasPaused() throws Exception {
+    List<NodeEntry> nodes = cluster.nodes();
+    CorefClient admin = cluster.client(nodes.get(0));
+    admin.put("/v1/users/ana", Map.of("rights", List.of("read")));
+    JsonNode token = admin.post("/v1/tokens", "{\"user\":\"ana\"}");
+    List<CorefClient> asAna =
+        nodes.stream().map(node -> cluster.client(node, token.path("token").asText())).toList();
+    for (CorefClient ana : asAna) {
+      assertThat(ana.get("/v1/me").path("user").asText()).isEqualTo("ana");
+    }
+
+    NodeEntry paused = nodes.get(nodes.size() - 1);
+    cluster.signalServer("STOP", paused);
+    try {
+      admin.delete("/v1/tokens/" + token.path("id").asText());
+    } finally {
+      cluster.signalServer("CONT", paused);
+    }
+    for (CorefClient ana : Lists.reverse(asAna)) {
+      assertThatThrownBy(() -> ana.get("/v1/me")).hasMessageContaining("of ana was revoked");
+    }
+  }
+
+  @Test
   @Order(3)
   void aDayIsCaughtUpAlthoughTheDistributorsNodeDiesInTheMiddleOfIt() throws Exception {
     CorefClient client = cluster.client(cluster.nodes().get(0));
@@ -191,6 +218,8 @@ class MainJobTest {
   @Order(5)
   void downLeavesNoProcessAndUpBringsEverythingBack() throws Exception {
     Map<String, String> before = exportAndVerify("before");
+    String trail = Files.readString(dir.resolve("export-before/audit.ndjson"));
+    assertThat(trail).containsSubsequence("decide", "set_rights", "create_token", "revoke_token");
     List<ProcessHandle> processes = cluster.processes();
     cluster.down();
     // One that has ended, and that nobody has reaped yet, has no command.
@@ -198,6 +227,7 @@ class MainJobTest {
 
     cluster.up();
     assertThat(exportAndVerify("after")).isEqualTo(before);
+    assertThat(dir.resolve("export-after/audit.ndjson")).hasContent(trail);
     assertAnswersAgree(before, 4, cluster.nodes());
   }
 

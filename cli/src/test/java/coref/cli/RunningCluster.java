@@ -48,7 +48,11 @@ final class RunningCluster {
   }
 
   CorefClient client(NodeEntry node) {
-    return new CorefClient(List.of(URI.create(node.url())), token(), Duration.ofMinutes(3));
+    return client(node, token());
+  }
+
+  CorefClient client(NodeEntry node, String token) {
+    return new CorefClient(List.of(URI.create(node.url())), token, Duration.ofMinutes(3));
   }
 
   /** Runs a command in a process of its own, which has to succeed, and returns its output. */
@@ -80,6 +84,18 @@ final class RunningCluster {
   /** Kills the node's process group. */
   void kill(NodeEntry node) throws IOException, InterruptedException {
     Process kill = new ProcessBuilder("bash", "-c", "kill -KILL -- -" + node.pid()).start();
+    assertThat(kill.waitFor()).isZero();
+  }
+
+  /** Signals the process of the node's gateway alone. */
+  void signalServer(String signal, NodeEntry node) throws IOException, InterruptedException {
+    ProcessHandle server =
+        ProcessHandle.of(node.pid()).stream()
+            .flatMap(ProcessHandle::descendants)
+            .filter(it -> it.info().commandLine().orElse("").contains("-Dcoref.role=server "))
+            .findAny()
+            .orElseThrow();
+    Process kill = new ProcessBuilder("bash", "-c", "kill -" + signal + " " + server.pid()).start();
     assertThat(kill.waitFor()).isZero();
   }
 

@@ -152,7 +152,7 @@ class ServeTest {
 
     token = run("token", "read").out.strip();
     assertThat(coref("status").out).contains("Epoch 0: 0 mentions");
-    assertFails(coref("ingest", Files.writeString(file, good)), 1, "the role write");
+    assertFails(coref("ingest", Files.writeString(file, good)), 1, "the right \"ingest\"");
     token = "guess";
     assertFails(coref("status"), 1, "refused the token");
     kill();

@@ -369,6 +369,26 @@ final class EpochLoopTest {
   }
 
   @Test
+  void anArchiveOfTheAuditTrailIsNeverCollected() throws Exception {
+    long archive = local.storage.blobs().write(new byte[1], BlobStore.AUDIT);
+    GarbageCollector collector =
+        new GarbageCollector(local.storage, Duration.ZERO, System::nanoTime);
+    Manifest next =
+        new Manifest(
+            1,
+            0,
+            Cut.EMPTY,
+            ResolutionState.EMPTY,
+            pointer().latest().segments(),
+            EpochReport.NONE);
+    pointer().publish(next);
+    collector.onPublished(next);
+    collector.discardAttempts();
+    collector.collect();
+    assertThat(storedBlobs()).contains(archive);
+  }
+
+  @Test
   void theUploadsOfARestoreOutlastFailedAttemptsAndGoOnceTheServiceIsNotEmpty() throws Exception {
     long upload = local.storage.blobs().write(new byte[1], BlobStore.STAGED);
     GarbageCollector collector =

@@ -31,6 +31,9 @@ public interface BlobStore {
   /** The same for the small blobs that describe an upload. */
   long STAGED_NOTE = STAGED + 1;
 
+  /** The same for archives of the audit trail, which are never collected. */
+  long AUDIT = STAGED - 1;
+
   /**
    * Stores a copy of the file and returns its id, once it is as durable as an acknowledged mention.
    * The caller may move or delete the file afterwards, and never changes it.

@@ -46,6 +46,9 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--parts", paramLabel = "N", description = "How many slices there are.")
   Integer parts;
 
+  @Option(names = "--no-audit", description = "Leaves the audit trail out.")
+  boolean noAudit;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     if ((part == null) != (parts == null)) {
@@ -63,7 +66,9 @@ public final class ExportCommand implements Callable<Integer> {
   }
 
   private JsonNode export(Path folder) throws IOException, InterruptedException {
-    ExportClient exporter = new ExportClient(service.client(TIMEOUT), folder);
+    ExportClient exporter =
+        new ExportClient(
+            service.client(TIMEOUT), folder, !noAudit && !ParquetOutput.isAskedFor(out));
     String which = epoch == null ? "latest" : epoch.toString();
     return part == null ? exporter.write(which, 0, 1) : exporter.write(which, part, parts);
   }

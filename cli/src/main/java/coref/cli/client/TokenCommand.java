@@ -1,27 +1,70 @@
 package coref.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import coref.cli.options.ClientOptions;
 import coref.model.mentions.BadInputException;
+import coref.server.client.CorefClient;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.TokenRole;
+import java.io.IOException;
+import java.time.Duration;
 import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(
-    name = "token",
-    description = "Derives a lesser token from the admin token in COREF_TOKEN.")
-public final class TokenCommand implements Runnable {
+@Command(name = "token", description = "Creates and revokes tokens.")
+public final class TokenCommand {
+  private static final Duration TIMEOUT = Duration.ofSeconds(30);
+
   @Spec CommandSpec spec;
 
-  @Parameters(paramLabel = "ROLE", description = "read, for analysts; or write, for feeds.")
-  TokenRole role;
+  @Command(name = "create", description = "Prints a new token for a user. It is shown only once.")
+  void create(
+      @Mixin ClientOptions service,
+      @Parameters(paramLabel = "USER") String user,
+      @Option(names = "--read-only", description = "One that may stand in a URL, for OpenRefine.")
+          boolean readOnly)
+      throws IOException, InterruptedException {
+    JsonNode body =
+        JsonNodeFactory.instance.objectNode().put("user", user).put("read_only", readOnly);
+    JsonNode created = service.client(TIMEOUT).post("/v1/tokens", body.toString());
+    spec.commandLine().getOut().println(created.path("token").asText());
+    spec.commandLine()
+        .getErr()
+        .println("To revoke it: coref token revoke " + created.path("id").asText());
+  }
 
-  @Override
-  public void run() {
+  @Command(name = "revoke", description = "Revokes a token. When it returns, no node accepts it.")
+  void revoke(
+      @Mixin ClientOptions service,
+      @Parameters(
+              paramLabel = "ID",
+              description = "As `coref user list` shows it; or read or write, for a shared token.")
+          String id)
+      throws IOException, InterruptedException {
+    service.client(TIMEOUT).delete("/v1/tokens/" + CorefClient.encode(id));
+    spec.commandLine().getOut().println("The token " + id + " is revoked.");
+  }
+
+  @Command(name = "read", description = "Derives the shared token that may read.")
+  void read() {
+    derive(TokenRole.READ);
+  }
+
+  @Command(
+      name = "write",
+      description = "Derives the shared token that may read, decide and ingest.")
+  void write() {
+    derive(TokenRole.WRITE);
+  }
+
+  private void derive(TokenRole role) {
     String admin = ClientOptions.token();
-    if (AccessTokens.isDerived(admin)) {
+    if (AccessTokens.isLesser(admin)) {
       throw new BadInputException("COREF_TOKEN is a lesser token; set it to the admin token.");
     }
     spec.commandLine().getOut().println(new AccessTokens(admin).of(role));

@@ -9,6 +9,7 @@ import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;
@@ -84,6 +85,10 @@ public final class ClusterStorage implements Storage {
   @Override
   public EpochPointer pointer() {
     return new ZooKeeperEpochPointer(curator, latest, leaderZnode);
+  }
+
+  public AccessStore access() {
+    return new ClusterAccessStore(curator, latest, blobs());
   }
 
   @Override

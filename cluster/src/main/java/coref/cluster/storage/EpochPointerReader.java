@@ -271,7 +271,7 @@ final class EpochPointerReader implements AutoCloseable {
   }
 
   /** Opened on first use: executors never read the pointer. */
-  private HedgedSessions sessions() throws IOException {
+  HedgedSessions sessions() throws IOException {
     synchronized (connecting) {
       if (sessions == null) {
         sessions = new HedgedSessions(node);

@@ -16,6 +16,8 @@ import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.AccessStore;
+import coref.store.AccessStore.AuditRecord;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.Storage.UnreadableData;
@@ -103,6 +105,58 @@ class ClusterStorageTest extends StorageContract {
   static Manifest after(Manifest base) {
     return new Manifest(
         base.epoch() + 1, 0, base.cut(), base.resolution(), base.segments(), base.report());
+  }
+
+  @Test
+  void aChangeOfUsersIsStoredWithItsAuditRecordOrNotAtAll() throws Exception {
+    AccessStore here = fixture.storage(0).access();
+    AccessStore there = fixture.storage(1).access();
+    long end = auditTrail(here).size();
+    assertThat(StorageTestCluster.retry(there::readUsers).version()).isEqualTo(-1);
+    for (int version = -1; version < 3; version++) {
+      byte[] table = {(byte) version};
+      assertThat(here.replaceUsers(version, table, table)).isTrue();
+      assertThat(there.replaceUsers(version, new byte[9], new byte[9])).isFalse();
+      assertThat(there.readUsers().bytes()).isEqualTo(table);
+      assertThat(there.readUsers().version()).isEqualTo(version + 1);
+    }
+    assertThat(auditTrail(there).stream().skip(end))
+        .containsExactly(new byte[] {-1}, new byte[] {0}, new byte[] {1}, new byte[] {2});
+  }
+
+  @Test
+  void theAuditTrailIsWholeWhileSeveralNodesMoveItsOldRecordsToBlobs() throws Exception {
+    ClusterAccessStore store = (ClusterAccessStore) fixture.storage(0).access();
+    List<byte[]> expected = auditTrail(store);
+    for (int i = 0; i < 300; i++) {
+      byte[] bytes = new byte[16 << 10];
+      new Random(i).nextBytes(bytes);
+      store.appendAudit(bytes);
+      expected.add(bytes);
+    }
+    List<FutureTask<Boolean>> rivals = new ArrayList<>();
+    for (int node = 0; node < 3; node++) {
+      rivals.add(new FutureTask<>(((ClusterAccessStore) fixture.storage(node).access())::archive));
+      new Thread(rivals.get(node)).start();
+    }
+    assertThat(auditTrail(store)).containsExactlyElementsOf(expected);
+    for (FutureTask<Boolean> rival : rivals) {
+      rival.get();
+    }
+    StorageTestCluster.await("the last full archive", () -> !store.archive());
+
+    assertThat(curator.getChildren().forPath(ClusterAccessStore.RECORDS)).hasSizeLessThan(128);
+    assertThat(auditTrail(fixture.storage(2).access())).containsExactlyElementsOf(expected);
+  }
+
+  private static List<byte[]> auditTrail(AccessStore store) throws IOException {
+    List<byte[]> all = new ArrayList<>();
+    for (List<AuditRecord> some = store.readAudit(0);
+        !some.isEmpty();
+        some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
+      some.forEach(it -> all.add(it.bytes()));
+    }
+    return all;
   }
 
   @Test

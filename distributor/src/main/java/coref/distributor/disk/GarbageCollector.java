@@ -139,7 +139,7 @@ public final class GarbageCollector implements AutoCloseable {
     List<BlobStore.ListedBlob> listed = storage.blobs().list();
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
-    delete(listed, blob -> blob.epoch() > published && !blob.isStaged());
+    delete(listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.AUDIT);
   }
 
   private void delete(List<BlobStore.ListedBlob> listed, Predicate<BlobStore.ListedBlob> garbage)

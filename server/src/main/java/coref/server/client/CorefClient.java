@@ -24,6 +24,7 @@ import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -149,6 +150,12 @@ public final class CorefClient {
 
   JsonNode post(String path, byte[] body) throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body));
+    return parse(send(path, request, ResponseReceiver.IN_MEMORY).body());
+  }
+
+  public JsonNode put(String path, Map<String, ?> body) throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder().PUT(BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
     return parse(send(path, request, ResponseReceiver.IN_MEMORY).body());
   }
 

@@ -18,10 +18,10 @@ public final class ErrorResponseException extends IOException {
   }
 
   private static String message(URI gateway, int status, JsonNode problem) {
-    if (status == 401) {
-      return gateway + " refused the token; set COREF_TOKEN to one of its own.";
-    }
     String detail = problem.path("detail").asText("that is no answer of coref; check the URL.");
+    if (status == 401) {
+      return gateway + " refused the token in COREF_TOKEN: " + detail;
+    }
     return gateway + " answered " + status + ": " + detail;
   }
 

@@ -30,7 +30,7 @@ public final class ExportClient {
       Pattern.compile(
           Arrays.stream(ExportFile.values())
               .map(kind -> kind.fileName(0).replace("00000.", "\\d{5}\\."))
-              .collect(joining("|", "(snapshot\\.json|model|", ")(\\.partial)?")));
+              .collect(joining("|", "(snapshot\\.json|model|audit\\.ndjson|", ")(\\.partial)?")));
 
   /** A stream that breaks is fetched again, so none should be long. */
   private static final long MENTIONS_PER_FILE = 250_000;
@@ -39,10 +39,16 @@ public final class ExportClient {
 
   private final CorefClient client;
   private final Path folder;
+  private final boolean withAuditTrail;
 
   public ExportClient(CorefClient client, Path folder) {
+    this(client, folder, true);
+  }
+
+  public ExportClient(CorefClient client, Path folder, boolean withAuditTrail) {
     this.client = client;
     this.folder = folder;
+    this.withAuditTrail = withAuditTrail;
   }
 
   /**
@@ -85,6 +91,9 @@ public final class ExportClient {
     try (ParallelTasks streams = new ParallelTasks(MAX_CONCURRENT_STREAMS)) {
       streams.start(() -> client.download(path + "/model", partial("model")));
       streams.start(() -> download(path, ExportFile.DECISIONS, part, parts));
+      if (withAuditTrail && part == 0) {
+        streams.start(() -> new AuditClient(client).exportTo(partial(AuditClient.EXPORT_FILE)));
+      }
       for (int piece = part * pieces; piece < (part + 1) * pieces; piece++) {
         int number = piece;
         for (ExportFile kind : EnumSet.complementOf(EnumSet.of(ExportFile.DECISIONS))) {

@@ -142,6 +142,7 @@ public final class RestoreClient {
       }
       uploads.awaitAll();
     }
+    new AuditClient(client).importFrom(slice.folder().resolve(AuditClient.EXPORT_FILE));
     progress.accept("Uploaded " + slice.folder());
     RestoreSubmission submission =
         new RestoreSubmission(header.claim(), header.part(), header.parts(), above, chunks);

@@ -1,16 +1,22 @@
 package coref.server.gateway;
 
-import static coref.server.gateway.http.TokenRole.ADMIN;
-import static coref.server.gateway.http.TokenRole.READ;
-import static coref.server.gateway.http.TokenRole.WRITE;
+import static coref.server.gateway.http.Right.ADMIN;
+import static coref.server.gateway.http.Right.ANY;
+import static coref.server.gateway.http.Right.DECIDE;
+import static coref.server.gateway.http.Right.INGEST;
+import static coref.server.gateway.http.Right.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.rpc.EventLoop;
 import coref.query.SnapshotReader;
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.access.AuditTrail;
+import coref.server.gateway.access.Authenticator;
+import coref.server.gateway.access.UserCache;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.endpoints.AuditEndpoints;
 import coref.server.gateway.endpoints.ChangeFeedEndpoint;
 import coref.server.gateway.endpoints.DecisionEndpoints;
 import coref.server.gateway.endpoints.ExplanationEndpoint;
@@ -24,12 +30,14 @@ import coref.server.gateway.endpoints.SalvageEndpoints;
 import coref.server.gateway.endpoints.ScoringExecutor;
 import coref.server.gateway.endpoints.SnapshotEndpoints;
 import coref.server.gateway.endpoints.StaticPages;
+import coref.server.gateway.endpoints.UserEndpoints;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.ConnectionLimiter;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.Route;
+import coref.store.AccessStore;
 import coref.store.export.ExportFile;
 import coref.store.snapshot.Manifest;
 import io.vertx.core.http.HttpServer;
@@ -50,6 +58,8 @@ public final class Gateway implements AutoCloseable {
   private final RequestBodyReceiver uploads;
   private final ConnectionLimiter connections;
   private final SnapshotSelector epochs;
+  private final UserCache users;
+  private final AuditTrail audit;
   private final IngestEndpoint ingest;
   private final QueryEndpoints queries;
   private final DecisionEndpoints decisions;
@@ -64,10 +74,15 @@ public final class Gateway implements AutoCloseable {
     uploads = new RequestBodyReceiver(limits);
     connections = new ConnectionLimiter(limits);
     epochs = new SnapshotSelector(deployment.storage(), metrics);
+    AccessStore access = deployment.access();
+    users = new UserCache(access);
+    audit = new AuditTrail(access);
+    UserEndpoints userEndpoints = new UserEndpoints(users, uploads);
+    AuditEndpoints auditEndpoints = new AuditEndpoints(access, audit, uploads, blocking);
     ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new QueryEndpoints(deployment, epochs, metrics);
-    decisions = new DecisionEndpoints(deployment, epochs, uploads, ingest, queries);
+    decisions = new DecisionEndpoints(deployment, epochs, uploads, ingest, queries, audit);
     scoringExecutor = new ScoringExecutor(deployment.storage().blobs(), queries);
     ExplanationEndpoint explanations = new ExplanationEndpoint(epochs, queries, scoringExecutor);
     ReconciliationEndpoint reconciliation =
@@ -88,13 +103,13 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/changes", READ, new ChangeFeedEndpoint(epochs, queries)::list),
             Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
             Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
-            Route.post("/v1/mentions", WRITE, ingest::mentions),
-            Route.post("/v1/decisions", WRITE, decisions::create),
+            Route.post("/v1/mentions", INGEST, ingest::mentions),
+            Route.post("/v1/decisions", DECIDE, decisions::create),
             Route.get("/v1/decisions", READ, decisions::list),
             Route.get("/v1/decisions/{id}", READ, decisions::get),
-            Route.delete("/v1/decisions/{id}", WRITE, decisions::revoke),
-            Route.get("/v1/backlog", READ, ingest::backlog),
-            Route.get("/v1/snapshots/{epoch}", READ, snapshots::describe),
+            Route.delete("/v1/decisions/{id}", DECIDE, decisions::revoke),
+            Route.get("/v1/backlog", ANY, ingest::backlog),
+            Route.get("/v1/snapshots/{epoch}", ANY, snapshots::describe),
             Route.get(
                 "/v1/snapshots/{epoch}/assignments", READ, snapshots.lines(ExportFile.ASSIGNMENTS)),
             Route.get("/v1/snapshots/{epoch}/mentions", READ, snapshots.lines(ExportFile.MENTIONS)),
@@ -108,8 +123,8 @@ public final class Gateway implements AutoCloseable {
                 "/v1/snapshots/{epoch}/quarantine", READ, snapshots.lines(ExportFile.QUARANTINE)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
-            Route.get("/v1/status", READ, operations::status),
-            Route.get("/v1/status/epochs", READ, operations::epochStatus),
+            Route.get("/v1/status", ANY, operations::status),
+            Route.get("/v1/status/epochs", ANY, operations::epochStatus),
             Route.get("/v1/quarantine", READ, new QuarantineEndpoint(queries)::list),
             Route.post("/v1/quarantine/retry", ADMIN, operations::retryQuarantine),
             Route.post("/v1/refit", ADMIN, operations::refit),
@@ -117,9 +132,18 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/restore", ADMIN, restores::submit),
             Route.delete("/v1/restore", ADMIN, restores::abort),
             Route.post("/v1/restore/{kind}", ADMIN, restores::upload),
-            Route.get("/v1/salvage", READ, salvage::status),
+            Route.get("/v1/salvage", ANY, salvage::status),
             Route.post("/v1/salvage", ADMIN, salvage::salvage),
             Route.get("/v1/salvage/list", ADMIN, salvage::list),
+            Route.get("/v1/me", ANY, userEndpoints::me),
+            Route.get("/v1/users", ADMIN, userEndpoints::list),
+            Route.put("/v1/users/{name}", ADMIN, userEndpoints::setRights),
+            Route.delete("/v1/users/{name}", ADMIN, userEndpoints::remove),
+            Route.post("/v1/tokens", ADMIN, userEndpoints::createToken),
+            Route.delete("/v1/tokens/{id}", ADMIN, userEndpoints::revokeToken),
+            Route.get("/v1/audit", ADMIN, auditEndpoints::list),
+            Route.post("/v1/audit", ADMIN, auditEndpoints::importEntries),
+            Route.put("/v1/audit/settings", ADMIN, userEndpoints::setAuditSettings),
             Route.get("/healthz", null, operations::health),
             Route.get("/readyz", null, operations::readiness),
             Route.get("/metrics", null, operations::metrics),
@@ -131,7 +155,8 @@ public final class Gateway implements AutoCloseable {
   /** Serves until the loop is closed, and returns the URL. */
   public URI listen(EventLoop loop, ListenAddress listener, AccessTokens tokens)
       throws IOException {
-    Router router = new Router(routes, tokens, connections, metrics);
+    Router router =
+        new Router(routes, new Authenticator(tokens, users), audit, connections, metrics);
     HttpServer server =
         loop.listen(
             listener.host() + ":" + listener.port(),
@@ -200,6 +225,8 @@ public final class Gateway implements AutoCloseable {
     restores.close();
     ingest.close();
     epochs.close();
+    users.close();
+    audit.close();
     blocking.close();
   }
 }

@@ -1,42 +1,52 @@
 package coref.server.gateway;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.stream.Collectors.joining;
 
+import coref.server.gateway.access.AuditTrail;
+import coref.server.gateway.access.Authenticator;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.endpoints.ReconciliationEndpoint;
-import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.ConnectionLimiter;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestTarget;
 import coref.server.gateway.http.ResponseSender;
+import coref.server.gateway.http.Right;
 import coref.server.gateway.http.Route;
-import coref.server.gateway.http.TokenRole;
 import io.netty.handler.codec.http.TooLongHttpHeaderException;
 import io.netty.handler.codec.http.TooLongHttpLineException;
+import io.vertx.core.Context;
+import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
 
-/** Takes a request to its endpoint, if its token allows, and sends what comes back. */
+/** Takes a request to its endpoint, if its caller has the right, and sends what comes back. */
 final class Router {
   private static final String NO_ROUTE = "none";
 
   private final List<Route> routes;
-  private final AccessTokens tokens;
+  private final Authenticator authenticator;
+  private final AuditTrail audit;
   private final ConnectionLimiter connections;
   private final GatewayMetrics metrics;
 
   Router(
       List<Route> routes,
-      AccessTokens tokens,
+      Authenticator authenticator,
+      AuditTrail audit,
       ConnectionLimiter connections,
       GatewayMetrics metrics) {
     this.routes = routes;
-    this.tokens = tokens;
+    this.authenticator = authenticator;
+    this.audit = audit;
     this.connections = connections;
     this.metrics = metrics;
   }
@@ -52,17 +62,22 @@ final class Router {
           RequestTarget.parse(http.path() == null ? "" : http.path(), http.query());
       Route route = find(http, target.segments());
       path = route.path();
-      String inUrl = target.parameters().get(ReconciliationEndpoint.TOKEN);
-      if (inUrl != null && path.equals(ReconciliationEndpoint.PATH)) {
-        tokens.checkInUrl(inUrl);
-      } else {
-        authorize(http, route.role());
-      }
+      String inUrl =
+          path.equals(ReconciliationEndpoint.PATH)
+              ? target.parameters().get(ReconciliationEndpoint.TOKEN)
+              : null;
       String argument = route.argument(target.segments());
       reply =
-          route
-              .endpoint()
-              .answer(new ApiRequest(http, argument, target.parameters(), response.finished()));
+          whenAuthorized(
+              http,
+              route.right() == null
+                  ? completedFuture(null)
+                  : authenticator.authorize(http, inUrl, route.right()),
+              caller ->
+                  answer(
+                      route,
+                      new ApiRequest(
+                          http, argument, target.parameters(), response.finished(), caller)));
     } catch (RuntimeException e) {
       reply = failedFuture(e);
     }
@@ -76,6 +91,41 @@ final class Router {
             });
   }
 
+  /** Goes on on the event loop. Meanwhile the body is held back, so that none of it is missed. */
+  private static CompletableFuture<ApiResponse> whenAuthorized(
+      HttpServerRequest http,
+      CompletableFuture<Caller> caller,
+      Function<Caller, CompletableFuture<ApiResponse>> next) {
+    if (caller.isDone()) {
+      return caller.thenCompose(next);
+    }
+    http.pause();
+    Context loop = Vertx.currentContext();
+    Executor thenResume =
+        work ->
+            loop.runOnContext(
+                unused -> {
+                  work.run();
+                  http.resume();
+                });
+    return caller
+        .handleAsync((known, refusal) -> caller.thenCompose(next), thenResume)
+        .thenCompose(Function.identity());
+  }
+
+  private CompletableFuture<ApiResponse> answer(Route route, ApiRequest request) {
+    CompletableFuture<ApiResponse> reply = route.endpoint().answer(request);
+    if (route.right() != Right.READ || !request.caller().logSearches()) {
+      return reply;
+    }
+    return reply.thenApply(
+        answer -> {
+          audit.recordRead(request, route.path(), answer);
+          return answer;
+        });
+  }
+
+  /** Under /v1, only a caller with a token learns that a path or a method is wrong. */
   private Route find(HttpServerRequest http, List<String> segments) {
     String method = http.method().equals(HttpMethod.HEAD) ? "GET" : http.method().name();
     for (Route route : routes) {
@@ -83,24 +133,21 @@ final class Router {
         return route;
       }
     }
-    if (segments.size() > 1 && segments.get(1).equals("v1")) {
-      authorize(http, TokenRole.READ);
-    }
+    Right right = segments.size() > 1 && segments.get(1).equals("v1") ? Right.ANY : null;
+    return new Route(
+        method, NO_ROUTE, List.of(), right, request -> failedFuture(notServed(method, segments)));
+  }
+
+  private ProblemException notServed(String method, List<String> segments) {
     String allowed =
         routes.stream().filter(r -> r.matches(segments)).map(Route::method).collect(joining(", "));
     if (allowed.isEmpty()) {
-      throw new ProblemException(
+      return new ProblemException(
           404, "There is no such path; /openapi.json lists them. A slash in an id is written %2F.");
     }
-    throw new ProblemException(
+    return new ProblemException(
             405, "The method is %s; this path takes %s.".formatted(method, allowed))
         .header("Allow", allowed);
-  }
-
-  private void authorize(HttpServerRequest http, TokenRole role) {
-    if (role != null) {
-      tokens.check(http.getHeader("Authorization"), role);
-    }
   }
 
   /** Answers what could not be read as HTTP. Nothing after it on the connection can be trusted. */

@@ -7,8 +7,9 @@ import coref.query.shard.ShardTransport;
 import coref.server.gateway.backend.Deployment;
 import coref.server.shards.ShardReadRequest;
 import coref.server.shards.ShardServer;
+import coref.store.AccessStore;
 import coref.store.DiskReserve;
-import coref.store.Storage;
+import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
 import java.util.Map;
@@ -16,8 +17,14 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The only gateway, beside the only copy of every shard. */
-record LocalDeployment(Storage storage, SegmentCache segments, ShardServer server, EpochLoop epochs)
+record LocalDeployment(
+    LocalStorage storage, SegmentCache segments, ShardServer server, EpochLoop epochs)
     implements Deployment {
+  @Override
+  public AccessStore access() {
+    return storage.access();
+  }
+
   @Override
   public ShardTransport shards(Manifest snapshot, boolean bulk) {
     return (epoch, shard, request) ->

@@ -27,6 +27,7 @@ import coref.server.shards.HedgedReads.Timeouts;
 import coref.server.shards.ShardPreloader;
 import coref.server.shards.ShardReadRequest;
 import coref.server.shards.ShardServer;
+import coref.store.AccessStore;
 import coref.store.DiskReserve;
 import coref.store.Storage;
 import coref.store.lsm.SegmentCache;
@@ -147,7 +148,7 @@ public final class NodeServer implements Deployment {
     LOG.info("Serving at {}", url);
     ThreadPriority.SERVER_COMPILER.applyToCompiler();
     new Thread(
-            new JitWarmup(url, tokens.of(TokenRole.READ), this::mentionsServed, gateway::queries),
+            new JitWarmup(url, tokens.of(TokenRole.ADMIN), this::mentionsServed, gateway::queries),
             "rehearsal")
         .start();
   }
@@ -178,6 +179,11 @@ public final class NodeServer implements Deployment {
   @Override
   public Storage storage() {
     return storage;
+  }
+
+  @Override
+  public AccessStore access() {
+    return storage.access();
   }
 
   @Override

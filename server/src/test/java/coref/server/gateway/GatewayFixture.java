@@ -19,6 +19,7 @@ import coref.server.gateway.http.ListenAddress;
 import coref.server.gateway.http.TokenRole;
 import coref.server.shards.ShardReadRequest;
 import coref.server.shards.ShardServer;
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
@@ -50,6 +51,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
@@ -81,6 +83,14 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   volatile boolean epochsBroken;
   volatile boolean cutOff;
   volatile boolean logBroken;
+
+  /** A gateway keeps the switch that was here when it started. */
+  AtomicBoolean accessCutOff = new AtomicBoolean();
+
+  /** Whether the next gateway is told that others share its table of users. */
+  volatile boolean clustered;
+
+  final AtomicInteger userReads = new AtomicInteger();
   volatile CompletableFuture<Void> shardsWaitFor = completedFuture(null);
   final AtomicInteger unansweredReads = new AtomicInteger();
   final AtomicInteger readsUntilFailure = new AtomicInteger(-1);
@@ -268,6 +278,45 @@ final class GatewayFixture implements Deployment, AutoCloseable {
 
       @Override
       public void close() {}
+    };
+  }
+
+  @Override
+  public AccessStore access() {
+    AtomicBoolean unreachable = accessCutOff;
+    return new AccessStore() {
+      private AccessStore reachable() throws IOException {
+        if (unreachable.get()) {
+          throw new IOException("no quorum");
+        }
+        return files.access();
+      }
+
+      @Override
+      public boolean isShared() {
+        return clustered;
+      }
+
+      @Override
+      public Versioned readUsers() throws IOException {
+        userReads.incrementAndGet();
+        return reachable().readUsers();
+      }
+
+      @Override
+      public boolean replaceUsers(int version, byte[] users, byte[] entry) throws IOException {
+        return reachable().replaceUsers(version, users, entry);
+      }
+
+      @Override
+      public void appendAudit(byte[] entry) throws IOException {
+        reachable().appendAudit(entry);
+      }
+
+      @Override
+      public List<AuditRecord> readAudit(long from) throws IOException {
+        return reachable().readAudit(from);
+      }
     };
   }
 

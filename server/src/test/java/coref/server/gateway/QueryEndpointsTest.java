@@ -269,16 +269,16 @@ class QueryEndpointsTest {
   }
 
   @Test
-  void everyRouteNeedsItsRole() throws Exception {
+  void everyRouteNeedsItsRight() throws Exception {
     for (Route route : fixture.gateway.routes()) {
-      assertThat(route.role() != null).isEqualTo(route.path().startsWith("/v1/"));
-      if (route.role() != null) {
+      assertThat(route.right() != null).isEqualTo(route.path().startsWith("/v1/"));
+      if (route.right() != null) {
         problem(call(route, null), 401);
         problem(call(route, "guess"), 401);
         for (TokenRole role : TokenRole.values()) {
           int status = call(route, TOKENS.of(role)).status();
           assertThat(status).isNotEqualTo(401).isLessThan(500);
-          assertThat(status == 403).isEqualTo(role.compareTo(route.role()) < 0);
+          assertThat(status == 403).isEqualTo(!route.right().isMetBy(role.rights()));
         }
       }
     }

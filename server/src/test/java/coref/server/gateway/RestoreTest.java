@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.server.client.CorefClient;
 import coref.server.client.ExportClient;
 import coref.server.client.RestoreClient;
@@ -20,6 +21,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Set;
@@ -74,6 +76,7 @@ class RestoreTest {
           new CorefClient(
               List.of(old.url), GatewayFixture.TOKENS.of(TokenRole.READ), Duration.ZERO);
       new ExportClient(analyst, byAnalyst).write("latest", 0, 1);
+      assertThat(byAnalyst.resolve("audit.ndjson")).doesNotExist();
       assertThat(new ExportFolder(byAnalyst).files(ExportFile.SUPERSEDED)).isEmpty();
     }
   }
@@ -109,6 +112,20 @@ class RestoreTest {
     for (ExportFile kind : FILLED) {
       assertThat(restored.lines(kind)).as(kind.label()).isNotEmpty().isEqualTo(whole.lines(kind));
     }
+  }
+
+  @Test
+  void theAuditTrailComesBackOnceAndSaysThatItWasImported() throws Exception {
+    List<String> exported = Files.readAllLines(whole.folder().resolve("audit.ndjson"));
+    assertThat(client().restoreSome(slices.subList(0, 1), verifier, 0)).isEmpty();
+    client().restore(slices, verifier, 0);
+
+    List<String> restored = new ArrayList<>();
+    for (JsonNode entry : fixture.client().get("/v1/audit").path("entries")) {
+      assertThat(((ObjectNode) entry).remove("imported").path("token").asText()).isEqualTo("admin");
+      restored.add(entry.toString());
+    }
+    assertThat(restored).hasSize(13).isEqualTo(exported);
   }
 
   @Test

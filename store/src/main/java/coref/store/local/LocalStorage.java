@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;
@@ -10,7 +11,9 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
 
-/** Storage in the sub-folders log, blobs and epochs of a folder, for one process at a time. */
+/**
+ * Storage in the sub-folders log, blobs, epochs and access of a folder, for one process at a time.
+ */
 public final class LocalStorage implements Storage {
   private static final long LOG_FILE_BYTES = 32 << 20;
 
@@ -18,9 +21,11 @@ public final class LocalStorage implements Storage {
   private final LocalEpochPointer pointer;
   private final LocalBlobStore blobs;
   private final LocalIngestLog log;
+  private final AccessStore access;
 
   private LocalStorage(Path folder, int shards, FolderLock lock) throws IOException {
     this.lock = lock;
+    this.access = new LocalAccessStore(DurableFileOps.createFolder(folder.resolve("access")));
     this.blobs = new LocalBlobStore(DurableFileOps.createFolder(folder.resolve("blobs")));
     this.pointer =
         new LocalEpochPointer(
@@ -61,6 +66,10 @@ public final class LocalStorage implements Storage {
   @Override
   public EpochPointer pointer() {
     return pointer;
+  }
+
+  public AccessStore access() {
+    return access;
   }
 
   @Override

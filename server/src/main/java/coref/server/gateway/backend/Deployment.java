@@ -1,6 +1,7 @@
 package coref.server.gateway.backend;
 
 import coref.query.shard.ShardTransport;
+import coref.store.AccessStore;
 import coref.store.Storage;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
@@ -11,6 +12,8 @@ import java.util.concurrent.CompletableFuture;
 /** What stands behind a gateway: one process, or a cluster. */
 public interface Deployment {
   Storage storage();
+
+  AccessStore access();
 
   /**
    * The shards of a published snapshot.

@@ -16,6 +16,7 @@ import coref.query.results.PageCursor;
 import coref.query.results.ResolvedMention;
 import coref.query.results.ResultPage;
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.endpoints.QueryEndpoints.SnapshotQuery;
@@ -28,6 +29,7 @@ import coref.store.export.DecisionJson;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -43,6 +45,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private final RequestBodyReceiver uploads;
   private final IngestEndpoint ingest;
   private final QueryEndpoints queries;
+  private final AuditTrail audit;
   private final BoundedThreadPool tickets = new BoundedThreadPool("tickets", 4);
 
   /** A ruling that has no ticket yet. */
@@ -53,12 +56,14 @@ public final class DecisionEndpoints implements AutoCloseable {
       SnapshotSelector epochs,
       RequestBodyReceiver uploads,
       IngestEndpoint ingest,
-      QueryEndpoints queries) {
+      QueryEndpoints queries,
+      AuditTrail audit) {
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
     this.ingest = ingest;
     this.queries = queries;
+    this.audit = audit;
   }
 
   public CompletableFuture<ApiResponse> create(ApiRequest request) {
@@ -72,15 +77,27 @@ public final class DecisionEndpoints implements AutoCloseable {
                     new DecisionDraft(
                         DecisionJson.parseDecision(json),
                         false,
-                        text(json, "author", AUTHOR_LENGTH),
+                        author(request, text(json, "author", AUTHOR_LENGTH)),
                         text(json, "note", NOTE_LENGTH))));
   }
 
   public CompletableFuture<ApiResponse> revoke(ApiRequest request) {
-    String author = checked(request.parameter("author"), "author", AUTHOR_LENGTH);
+    String author = author(request, checked(request.parameter("author"), "author", AUTHOR_LENGTH));
     return Decision.withId(request.argument())
         .map(decision -> submit(request, new DecisionDraft(decision, true, author, "")))
         .orElseGet(() -> get(request));
+  }
+
+  /** A shared token belongs to nobody, so its holder may say who they are. */
+  private static String author(ApiRequest request, String claimed) {
+    String user = request.caller().user();
+    if (user != null && !claimed.isEmpty() && !claimed.equals(user)) {
+      throw new ProblemException(
+          403,
+          "\"author\" is \"%s\", but you are signed in as %s; leave it out. Nothing was stored."
+              .formatted(claimed, user));
+    }
+    return user == null ? claimed : user;
   }
 
   /** Mentions are never deleted, so those that this snapshot has will be in all that follow. */
@@ -98,8 +115,9 @@ public final class DecisionEndpoints implements AutoCloseable {
                       objection ->
                           objection.isPresent()
                               ? completedFuture(objection.get().toReply())
-                              : tickets
-                                  .call(() -> attribute(draft, snapshot))
+                              : record(request, draft)
+                                  .thenCompose(
+                                      done -> tickets.call(() -> attribute(draft, snapshot)))
                                   .thenCompose(event -> store(request, event)));
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
@@ -130,6 +148,17 @@ public final class DecisionEndpoints implements AutoCloseable {
       return Optional.of(new ProblemException(409, detail).member("epoch", epoch));
     }
     return Optional.empty();
+  }
+
+  private CompletableFuture<Void> record(ApiRequest request, DecisionDraft draft) {
+    Decision decision = draft.decision;
+    return audit.record(
+        request,
+        draft.revokes ? "revoke_decision" : "decide",
+        Map.of(
+            "decision", decision.id(),
+            "kind", decision.kind().label(),
+            "mentions", decision.mentions()));
   }
 
   private DecisionEvent attribute(DecisionDraft draft, Manifest snapshot) throws IOException {

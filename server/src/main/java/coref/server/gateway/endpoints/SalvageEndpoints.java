@@ -3,6 +3,7 @@ package coref.server.gateway.endpoints;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
@@ -16,6 +17,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
@@ -82,10 +84,11 @@ public final class SalvageEndpoints {
 
   public CompletableFuture<ApiResponse> salvage(ApiRequest request) {
     boolean nodesAreGone = request.flag("nodes_are_gone");
-    return epochs.readLatest(snapshot -> call(() -> consent(snapshot, nodesAreGone)));
+    return epochs.readLatest(snapshot -> call(() -> consent(request, snapshot, nodesAreGone)));
   }
 
-  private ApiResponse consent(Manifest newest, boolean nodesAreGone) throws IOException {
+  private ApiResponse consent(ApiRequest request, Manifest newest, boolean nodesAreGone)
+      throws IOException {
     EpochPointer pointer = deployment.storage().pointer();
     DataLoss dataLoss = pointer.dataLoss().ifCurrentAt(newest);
     DataLoss.SalvageConsent consent =
@@ -97,6 +100,9 @@ public final class SalvageEndpoints {
     if (!consent.covers(dataLoss)) {
       return new ProblemException(409, dataLoss.advice()).toReply();
     }
+    deployment
+        .access()
+        .appendAudit(AuditTrail.entry(request, "salvage", Map.of("nodes_are_gone", nodesAreGone)));
     pointer.consent(consent);
     deployment.wake();
     return ApiResponse.object(json -> json.writeStringField("status", "requested")).withStatus(202);

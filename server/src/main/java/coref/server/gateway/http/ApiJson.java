@@ -1,9 +1,14 @@
 package coref.server.gateway.http;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.PropertyNamingStrategies;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.model.mentions.BadInputException;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -13,6 +18,11 @@ import java.util.Map;
 public final class ApiJson {
   private static final ObjectMapper MAPPER =
       new ObjectMapper().setPropertyNamingStrategy(PropertyNamingStrategies.SNAKE_CASE);
+  private static final ObjectReader STRICT =
+      MAPPER
+          .reader()
+          .with(DeserializationFeature.FAIL_ON_TRAILING_TOKENS)
+          .with(JsonParser.Feature.STRICT_DUPLICATE_DETECTION);
 
   /** Writes the fields of an object, without its braces. */
   public interface FieldWriter {
@@ -20,6 +30,22 @@ public final class ApiJson {
   }
 
   private ApiJson() {}
+
+  /** One JSON object, or else a {@link BadInputException}. */
+  public static ObjectNode parseObject(byte[] bytes) {
+    try {
+      if (STRICT.readTree(bytes) instanceof ObjectNode object) {
+        return object;
+      }
+    } catch (IOException e) {
+      throw notAnObject();
+    }
+    throw notAnObject();
+  }
+
+  private static BadInputException notAnObject() {
+    return new BadInputException("expected one JSON object, as /openapi.json describes it");
+  }
 
   static byte[] object(FieldWriter fields) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);

@@ -11,9 +11,14 @@ import java.util.Map;
  * @param argument the segment of the path that stands where the route has braces
  * @param parameters those of the query that have a value
  * @param finished completes once the reply is sent, or given up
+ * @param caller null if the route needs no token
  */
 public record ApiRequest(
-    HttpServerRequest http, String argument, Map<String, String> parameters, Future<?> finished) {
+    HttpServerRequest http,
+    String argument,
+    Map<String, String> parameters,
+    Future<?> finished,
+    Caller caller) {
   /** The parameter, or null. */
   public String parameter(String name) {
     return parameters.get(name);

@@ -17,7 +17,7 @@ public final class ProblemException extends RuntimeException {
     this.status = status;
   }
 
-  static ProblemException unauthorized(String detail) {
+  public static ProblemException unauthorized(String detail) {
     return new ProblemException(401, detail).header("WWW-Authenticate", "Bearer");
   }
 

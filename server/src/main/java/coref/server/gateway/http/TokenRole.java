@@ -1,8 +1,10 @@
 package coref.server.gateway.http;
 
+import java.util.EnumSet;
 import java.util.Locale;
+import java.util.Set;
 
-/** What a token may do. Each role includes those before it. */
+/** The three shared tokens, which belong to no user. */
 public enum TokenRole {
   READ,
   WRITE,
@@ -12,7 +14,11 @@ public enum TokenRole {
     return name().toLowerCase(Locale.ROOT);
   }
 
-  boolean includes(TokenRole other) {
-    return compareTo(other) >= 0;
+  public Set<Right> rights() {
+    return switch (this) {
+      case READ -> EnumSet.of(Right.READ);
+      case WRITE -> EnumSet.of(Right.READ, Right.DECIDE, Right.INGEST);
+      case ADMIN -> EnumSet.range(Right.READ, Right.ADMIN);
+    };
   }
 }

@@ -1,0 +1,266 @@
+package coref.cluster.storage;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static org.apache.zookeeper.CreateMode.PERSISTENT_SEQUENTIAL;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
+import com.google.common.primitives.Longs;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.AccessStore;
+import coref.store.BlobStore;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Locale;
+import java.util.concurrent.CompletableFuture;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.KeeperException.Code;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The table of users is one znode, and each new record of the audit trail is a sequential znode.
+ * ZooKeeper keeps its tree in memory, so old records are moved to archives: blobs that are never
+ * collected. One transaction names an archive and deletes its records' znodes.
+ */
+final class ClusterAccessStore implements AccessStore {
+  private static final Logger LOG = LoggerFactory.getLogger(ClusterAccessStore.class);
+
+  private static final String USERS = "/coref/users";
+  static final String RECORDS = "/coref/audit/records";
+
+  /** Each child is named by the number of an archive's last record, and holds its blob's id. */
+  private static final String ARCHIVES = "/coref/audit/archives";
+
+  private static final int ARCHIVE_BYTES = 2 << 20;
+  private static final int ARCHIVE_RECORDS = 4096;
+
+  /** Whoever appends a multiple of this number sees whether an archive can be filled. */
+  private static final int ARCHIVE_CHECK_INTERVAL = 256;
+
+  private static final int RECORDS_PER_REQUEST = 128;
+
+  private final CuratorFramework curator;
+  private final EpochPointerReader latest;
+  private final BlobStore blobs;
+  private volatile boolean parentsExist;
+  private volatile Versioned lastRead = Versioned.NONE;
+
+  ClusterAccessStore(CuratorFramework curator, EpochPointerReader latest, BlobStore blobs) {
+    this.curator = curator;
+    this.latest = latest;
+    this.blobs = blobs;
+  }
+
+  @Override
+  public boolean isShared() {
+    return true;
+  }
+
+  @Override
+  public Versioned readUsers() throws IOException {
+    Versioned known = lastRead;
+    Versioned read = latest.sessions().call(session -> readUsers(session, known));
+    lastRead = read;
+    return read;
+  }
+
+  /**
+   * A quorum must log the check, even one that fails. So it is never answered from an old tree, and
+   * neither is a read that follows it. The table is fetched only if it has changed.
+   */
+  private static CompletableFuture<Versioned> readUsers(ZooKeeper session, Versioned known) {
+    return HedgedSessions.commit(session, Op.check(USERS, Math.max(0, known.version())))
+        .thenCompose(
+            code ->
+                switch (code) {
+                  case NONODE -> completedFuture(Versioned.NONE);
+                  case OK -> known.version() >= 0 ? completedFuture(known) : fetchUsers(session);
+                  case BADVERSION -> fetchUsers(session);
+                  default -> failedFuture(KeeperException.create(code));
+                });
+  }
+
+  private static CompletableFuture<Versioned> fetchUsers(ZooKeeper session) {
+    CompletableFuture<Versioned> result = new CompletableFuture<>();
+    session.getData(
+        USERS,
+        false,
+        (code, path, context, bytes, stat) -> {
+          if (Code.get(code) == Code.OK) {
+            result.complete(new Versioned(stat.getVersion(), bytes));
+          } else {
+            result.completeExceptionally(KeeperException.create(Code.get(code), path));
+          }
+        },
+        null);
+    return result;
+  }
+
+  @Override
+  public boolean replaceUsers(int expectedVersion, byte[] users, byte[] auditRecord)
+      throws IOException {
+    Op replace =
+        expectedVersion < 0
+            ? EpochPointerReader.create(USERS, users)
+            : Op.setData(USERS, users, expectedVersion);
+    try {
+      append(auditRecord, replace);
+      return true;
+    } catch (IOException e) {
+      if (isRefusal(e)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  @Override
+  public void appendAudit(byte[] auditRecord) throws IOException {
+    append(auditRecord);
+  }
+
+  private void append(byte[] auditRecord, Op... together) throws IOException {
+    createParents();
+    List<Op> ops = new ArrayList<>();
+    ops.add(Op.create(RECORDS + "/", auditRecord, OPEN_ACL_UNSAFE, PERSISTENT_SEQUENTIAL));
+    ops.addAll(List.of(together));
+    String znode = ((OpResult.CreateResult) commit(ops).get(0)).getPath();
+    if (Long.parseLong(znode.substring(RECORDS.length() + 1)) % ARCHIVE_CHECK_INTERVAL == 0) {
+      Thread archiver = new Thread(this::archiveQuietly, "audit-archiver");
+      archiver.setDaemon(true);
+      archiver.start();
+    }
+  }
+
+  private void createParents() throws IOException {
+    if (!parentsExist) {
+      ZooKeeperClients.ensure(curator, RECORDS);
+      ZooKeeperClients.ensure(curator, ARCHIVES);
+      parentsExist = true;
+    }
+  }
+
+  @Override
+  public List<AuditRecord> readAudit(long from) throws IOException {
+    createParents();
+    // The transaction brings this session's voter up to date.
+    commit(List.of(Op.check(RECORDS, -1)));
+    // Archives are listed last, so a record that is moved meanwhile is found in one of them.
+    List<AuditRecord> recent = readZnodes(numbersIn(RECORDS, from));
+    List<Long> archives = numbersIn(ARCHIVES, from);
+    if (archives.isEmpty()) {
+      return recent;
+    }
+    return readArchive(archives.get(0)).stream().filter(it -> it.number() >= from).toList();
+  }
+
+  /** As many of the records as fill an archive, leaving out those whose znodes are gone. */
+  private List<AuditRecord> readZnodes(List<Long> numbers) throws IOException {
+    List<AuditRecord> records = new ArrayList<>();
+    for (int at = 0; at < numbers.size() && !fillArchive(records); at += RECORDS_PER_REQUEST) {
+      List<Long> some = numbers.subList(at, Math.min(numbers.size(), at + RECORDS_PER_REQUEST));
+      List<Op> reads = some.stream().map(number -> Op.getData(znode(RECORDS, number))).toList();
+      List<OpResult> results = ZooKeeperClients.readAll(session(), reads, RECORDS_PER_REQUEST);
+      for (int i = 0; i < some.size(); i++) {
+        if (results.get(i) instanceof OpResult.GetDataResult found) {
+          records.add(new AuditRecord(some.get(i), found.getData()));
+        }
+      }
+    }
+    return records;
+  }
+
+  private static boolean fillArchive(List<AuditRecord> records) {
+    return records.size() >= ARCHIVE_RECORDS
+        || records.stream().mapToLong(it -> it.bytes().length).sum() >= ARCHIVE_BYTES;
+  }
+
+  private List<AuditRecord> readArchive(long last) throws IOException {
+    byte[] blobId = ZooKeeperClients.call(() -> curator.getData().forPath(znode(ARCHIVES, last)));
+    ByteReader in;
+    try {
+      in = new ByteReader(blobs.read(Longs.fromByteArray(blobId)));
+    } catch (IOException e) {
+      throw new IOException(
+          "Part of the audit trail cannot be read (%s). The part after it begins at the cursor %d"
+              .formatted(e.getMessage(), last + 1),
+          e);
+    }
+    List<AuditRecord> records = new ArrayList<>();
+    while (in.hasMore()) {
+      records.add(new AuditRecord(in.varint(), in.bytes()));
+    }
+    return records;
+  }
+
+  private void archiveQuietly() {
+    try {
+      while (archive()) {
+        LOG.info("Moved old records of the audit trail from ZooKeeper to a blob");
+      }
+    } catch (IOException e) {
+      LOG.warn("Old records of the audit trail stay in ZooKeeper for now: {}", e.toString());
+    }
+  }
+
+  /** Moves the oldest records to a blob, if they fill one. Any number of nodes may try at once. */
+  boolean archive() throws IOException {
+    List<AuditRecord> records = readZnodes(numbersIn(RECORDS, 0));
+    if (!fillArchive(records)) {
+      return false;
+    }
+    ByteWriter out = new ByteWriter();
+    List<Op> ops = new ArrayList<>();
+    for (AuditRecord archived : records) {
+      out.varint(archived.number()).bytes(archived.bytes());
+      ops.add(Op.delete(znode(RECORDS, archived.number()), -1));
+    }
+    long blob = blobs.write(out.toBytes(), BlobStore.AUDIT);
+    long last = records.get(records.size() - 1).number();
+    ops.add(EpochPointerReader.create(znode(ARCHIVES, last), Longs.toByteArray(blob)));
+    try {
+      commit(ops);
+      return true;
+    } catch (IOException e) {
+      if (!isRefusal(e)) {
+        throw e; // The archive may have been named, so its blob has to stay.
+      }
+      blobs.delete(blob);
+      return false;
+    }
+  }
+
+  private List<Long> numbersIn(String parent, long from) throws IOException {
+    return ZooKeeperClients.call(() -> curator.getChildren().forPath(parent)).stream()
+        .map(Long::valueOf)
+        .filter(number -> number >= from)
+        .sorted()
+        .toList();
+  }
+
+  private static String znode(String parent, long number) {
+    return String.format(Locale.ROOT, "%s/%010d", parent, number);
+  }
+
+  private List<OpResult> commit(List<Op> ops) throws IOException {
+    return ZooKeeperClients.call(() -> session().multi(ops));
+  }
+
+  /** Whether a transaction certainly failed, because another came first. */
+  private static boolean isRefusal(IOException failure) {
+    return failure.getCause() instanceof KeeperException cause
+        && List.of(Code.BADVERSION, Code.NODEEXISTS, Code.NONODE).contains(cause.code());
+  }
+
+  private ZooKeeper session() throws IOException {
+    return ZooKeeperClients.call(curator.getZookeeperClient()::getZooKeeper);
+  }
+}

@@ -1,0 +1,78 @@
+package coref.server.client;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import java.io.IOException;
+import java.io.Writer;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+
+/** Reads the audit trail, and carries it from one service to another in an export. */
+public record AuditClient(CorefClient client) {
+  static final String EXPORT_FILE = "audit.ndjson";
+
+  private static final String PATH = "/v1/audit";
+  private static final int IMPORT_CHARS = 32 << 10;
+
+  /** Takes one entry of the trail. */
+  public interface Sink {
+    void accept(JsonNode entry) throws IOException;
+  }
+
+  /** Gives the entries that pass the filters, which are the API's parameters, the oldest first. */
+  public void read(Map<String, String> filters, String from, Sink sink)
+      throws IOException, InterruptedException {
+    StringBuilder query = new StringBuilder(PATH + "?limit=10000");
+    filters.forEach((name, value) -> query.append('&' + name + '=' + CorefClient.encode(value)));
+    for (String cursor = from; cursor != null; ) {
+      JsonNode page = client.get(query + "&cursor=" + CorefClient.encode(cursor));
+      for (JsonNode entry : page.path("entries")) {
+        sink.accept(entry);
+      }
+      cursor = page.path("next").textValue();
+    }
+  }
+
+  /** Writes no file if the trail is empty, the token may not read it, or the service has none. */
+  void exportTo(Path file) throws IOException, InterruptedException {
+    try (Writer out = Files.newBufferedWriter(file, UTF_8)) {
+      read(Map.of(), "0", entry -> out.write(entry + "\n"));
+    } catch (ErrorResponseException e) {
+      if ((e.status() != 403 && e.status() != 404) || Files.size(file) > 0) {
+        throw e;
+      }
+    }
+    if (Files.size(file) == 0) {
+      Files.delete(file);
+    }
+  }
+
+  /** Passes over the entries that the service has, so that a restore can be run again. */
+  void importFrom(Path file) throws IOException, InterruptedException {
+    if (!Files.exists(file)) {
+      return;
+    }
+    Set<String> present = new HashSet<>();
+    read(Map.of(), "0", entry -> present.add(entry.path("id").asText()));
+    StringBuilder lines = new StringBuilder();
+    try (MappingIterator<JsonNode> entries =
+        new ObjectMapper().readerFor(JsonNode.class).readValues(file.toFile())) {
+      while (entries.hasNextValue()) {
+        JsonNode entry = entries.nextValue();
+        if (!present.contains(entry.path("id").asText())) {
+          lines.append(entry).append('\n');
+        }
+        if (lines.length() >= IMPORT_CHARS || !entries.hasNextValue()) {
+          client.post(PATH, lines.toString());
+          lines.setLength(0);
+        }
+      }
+    }
+  }
+}

@@ -1,0 +1,102 @@
+package coref.server.gateway.access;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.google.common.hash.Hashing;
+import coref.server.gateway.http.Right;
+import coref.server.gateway.http.TokenRole;
+import java.io.IOException;
+import java.util.EnumSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * Every user and personal token. It is immutable, and is stored as one JSON document.
+ *
+ * @param users the rights of each name. A user who was removed stays, with none
+ * @param tokens by their ids, the oldest first
+ * @param revokedSharedTokens the labels of their roles
+ */
+public record UserTable(
+    Map<String, Set<Right>> users,
+    Map<String, Token> tokens,
+    Set<String> revokedSharedTokens,
+    boolean logSearches) {
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** Revoked tokens are kept only to tell their holders so. An unknown one is refused as well. */
+  private static final int MAX_REVOKED_TOKENS = 1000;
+
+  /**
+   * A personal token, without its secret.
+   *
+   * @param sha256 of the whole token. That has 256 random bits, so a slow hash would add nothing
+   * @param readOnly whether it has, of its user's rights, only the right to read
+   */
+  public record Token(
+      String user, String sha256, String created, boolean readOnly, boolean revoked) {}
+
+  public static UserTable fromBytes(byte[] bytes) throws IOException {
+    return bytes.length == 0
+        ? new UserTable(Map.of(), Map.of(), Set.of(), false)
+        : JSON.readValue(bytes, UserTable.class);
+  }
+
+  public byte[] toBytes() throws IOException {
+    return JSON.writeValueAsBytes(this);
+  }
+
+  public static String sha256(String token) {
+    return Hashing.sha256().hashString(token, UTF_8).toString();
+  }
+
+  /** Empty for an unknown name. */
+  public Set<Right> rightsOf(String user) {
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    rights.addAll(users.getOrDefault(user, Set.of()));
+    return rights;
+  }
+
+  public List<String> tokenIdsOf(String user) {
+    return tokens.keySet().stream().filter(id -> tokens.get(id).user.equals(user)).toList();
+  }
+
+  public UserTable withRights(String user, Set<Right> rights) {
+    Map<String, Set<Right>> changed = new TreeMap<>(users);
+    changed.put(user, rights);
+    return new UserTable(changed, tokens, revokedSharedTokens, logSearches);
+  }
+
+  public UserTable withToken(String id, Token token) {
+    Map<String, Token> changed = new LinkedHashMap<>(tokens);
+    List<String> revoked = tokens.keySet().stream().filter(it -> tokens.get(it).revoked).toList();
+    revoked.subList(0, Math.max(0, revoked.size() - MAX_REVOKED_TOKENS)).forEach(changed::remove);
+    changed.put(id, token);
+    return new UserTable(users, changed, revokedSharedTokens, logSearches);
+  }
+
+  public UserTable withRevoked(List<String> tokenIds) {
+    Map<String, Token> changed = new LinkedHashMap<>(tokens);
+    for (String id : tokenIds) {
+      Token old = tokens.get(id);
+      changed.put(id, new Token(old.user, old.sha256, old.created, old.readOnly, true));
+    }
+    return new UserTable(users, changed, revokedSharedTokens, logSearches);
+  }
+
+  public UserTable withRevoked(TokenRole sharedToken) {
+    Set<String> changed = new TreeSet<>(revokedSharedTokens);
+    changed.add(sharedToken.label());
+    return new UserTable(users, tokens, changed, logSearches);
+  }
+
+  public UserTable withLogSearches(boolean on) {
+    return new UserTable(users, tokens, revokedSharedTokens, on);
+  }
+}

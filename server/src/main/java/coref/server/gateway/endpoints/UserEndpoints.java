@@ -1,0 +1,250 @@
+package coref.server.gateway.endpoints;
+
+import static java.time.temporal.ChronoUnit.SECONDS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.mentions.BadInputException;
+import coref.server.gateway.access.AuditTrail;
+import coref.server.gateway.access.Authenticator;
+import coref.server.gateway.access.UserCache;
+import coref.server.gateway.access.UserCache.Change;
+import coref.server.gateway.access.UserTable;
+import coref.server.gateway.http.ApiJson;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.Caller;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.server.gateway.http.Right;
+import coref.server.gateway.http.TokenRole;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.regex.Pattern;
+
+/**
+ * Users, their rights and their tokens. Each change is stored with its entry in the audit trail.
+ */
+public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
+  private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@+'-]{0,127}");
+  private static final int MAX_BODY_BYTES = 4096;
+
+  /** Of users, and of tokens. Every gateway fetches the whole table after each change. */
+  private static final int MAX_ROWS = 10_000;
+
+  private record TokenJson(String id, String created, boolean readOnly, boolean revoked) {}
+
+  private record UserJson(String name, Set<Right> rights, List<TokenJson> tokens) {}
+
+  public CompletableFuture<ApiResponse> me(ApiRequest request) {
+    Caller caller = request.caller();
+    return completedFuture(
+        ApiResponse.object(
+            json -> {
+              json.writeStringField("user", caller.user());
+              json.writeObjectField("rights", caller.rights());
+              json.writeStringField("token", caller.token());
+              json.writeStringField("proxy", caller.proxy());
+            }));
+  }
+
+  public CompletableFuture<ApiResponse> list(ApiRequest request) {
+    return users.newest().thenApply(UserEndpoints::listing);
+  }
+
+  private static ApiResponse listing(UserTable table) {
+    Map<String, List<TokenJson>> tokens = new HashMap<>();
+    table
+        .tokens()
+        .forEach(
+            (id, it) ->
+                tokens
+                    .computeIfAbsent(it.user(), user -> new ArrayList<>())
+                    .add(new TokenJson(id, it.created(), it.readOnly(), it.revoked())));
+    List<UserJson> listed =
+        table.users().keySet().stream()
+            .map(it -> new UserJson(it, table.rightsOf(it), tokens.getOrDefault(it, List.of())))
+            .toList();
+    return ApiResponse.object(
+        json -> {
+          json.writeObjectField("users", listed);
+          json.writeObjectField("revoked_shared_tokens", table.revokedSharedTokens());
+          json.writeBooleanField("log_searches", table.logSearches());
+        });
+  }
+
+  public CompletableFuture<ApiResponse> setRights(ApiRequest request) {
+    String name = request.argument();
+    if (!NAME.matcher(name).matches()) {
+      throw new BadInputException(
+          "The user's name is \"%s\"; expected up to 128 letters, digits and ._@+'- such as ana@example.org"
+              .formatted(name));
+    }
+    return body(request)
+        .thenApply(UserEndpoints::rightsIn)
+        .thenCompose(rights -> users.update(table -> setRights(request, table, name, rights)))
+        .thenApply(table -> rightsOf(name, table));
+  }
+
+  private static Change setRights(
+      ApiRequest request, UserTable table, String name, Set<Right> rights) {
+    if (!table.users().containsKey(name)) {
+      requireRoom(table.users().size(), "users");
+    }
+    Set<Right> before = table.rightsOf(name);
+    return new Change(
+        table.withRights(name, rights),
+        AuditTrail.entry(
+            request, "set_rights", Map.of("user", name, "rights", rights, "before", before)),
+        rights.containsAll(before));
+  }
+
+  private static Set<Right> rightsIn(JsonNode body) {
+    if (!body.path("rights").isArray()) {
+      throw new BadInputException("\"rights\" is not a list; expected one such as [\"read\"]");
+    }
+    Set<Right> rights = EnumSet.noneOf(Right.class);
+    body.path("rights").forEach(label -> rights.add(Right.withLabel(label.asText())));
+    if (rights.contains(Right.PROXY) && rights.size() > 1) {
+      throw new BadInputException(
+          "A proxy acts with the rights of those whom it signs in; give it only \"proxy\".");
+    }
+    return rights;
+  }
+
+  /** The name stays in the table, so that the request can be repeated. */
+  public CompletableFuture<ApiResponse> remove(ApiRequest request) {
+    String name = request.argument();
+    return users
+        .update(
+            table -> {
+              requireUser(table, name);
+              List<String> tokens = table.tokenIdsOf(name);
+              var details = Map.of("user", name, "before", table.rightsOf(name));
+              return new Change(
+                  table.withRights(name, Set.of()).withRevoked(tokens),
+                  AuditTrail.entry(request, "remove_user", details),
+                  false);
+            })
+        .thenApply(table -> rightsOf(name, table));
+  }
+
+  private static ApiResponse rightsOf(String name, UserTable table) {
+    return ApiResponse.object(
+        json -> {
+          json.writeStringField("name", name);
+          json.writeObjectField("rights", table.rightsOf(name));
+        });
+  }
+
+  public CompletableFuture<ApiResponse> createToken(ApiRequest request) {
+    String token = Authenticator.newToken();
+    return body(request)
+        .thenCompose(body -> users.update(table -> createToken(request, table, body, token)))
+        .thenApply(
+            table ->
+                ApiResponse.object(
+                    json -> {
+                      json.writeStringField("id", Authenticator.idOf(token));
+                      json.writeStringField("token", token);
+                    }));
+  }
+
+  private static Change createToken(
+      ApiRequest request, UserTable table, JsonNode body, String token) {
+    if (!body.path("user").isTextual()) {
+      throw new BadInputException("\"user\" is not a string; give the name of the token's owner");
+    }
+    String user = body.path("user").textValue();
+    boolean readOnly = body.has("read_only") && flag(body, "read_only");
+    requireUser(table, user);
+    requireRoom(table.tokens().values().stream().filter(it -> !it.revoked()).count(), "tokens");
+    String id = Authenticator.idOf(token);
+    String now = Instant.now().truncatedTo(SECONDS).toString();
+    return new Change(
+        table.withToken(
+            id, new UserTable.Token(user, UserTable.sha256(token), now, readOnly, false)),
+        AuditTrail.entry(
+            request, "create_token", Map.of("user", user, "token", id, "read_only", readOnly)),
+        true);
+  }
+
+  public CompletableFuture<ApiResponse> revokeToken(ApiRequest request) {
+    String id = request.argument();
+    return users
+        .update(
+            table ->
+                new Change(
+                    withoutToken(table, id),
+                    AuditTrail.entry(request, "revoke_token", Map.of("token", id)),
+                    false))
+        .thenApply(table -> ApiResponse.object(json -> json.writeStringField("status", "revoked")));
+  }
+
+  private static UserTable withoutToken(UserTable table, String id) {
+    for (TokenRole role : List.of(TokenRole.READ, TokenRole.WRITE)) {
+      if (role.label().equals(id)) {
+        return table.withRevoked(role);
+      }
+    }
+    if (TokenRole.ADMIN.label().equals(id)) {
+      throw new BadInputException(
+          "The admin token cannot be revoked; it changes with the service's secret.");
+    }
+    if (!table.tokens().containsKey(id)) {
+      throw new ProblemException(
+          404, "No token has this id; `coref user list` shows the ids. Nothing was changed.");
+    }
+    return table.withRevoked(List.of(id));
+  }
+
+  public CompletableFuture<ApiResponse> setAuditSettings(ApiRequest request) {
+    return body(request)
+        .thenApply(body -> flag(body, "log_searches"))
+        .thenCompose(
+            on ->
+                users.update(
+                    table ->
+                        new Change(
+                            table.withLogSearches(on),
+                            AuditTrail.entry(request, "log_searches", Map.of("on", on)),
+                            false)))
+        .thenApply(
+            table ->
+                ApiResponse.object(
+                    json -> json.writeBooleanField("log_searches", table.logSearches())));
+  }
+
+  private CompletableFuture<JsonNode> body(ApiRequest request) {
+    return uploads.receiveSmall(request.http(), MAX_BODY_BYTES).thenApply(ApiJson::parseObject);
+  }
+
+  private static boolean flag(JsonNode body, String field) {
+    if (!body.path(field).isBoolean()) {
+      throw new BadInputException('"' + field + "\" is not true or false; give one of the two");
+    }
+    return body.path(field).booleanValue();
+  }
+
+  private static void requireUser(UserTable table, String name) {
+    if (!table.users().containsKey(name)) {
+      throw new ProblemException(
+          404,
+          "There is no user \"%s\"; `coref user set` adds one. Nothing was changed."
+              .formatted(name));
+    }
+  }
+
+  private static void requireRoom(long rows, String what) {
+    if (rows >= MAX_ROWS) {
+      throw new ProblemException(
+          409, "There are %d %s, which is the limit. Nothing was changed.".formatted(rows, what));
+    }
+  }
+}

@@ -1,0 +1,15 @@
+package coref.server.gateway.http;
+
+import java.util.Set;
+
+/**
+ * Who has sent a request.
+ *
+ * @param user null for a shared token
+ * @param token the id of a personal token, or the role of a shared one. Behind a proxy, it is the
+ *     proxy's token
+ * @param proxy the user name of the proxy that signed the user in, or null
+ * @param logSearches whether what the caller reads goes to the audit trail
+ */
+public record Caller(
+    String user, Set<Right> rights, String token, String proxy, boolean logSearches) {}

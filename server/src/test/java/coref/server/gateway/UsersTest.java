@@ -1,0 +1,287 @@
+package coref.server.gateway;
+
+import static coref.server.gateway.GatewayFixture.TOKENS;
+import static coref.server.gateway.QueryEndpointsTest.problem;
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.cluster.rpc.EventLoop;
+import coref.server.client.AuditClient;
+import coref.server.client.CorefClient;
+import coref.server.gateway.GatewayFixture.TestResponse;
+import coref.server.gateway.access.Authenticator;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.ListenAddress;
+import coref.server.gateway.http.Right;
+import coref.server.gateway.http.Route;
+import coref.server.gateway.http.TokenRole;
+import java.io.IOException;
+import java.net.URI;
+import java.net.http.HttpRequest;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Named users, their rights and tokens, and the audit trail. */
+class UsersTest {
+  private static final String ADMIN = TOKENS.of(TokenRole.ADMIN);
+  private static final String SAME = "{\"kind\":\"same\",\"mentions\":[\"m0\",\"m1\"]";
+
+  @TempDir Path folder;
+  private GatewayFixture fixture;
+
+  @BeforeEach
+  void start() throws IOException {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+  }
+
+  @AfterEach
+  void stop() {
+    fixture.close();
+  }
+
+  @Test
+  void eachRightOpensItsOwnRoutesAndNoOthers() throws Exception {
+    for (Right right : EnumSet.range(Right.READ, Right.ADMIN)) {
+      String token = tokenOfNewUser("only-" + right.label(), right.label());
+      for (Route route : fixture.gateway.routes()) {
+        TestResponse answer =
+            send(token, route.method(), route.path().replaceAll("\\{.*}", "0"), "");
+        if (route.right() == null || route.right().isMetBy(Set.of(right))) {
+          assertThat(answer.status()).as(route.path()).isNotIn(401, 403).isLessThan(500);
+        } else {
+          assertThat(detail(answer, 403))
+              .contains("needs the right \"" + route.right().label(), "has only: " + right.label());
+        }
+      }
+    }
+  }
+
+  @Test
+  void aRefusedRequestChangesNothing() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    String analyst = tokenOfNewUser("ana", "read", "decide");
+    String leaver = tokenOfNewUser("bob", "read", "decide", "ingest", "admin");
+    fixture.client().delete("/v1/users/bob");
+    List<JsonNode> trail = trail(Map.of());
+    JsonNode users = fixture.client().get("/v1/users");
+
+    problem(send(analyst, "POST", "/v1/mentions", GatewayFixture.mention("m0", "Vandal")), 403);
+    problem(send(analyst, "PUT", "/v1/users/ana", "{\"rights\":[\"admin\"]}"), 403);
+    assertThat(detail(send(analyst, "POST", "/v1/decisions", SAME + ",\"author\":\"bob\"}"), 403))
+        .contains("signed in as ana");
+    problem(send(analyst, "POST", "/v1/decisions?reference=Ada+King", SAME + "}"), 400);
+    problem(send(analyst, "POST", "/v1/decisions", SAME.replace("m1", "nobody") + "}"), 404);
+    assertThat(detail(send(leaver, "POST", "/v1/decisions", SAME + "}"), 401))
+        .contains(Authenticator.idOf(leaver) + " of bob was revoked");
+    String guessed = analyst.substring(0, analyst.length() - 64) + "0".repeat(64);
+    assertThat(detail(send(guessed, "GET", "/v1/me", ""), 401)).doesNotContain("ana");
+    problem(send(ADMIN, "DELETE", "/v1/tokens/unknown", ""), 404);
+    problem(send(ADMIN, "DELETE", "/v1/tokens/admin", ""), 400);
+    problem(send(ADMIN, "DELETE", "/v1/users/unknown", ""), 404);
+    problem(send(ADMIN, "POST", "/v1/tokens", "{\"user\":\"unknown\"}"), 404);
+    problem(send(ADMIN, "PUT", "/v1/users/ana", "{\"rights\":[\"any\"]}"), 400);
+    problem(send(ADMIN, "POST", "/v1/audit", "{\"action\":\"decide\"}"), 400);
+    problem(send(ADMIN, "DELETE", "/v1/audit", ""), 405);
+
+    assertThat(fixture.stored()).isEqualTo(2);
+    assertThat(fixture.client().get("/v1/users")).isEqualTo(users);
+    assertThat(trail(Map.of())).isEqualTo(trail);
+  }
+
+  @Test
+  void theTrailKeepsEveryAuthorOfADecisionAndNoNoteOrTokenThroughARestart() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    String ana = tokenOfNewUser("ana", "decide");
+    String bob = tokenOfNewUser("bob", "decide");
+    JsonNode made =
+        send(ana, "POST", "/v1/decisions?reference=order/17", SAME + ",\"note\":\"née Byron\"}")
+            .json();
+    assertThat(made.path("author").asText()).isEqualTo("ana");
+    fixture.client().delete("/v1/tokens/" + Authenticator.idOf(ana));
+    fixture.close();
+    start();
+    send(bob, "DELETE", "/v1/decisions/" + made.path("id").asText(), "");
+    send(TOKENS.of(TokenRole.WRITE), "POST", "/v1/decisions", SAME + ",\"author\":\"ana\"}");
+
+    problem(send(ana, "GET", "/v1/me", ""), 401);
+    assertThat(trail(Map.of("about", "m1")))
+        .map(it -> it.path("action").asText() + " by " + it.path("user").asText())
+        .containsExactly("decide by ana", "revoke_decision by bob", "decide by null");
+    assertThat(trail(Map.of("reference", "order/17"))).isEqualTo(trail(Map.of("user", "ana")));
+    assertThat(fixture.client().get("/v1/audit?limit=2&cursor=1").path("entries"))
+        .containsExactlyElementsOf(trail(Map.of()).subList(1, 3));
+    assertThat(accessFiles()).contains("order/17").doesNotContain("Byron", secretOf(bob));
+  }
+
+  @Test
+  void aDecisionThatCannotBeAuditedIsNotStored() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    fixture.accessCutOff.set(true);
+    problem(send(ADMIN, "POST", "/v1/decisions", SAME + "}"), 503);
+    assertThat(fixture.stored()).isEqualTo(2);
+  }
+
+  @Test
+  void aLoggedSearchNamesWhatWasFoundAndNotWhatWasTyped() throws Exception {
+    fixture.resolve(GatewayFixture.mention("m0", "Ada King"));
+    String ana = tokenOfNewUser("ana", "read");
+    send(ana, "GET", "/v1/search?name=Unlogged", "");
+    fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));
+    String entity =
+        send(ana, "GET", "/v1/search?name=Ada+King", "").json().at("/entities/0/id").asText();
+    send(ana, "GET", "/v1/status", "");
+    problem(send(ana, "GET", "/v1/entities/King", ""), 404);
+    String batch = CorefClient.encode("{\"q0\":{\"query\":\"Ada King\"}}");
+    send(ana, "GET", "/v1/reconcile?queries=" + batch, "");
+    send(ana, "GET", "/v1/entities/" + entity, "");
+
+    GatewayFixture.await(() -> trail(Map.of("user", "ana")).size() >= 3);
+    assertThat(trail(Map.of("user", "ana")))
+        .isEqualTo(trail(Map.of("about", entity)))
+        .map(it -> it.at("/details/route").asText())
+        .containsExactly("/v1/search", "/v1/reconcile", "/v1/entities/{id}");
+    assertThat(accessFiles()).doesNotContain("King");
+  }
+
+  @Test
+  void onlyAProxySaysWhoSignedInAndOnlyAScriptOfThePagesChangesAnythingThroughIt()
+      throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    String proxy = tokenOfNewUser("sso", "proxy");
+    String ana = tokenOfNewUser("ana", "read", "decide");
+    HttpRequest.Builder decide = forwarded(proxy, "ana", "POST", "/v1/decisions", SAME + "}");
+
+    assertThat(detail(GatewayFixture.send(decide), 403)).contains("X-Requested-With");
+    assertThat(
+            GatewayFixture.send(decide.header("X-Requested-With", "x"))
+                .json()
+                .path("author")
+                .asText())
+        .isEqualTo("ana");
+    assertThat(trail(Map.of("user", "ana")))
+        .map(it -> it.path("proxy").asText())
+        .containsOnly("sso");
+    problem(GatewayFixture.send(decide.header("X-Forwarded-User", "bob")), 400);
+    problem(send(proxy, "GET", "/v1/me", ""), 401);
+    assertThat(detail(GatewayFixture.send(forwarded(proxy, "eve", "GET", "/v1/status", "")), 403))
+        .contains("eve has no rights");
+    for (String other : List.of(ana, ADMIN)) {
+      assertThat(detail(GatewayFixture.send(forwarded(other, "ana", "GET", "/v1/me", "")), 403))
+          .contains("lacks the right \"proxy\"");
+    }
+  }
+
+  @Test
+  void onlyAReadOnlyTokenMayStandInAUrlAndASharedOneCanBeRevoked() throws Exception {
+    String full = tokenOfNewUser("ana", "read", "ingest");
+    String readOnly =
+        fixture
+            .client()
+            .post("/v1/tokens", "{\"user\":\"ana\",\"read_only\":true}")
+            .path("token")
+            .asText();
+    assertThat(send(null, "GET", "/v1/reconcile?token=" + readOnly, "").status()).isEqualTo(200);
+    problem(send(null, "GET", "/v1/reconcile?token=" + full, ""), 403);
+    problem(send(readOnly, "POST", "/v1/mentions", GatewayFixture.mentions(0, 1)), 403);
+
+    fixture.client().delete("/v1/tokens/write");
+    assertThat(detail(fixture.post(GatewayFixture.mentions(0, 1)), 401))
+        .contains("write token was revoked");
+    assertThat(fixture.get("/v1/me").status()).isEqualTo(200);
+  }
+
+  @Test
+  void amongSeveralGatewaysAGrantHoldsAtOnceAndARevocationWhenItIsAnswered() throws Exception {
+    fixture.clustered = true;
+    fixture.restartGateway();
+    AtomicBoolean cutOff = fixture.accessCutOff;
+    fixture.accessCutOff = new AtomicBoolean();
+    try (EventLoop loop = new EventLoop();
+        Gateway other = new Gateway(fixture, GatewayLimits.DEFAULT)) {
+      URI url = other.listen(loop, ListenAddress.loopback(), TOKENS);
+      CorefClient admin = new CorefClient(List.of(url), ADMIN, Duration.ZERO);
+      assertThat(fixture.get("/v1/me").status()).isEqualTo(200);
+      admin.put("/v1/users/feed", Map.of("rights", List.of("ingest")));
+      JsonNode created = admin.post("/v1/tokens", "{\"user\":\"feed\"}");
+      String token = created.path("token").asText();
+
+      // This gateway has to read the table first, while the body arrives.
+      TestResponse first = send(token, "POST", "/v1/mentions", GatewayFixture.mentions(0, 5000));
+      assertThat(first.json().path("acknowledged").asInt()).isEqualTo(5000);
+      int reads = fixture.userReads.get();
+      for (int i = 0; i < 200; i++) {
+        assertThat(send(token, "GET", "/v1/me", "").status()).isEqualTo(200);
+      }
+      assertThat(fixture.userReads.get() - reads).as("only renewals read the table").isLessThan(50);
+
+      cutOff.set(true);
+      admin.delete("/v1/tokens/" + created.path("id").asText());
+      assertThat(detail(send(token, "GET", "/v1/me", ""), 503)).contains("still valid");
+      assertThat(send(ADMIN, "GET", "/v1/me", "").status()).isEqualTo(200);
+      cutOff.set(false);
+      problem(send(token, "POST", "/v1/mentions", GatewayFixture.mentions(0, 5000)), 401);
+    }
+  }
+
+  private String tokenOfNewUser(String name, String... rights) throws Exception {
+    fixture.client().put("/v1/users/" + name, Map.of("rights", List.of(rights)));
+    return fixture
+        .client()
+        .post("/v1/tokens", "{\"user\":\"" + name + "\"}")
+        .path("token")
+        .asText();
+  }
+
+  private static String secretOf(String token) {
+    return token.substring(token.lastIndexOf('_') + 1);
+  }
+
+  private TestResponse send(String token, String method, String path, String body)
+      throws Exception {
+    return GatewayFixture.send(
+        fixture.request(path, token).method(method, BodyPublishers.ofString(body)));
+  }
+
+  private HttpRequest.Builder forwarded(
+      String token, String user, String method, String path, String body) {
+    return fixture
+        .request(path, token)
+        .header("X-Forwarded-User", user)
+        .method(method, BodyPublishers.ofString(body));
+  }
+
+  private static String detail(TestResponse answer, int status) throws IOException {
+    return problem(answer, status).json().path("detail").asText();
+  }
+
+  private List<JsonNode> trail(Map<String, String> filters) throws Exception {
+    List<JsonNode> entries = new ArrayList<>();
+    new AuditClient(fixture.client()).read(filters, "0", entries::add);
+    return entries;
+  }
+
+  /** They are not compressed. */
+  private String accessFiles() throws IOException {
+    StringBuilder all = new StringBuilder();
+    try (Stream<Path> files = Files.list(folder.resolve("access"))) {
+      for (Path file : files.toList()) {
+        all.append(Files.readString(file, ISO_8859_1));
+      }
+    }
+    return all.toString();
+  }
+}

@@ -1,0 +1,41 @@
+package coref.store;
+
+import java.io.IOException;
+import java.util.List;
+
+/**
+ * Stores the table of users and the audit trail, as bytes that the gateway interprets. Neither is
+ * part of a snapshot, so both can be written while epochs are failing. The trail has no operation
+ * that changes or removes a record. After an {@link IOException}, a write may or may not be stored.
+ */
+public interface AccessStore {
+  /** The table of users. Each change raises the version by one. */
+  record Versioned(int version, byte[] bytes) {
+    public static final Versioned NONE = new Versioned(-1, new byte[0]);
+  }
+
+  /** One append to the audit trail. A later append has a higher number. */
+  record AuditRecord(long number, byte[] bytes) {}
+
+  /** Whether other processes may change the table of users too. */
+  boolean isShared();
+
+  /** A table at least as new as any that was stored before this call began. */
+  Versioned readUsers() throws IOException;
+
+  /**
+   * Replaces the table and appends to the trail. The table never changes without that record.
+   *
+   * @return false, with nothing stored, if the table no longer has the expected version
+   */
+  boolean replaceUsers(int expectedVersion, byte[] users, byte[] auditRecord) throws IOException;
+
+  /** Returns once the record is durable. */
+  void appendAudit(byte[] auditRecord) throws IOException;
+
+  /**
+   * The next few MiB of records at most, in order, from this number on. The list is empty only if
+   * no such record was stored before this call began.
+   */
+  List<AuditRecord> readAudit(long from) throws IOException;
+}

@@ -1,0 +1,93 @@
+package coref.store.local;
+
+import coref.store.AccessStore;
+import coref.store.log.LogEntry;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+
+/** The table of users is one file. The audit trail is a series of log files that are never cut. */
+final class LocalAccessStore implements AccessStore {
+  private static final String USERS = "users.json";
+  private static final int RECORDS_PER_READ = 256;
+
+  private final Path folder;
+  private final List<LogFile> auditFiles = new ArrayList<>();
+  private long nextFileNumber;
+
+  /** Null until this process first appends, and after a failed append. */
+  private LogFile appending;
+
+  private volatile Versioned users;
+
+  LocalAccessStore(Path folder) throws IOException {
+    this.folder = folder;
+    Path usersFile = folder.resolve(USERS);
+    users =
+        Files.exists(usersFile) ? new Versioned(0, Files.readAllBytes(usersFile)) : Versioned.NONE;
+    for (long number : DurableFileOps.numbers(folder, "audit")) {
+      Path file = folder.resolve(number + ".audit");
+      try {
+        auditFiles.add(LogFile.recover(file));
+      } catch (IOException e) {
+        throw new IOException(
+            file + " is part of the audit trail, and is damaged. Restore it, or move it away.", e);
+      }
+      nextFileNumber = number + 1;
+    }
+  }
+
+  @Override
+  public boolean isShared() {
+    return false;
+  }
+
+  @Override
+  public Versioned readUsers() {
+    return users;
+  }
+
+  @Override
+  public synchronized boolean replaceUsers(int expectedVersion, byte[] bytes, byte[] auditRecord)
+      throws IOException {
+    if (users.version() != expectedVersion) {
+      return false;
+    }
+    appendAudit(auditRecord);
+    DurableFileOps.replace(folder.resolve(USERS), bytes);
+    users = new Versioned(expectedVersion + 1, bytes);
+    return true;
+  }
+
+  @Override
+  public synchronized void appendAudit(byte[] auditRecord) throws IOException {
+    LogFile file = appending;
+    appending = null;
+    if (file == null) {
+      file = LogFile.create(folder.resolve(nextFileNumber++ + ".audit"));
+      auditFiles.add(file);
+    }
+    file.append(List.of(new LogEntry(0, auditRecord)));
+    appending = file;
+  }
+
+  @Override
+  public synchronized List<AuditRecord> readAudit(long from) throws IOException {
+    List<AuditRecord> records = new ArrayList<>();
+    long first = from;
+    for (LogFile file : auditFiles) {
+      long entries = file.position().entries();
+      if (first < entries) {
+        file.read(
+            first,
+            Math.min(entries, first + RECORDS_PER_READ),
+            batch -> records.add(new AuditRecord(from + records.size(), batch.bytes())));
+        break;
+      }
+      first -= entries;
+    }
+    return records;
+  }
+}
