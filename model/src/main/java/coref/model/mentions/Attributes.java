@@ -24,7 +24,7 @@ final class Attributes extends AbstractMap<String, String> {
   private volatile String[] unpacked;
 
   /** Takes the binary form over. Its keys are distinct, and in order. */
-  Attributes(byte[] packed) {
+  private Attributes(byte[] packed) {
     this.packed = packed;
   }
 

@@ -43,11 +43,6 @@ public final class MentionJson {
    * @throws BadInputException with what to mend; the caller adds where
    */
   public static Mention parse(byte[] line, int from, int length) {
-    Mention plain = PlainJson.parse(line, from, length);
-    return plain != null ? plain : parseAny(line, from, length);
-  }
-
-  static Mention parseAny(byte[] line, int from, int length) {
     CharBuffer text;
     try {
       text = UTF_8.newDecoder().decode(ByteBuffer.wrap(line, from, length));
@@ -97,18 +92,6 @@ public final class MentionJson {
         default -> extra.put(unicode(field, "a field's name"), unicode(copy(json), field));
       }
     }
-    return checked(id, doc, type, name, attrs, context, revision, extra);
-  }
-
-  static Mention checked(
-      String id,
-      String doc,
-      String type,
-      String name,
-      Map<String, String> attrs,
-      String context,
-      long revision,
-      Map<String, String> extra) {
     return new Mention(
         checkId(id), doc, type(type), required(name, "name"), attrs, context, revision, extra);
   }
