@@ -46,6 +46,9 @@ public final class EntitySummaryCache {
 
   private final Executor executor;
   private final int maxBytes;
+
+  // Not Caffeine: it prefers what was asked often, and so keeps a giant's summary of a past epoch
+  // and refuses this epoch's. Also, room must be made before a summary is unpacked, not after.
   private final Map<Key, CachedSummary> cached =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private CompletableFuture<?> fetching = completedFuture(null);

@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.config.NodeConfig;
 import coref.store.snapshot.Manifest;
@@ -12,9 +14,6 @@ import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
-import java.util.Collections;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutorService;
@@ -62,14 +61,8 @@ final class EpochPointerReader implements AutoCloseable {
 
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(ThreadUtils.newGenericThreadFactory("latest-epoch"));
-  private final Map<Long, Manifest> manifests =
-      Collections.synchronizedMap(
-          new LinkedHashMap<>(MANIFESTS_CACHED, 1, /* accessOrder= */ true) {
-            @Override
-            protected boolean removeEldestEntry(Map.Entry<Long, Manifest> eldest) {
-              return size() > MANIFESTS_CACHED;
-            }
-          });
+  private final Cache<Long, Manifest> manifests =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(MANIFESTS_CACHED).build();
   private final Object connecting = new Object();
   private volatile PointerRead lease;
   private CompletableFuture<PointerRead> round;
@@ -124,7 +117,7 @@ final class EpochPointerReader implements AutoCloseable {
 
   /** A manifest that is known to have been published. */
   Manifest manifest(long epoch) throws IOException {
-    Manifest cached = manifests.get(epoch);
+    Manifest cached = manifests.getIfPresent(epoch);
     return cached != null ? cached : sessions().call(session -> manifest(session, epoch));
   }
 
@@ -223,12 +216,12 @@ final class EpochPointerReader implements AutoCloseable {
   }
 
   private CompletableFuture<Manifest> manifest(ZooKeeper session, long epoch) {
-    Manifest cached = manifests.get(epoch);
+    Manifest cached = manifests.getIfPresent(epoch);
     if (cached != null) {
       return completedFuture(cached);
     }
     return HedgedSessions.read(session, EpochPointerState.outlineZnode(epoch))
-        .thenApply(bytes -> manifests.computeIfAbsent(epoch, absent -> parse(epoch, bytes)));
+        .thenApply(bytes -> manifests.get(epoch, absent -> parse(epoch, bytes)));
   }
 
   /** Publishes epoch 0 of a new cluster. Whoever is first decides the number of shards. */

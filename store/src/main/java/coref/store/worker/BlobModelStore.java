@@ -1,5 +1,7 @@
 package coref.store.worker;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RefitDiskSpace;
 import coref.model.Model;
@@ -9,8 +11,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.function.Supplier;
 
 /**
@@ -23,7 +23,8 @@ public final class BlobModelStore implements ModelStore {
   /** The model in use, the one of a refit, and some room for older snapshots. */
   private static final int CACHED = 4;
 
-  private static final Map<String, Model> CACHE = new LinkedHashMap<>(CACHED, 1, true);
+  private static final Cache<String, Model> CACHE =
+      Caffeine.newBuilder().executor(Runnable::run).maximumSize(CACHED).build();
 
   private long epoch;
   private transient Supplier<RefitDiskSpace> diskSpace;
@@ -75,16 +76,18 @@ public final class BlobModelStore implements ModelStore {
 
   /** The model at an address that a snapshot names. Cheap when repeated. */
   public static Model load(BlobStore blobs, String address) throws IOException {
-    synchronized (CACHE) {
-      Model model = CACHE.get(address);
-      if (model == null) {
-        model = Model.fromBytes(bytesOf(blobs, address));
-        if (CACHE.size() == CACHED) {
-          CACHE.remove(CACHE.keySet().iterator().next());
-        }
-        CACHE.put(address, model);
-      }
-      return model;
+    try {
+      return CACHE.get(address, absent -> read(blobs, address));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
+  }
+
+  private static Model read(BlobStore blobs, String address) {
+    try {
+      return Model.fromBytes(bytesOf(blobs, address));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
     }
   }
 

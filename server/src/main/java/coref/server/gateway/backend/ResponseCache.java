@@ -2,10 +2,9 @@ package coref.server.gateway.backend;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.github.benmanes.caffeine.cache.Cache;
+import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.server.gateway.http.ApiResponse;
-import java.util.Iterator;
-import java.util.LinkedHashMap;
-import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
@@ -24,14 +23,18 @@ public final class ResponseCache {
 
   private final long maxBytes;
   private final Runnable onHit;
-  private final Map<String, ApiResponse> replies =
-      new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
+  private final Cache<String, ApiResponse> replies;
   private long epoch;
-  private long bytes;
 
   public ResponseCache(long maxBytes, Runnable onHit) {
     this.maxBytes = maxBytes;
     this.onHit = onHit;
+    this.replies =
+        Caffeine.newBuilder()
+            .executor(Runnable::run)
+            .maximumWeight(maxBytes)
+            .weigher(ResponseCache::sizeOf)
+            .build();
   }
 
   /** The reply that the URL has in that epoch. A failure is not remembered. */
@@ -48,32 +51,19 @@ public final class ResponseCache {
   private synchronized ApiResponse get(long wanted, String url) {
     if (wanted > epoch) {
       epoch = wanted;
-      replies.clear();
-      bytes = 0;
+      replies.invalidateAll();
     }
-    return wanted == epoch ? replies.get(url) : null;
+    return wanted == epoch ? replies.getIfPresent(url) : null;
   }
 
   private synchronized ApiResponse put(long madeFrom, String url, ApiResponse reply) {
-    long size = sizeOf(url, reply);
-    if (madeFrom == epoch && size <= maxBytes / MAX_ENTRY_DIVISOR && !replies.containsKey(url)) {
+    if (madeFrom == epoch && sizeOf(url, reply) <= maxBytes / MAX_ENTRY_DIVISOR) {
       replies.put(url, reply);
-      bytes += size;
-      evictOldest();
     }
     return reply;
   }
 
-  private void evictOldest() {
-    Iterator<Map.Entry<String, ApiResponse>> oldestFirst = replies.entrySet().iterator();
-    while (bytes > maxBytes) {
-      Map.Entry<String, ApiResponse> oldest = oldestFirst.next();
-      bytes -= sizeOf(oldest.getKey(), oldest.getValue());
-      oldestFirst.remove();
-    }
-  }
-
-  private static long sizeOf(String url, ApiResponse reply) {
-    return (long) ENTRY_BYTES + url.length() + reply.body().length;
+  private static int sizeOf(String url, ApiResponse reply) {
+    return ENTRY_BYTES + url.length() + reply.body().length;
   }
 }

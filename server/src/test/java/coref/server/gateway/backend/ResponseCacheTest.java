@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.server.gateway.http.ApiResponse;
 import java.io.IOException;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 class ResponseCacheTest {
@@ -58,7 +59,13 @@ class ResponseCacheTest {
       ask(1, "/" + i, "x".repeat(100));
       assertThat(ask(1, "/popular", "made again")).isEqualTo("kept");
     }
-    assertThat(ask(1, "/0", "made again")).isEqualTo("made again");
+    long kept = IntStream.range(0, ROOM / 100).filter(i -> isCached("/" + i)).count();
+    assertThat(kept).isBetween(1L, ROOM / 300L);
+  }
+
+  /** Stores nothing, since the reply that it offers never comes. */
+  private boolean isCached(String url) {
+    return cache.getOrCompute(1, url, CompletableFuture::new).isDone();
   }
 
   @Test
