@@ -307,11 +307,6 @@ public final class EpochLoop implements AutoCloseable {
     }
   }
 
-  public void requestRefit() throws IOException {
-    storage.pointer().requestRefit();
-    wake();
-  }
-
   /** Abandons the epoch under way, and waits for {@link #run} to return. */
   @Override
   public synchronized void close() {

@@ -57,9 +57,7 @@ record PreemptibleWorkers(Workers workers, PreemptionSignal signal) implements W
       }
       throw new PreemptedException();
     } catch (ExecutionException e) {
-      throw e.getCause() instanceof RuntimeException cause
-          ? cause
-          : new IllegalStateException(e.getCause());
+      throw ThreadPools.failureOf(e);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     } catch (InterruptedException e) {

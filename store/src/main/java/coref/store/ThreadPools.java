@@ -27,9 +27,15 @@ public final class ThreadPools {
     return Set.copyOf(THREADS);
   }
 
+  /** Threads that do a part of a task's work. A watchdog takes their CPU time for its progress. */
   public static ThreadFactory daemons(String name) {
+    return task -> background(name).newThread(() -> runListed(task));
+  }
+
+  /** Threads for housekeeping, which say nothing about any task's progress. */
+  public static ThreadFactory background(String name) {
     return task -> {
-      Thread thread = new Thread(() -> runListed(task), name);
+      Thread thread = new Thread(task, name);
       thread.setDaemon(true);
       return thread;
     };
@@ -55,12 +61,17 @@ public final class ThreadPools {
       Thread.currentThread().interrupt();
       throw new CancellationException("interrupted");
     } catch (ExecutionException e) {
-      if (e.getCause() instanceof IOException cause) {
-        throw new UncheckedIOException(cause);
-      }
-      throw e.getCause() instanceof RuntimeException cause
-          ? cause
-          : new IllegalStateException(e.getCause());
+      throw failureOf(e);
     }
+  }
+
+  /** What a task threw, to be thrown again by the thread that waited for it. */
+  public static RuntimeException failureOf(ExecutionException e) {
+    if (e.getCause() instanceof IOException cause) {
+      return new UncheckedIOException(cause);
+    }
+    return e.getCause() instanceof RuntimeException cause
+        ? cause
+        : new IllegalStateException(e.getCause());
   }
 }

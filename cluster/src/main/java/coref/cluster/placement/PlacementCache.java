@@ -7,8 +7,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
-import java.util.List;
-import java.util.concurrent.CopyOnWriteArrayList;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.curator.framework.CuratorFramework;
@@ -25,7 +23,6 @@ public final class PlacementCache implements AutoCloseable {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final CuratorCache cache;
-  private final List<Runnable> listeners = new CopyOnWriteArrayList<>();
   private volatile ShardPlacement current = ShardPlacement.NONE;
 
   public PlacementCache(CuratorFramework curator) {
@@ -39,15 +36,9 @@ public final class PlacementCache implements AutoCloseable {
     return current;
   }
 
-  /** Calls the listener after each change, on Curator's thread: it must not block. */
-  public void onChange(Runnable listener) {
-    listeners.add(listener);
-  }
-
   private void changed(ChildData znode) {
     if (znode != null) {
       current = decode(znode.getData());
-      listeners.forEach(Runnable::run);
     }
   }
 

@@ -1,5 +1,6 @@
 package coref.server.client;
 
+import coref.store.ThreadPools;
 import java.io.IOException;
 import java.util.concurrent.CompletionService;
 import java.util.concurrent.ExecutionException;
@@ -53,9 +54,7 @@ public final class ParallelTasks implements AutoCloseable {
       if (e.getCause() instanceof IOException failure) {
         throw failure;
       }
-      throw e.getCause() instanceof RuntimeException failure
-          ? failure
-          : new IllegalStateException(e.getCause());
+      throw ThreadPools.failureOf(e);
     }
   }
 

@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import coref.store.ThreadPools;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
@@ -33,12 +34,7 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
   private final NavigableMap<Long, LogFile> streams = new ConcurrentSkipListMap<>();
   private final Queue<QueuedBatch> waiting = new ConcurrentLinkedQueue<>();
   private final ExecutorService writer =
-      Executors.newSingleThreadExecutor(
-          task -> {
-            Thread thread = new Thread(task, "log-writer");
-            thread.setDaemon(true);
-            return thread;
-          });
+      Executors.newSingleThreadExecutor(ThreadPools.background("log-writer"));
   private long nextStream;
 
   /** Null until the first append, and after a failed one. */

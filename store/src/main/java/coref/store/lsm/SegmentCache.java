@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
+import coref.store.ThreadPools;
 import coref.store.segment.Layer;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Manifest;
@@ -81,12 +82,7 @@ public final class SegmentCache implements AutoCloseable {
     this.blobs = blobs;
     this.sweeper = new UnusedFileSweeper(folder);
     this.timer =
-        Executors.newSingleThreadScheduledExecutor(
-            task -> {
-              Thread thread = new Thread(task, "segment-sweeper");
-              thread.setDaemon(true);
-              return thread;
-            });
+        Executors.newSingleThreadScheduledExecutor(ThreadPools.background("segment-sweeper"));
     timer.scheduleWithFixedDelay(this::sweep, SWEEP_SECONDS, SWEEP_SECONDS, SECONDS);
   }
 

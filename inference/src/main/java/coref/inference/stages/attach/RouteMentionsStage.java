@@ -24,7 +24,7 @@ import java.util.List;
  * home of its name. It does for mentions what {@link
  * coref.inference.superentities.FormSuperEntitiesStage} does for entities.
  */
-public record RouteMentionsStage(RoundContext context) implements Stage {
+public record RouteMentionsStage() implements Stage {
   /** A row of {@link InferenceTables#PENDING_MENTIONS}. */
   public record PendingMention(long home, byte[] summary) {
     public static PendingMention of(byte[] row) {

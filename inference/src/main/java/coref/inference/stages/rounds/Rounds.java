@@ -81,7 +81,7 @@ public final class Rounds {
       run(new SelectCandidatesStage(context));
       run(new ScoreCandidatesStage(context));
     }
-    run(new RouteMentionsStage(context).then(revisions));
+    run(new RouteMentionsStage().then(revisions));
     context = context.with(RoundContext.BlockingMode.INDEXING);
   }
 
