@@ -36,6 +36,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -44,6 +45,7 @@ import org.junit.jupiter.api.io.TempDir;
  * The main job on {@code coref serve}, with the service and each command in a process of its own.
  */
 @Timeout(value = 5, unit = MINUTES)
+@Tag("slow")
 class ServeTest {
   private static final int DAYS = 3;
 

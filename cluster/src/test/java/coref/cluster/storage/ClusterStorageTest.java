@@ -51,10 +51,12 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** The storage of the smallest cluster, while nothing fails. */
+@Tag("slow")
 class ClusterStorageTest extends StorageContract {
   @TempDir static Path dir;
   private static StorageTestCluster fixture;

@@ -37,6 +37,7 @@ import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.txn.DeleteTxn;
 import org.apache.zookeeper.txn.TxnHeader;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
@@ -45,6 +46,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 /** Three voters keep one tree, whatever happens to one of them. A failure leaves their logs. */
 @EnabledOnOs(OS.LINUX)
+@Tag("slow")
 class VoterFaultsTest {
   /** A leader keeps 500 in memory, for followers that are a little behind. */
   private static final int MANY_TRANSACTIONS = 600;

@@ -30,12 +30,14 @@ import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Restores the export of a service of three shards into one of five. */
 @Timeout(180)
+@Tag("slow")
 class RestoreTest {
   private static final Set<ExportFile> FILLED =
       EnumSet.complementOf(EnumSet.of(ExportFile.QUARANTINE));

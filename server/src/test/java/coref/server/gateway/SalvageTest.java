@@ -28,12 +28,14 @@ import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A service that starts with some of its blobs gone. */
 @Timeout(240)
+@Tag("slow")
 class SalvageTest {
   private static final int PEOPLE = 100;
 

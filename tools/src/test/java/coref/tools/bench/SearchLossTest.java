@@ -18,8 +18,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 class SearchLossTest {
   @Test
   void blamesTheSearchForAnAssignmentThatNobodySearched() {

@@ -11,12 +11,14 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import java.util.Set;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
 /**
  * Checks {@link RecoveryQuorum} in every state of {@link RecoveryModel}, and that weaker rules fail
  * there. For larger bounds, run {@link #main}.
  */
+@Tag("slow")
 class RecoveryModelTest {
   /** The shipped code, called as {@link RecoveringQuorumPeer} calls it. */
   private static class ShippedRule implements RecoveryModel.JoinRule {

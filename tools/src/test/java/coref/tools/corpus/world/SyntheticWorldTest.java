@@ -8,6 +8,7 @@ import coref.tools.corpus.world.Person.CommunityRole;
 import java.util.function.Function;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -15,6 +16,7 @@ import org.junit.jupiter.params.provider.MethodSource;
  * Evidence must still tell people apart among 3 billion mentions. Pairs that collide grow with the
  * square of a sample, so a small one shows what the whole world has.
  */
+@Tag("slow")
 class SyntheticWorldTest {
   private static final SyntheticWorld WORLD = new SyntheticWorld(1, 125_000_000, false);
   private static final double ENTITIES = 500e6;
