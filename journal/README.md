@@ -113,6 +113,7 @@ and some throwaway prototypes from before this repository.
 
 **Testing and measuring**
 
+- [Names and layout; libraries in place of our own parser and caches](names-and-layout.md)
 - [Planted bugs and mutation testing](mutation-testing.md)
 - [An outside check of the promises](an-outside-check.md)
 - [Fuzzing that luck cannot fail](fuzzing.md)

@@ -68,6 +68,16 @@ final class ArchitectureTest {
     slices().matching("coref.(**)").should().beFreeOfCycles().check(CLASSES);
   }
 
+  /** Nested types may share a name, since they are read with their outer type. */
+  @Test
+  void noTwoClassesHaveTheSameName() {
+    assertThat(
+            CLASSES.stream()
+                .filter(type -> type.isTopLevelClass() && !type.getName().endsWith("package-info"))
+                .map(JavaClass::getSimpleName))
+        .doesNotHaveDuplicates();
+  }
+
   @Test
   void everyPackageIsSmallAndSaysWhatItIsFor() {
     assertThat(
