@@ -67,3 +67,9 @@ Four suspicions from reading the code. A test confirmed each before it was mende
 | An old assignment could put a mention into the entity of a quarantined one on another shard, where the score is not exact | The quarantined one [leaves in the salvage's epoch](one-rebuild.md#a-mention-that-cannot-be-read) |
 | Salvaging the log of an empty service published its survivors, which dropped a restore that was waiting | The restore comes first, in the same epoch |
 | So did any epoch while the restore's note could not be read | The epoch waits. Only a note that was never completed is passed over |
+
+## Decisions after a salvage
+
+The independent checker (seed 1807) found a snapshot whose score was one decision's weight too low, four epochs after a salvage. A salvage deletes the decisions on lost mentions, and the rebuild copied the outcomes of the others.
+So a "same" that a chain through a lost mention had overruled stayed overruled, with nothing left to keep its mentions apart; when the evidence joined them, `verify` counted it and the snapshot did not.
+Letting `verify` count only the decisions in force would have hidden the error and left the decision unenforced. Instead a salvage lists each decision that is contradicted, or that its repaired assignments disobey, and the first pass rechecks them all.

@@ -7,11 +7,12 @@ import coref.inference.dataflow.FusingWorkers;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.ExtractConstrainedStage;
 import coref.inference.stages.rounds.Rounds;
+import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Makes the entities obey the analysts' decisions. It runs after the search, in an epoch that has
- * new or revoked decisions, or that revises a mention which a decision names.
+ * new or revoked decisions, or that revises a mention which a decision names, and after a salvage.
  */
 final class ConstraintEnforcer {
   private ConstraintEnforcer() {}
@@ -23,18 +24,26 @@ final class ConstraintEnforcer {
    * @throws ShardOverflowException if the decisions concern too much for one shard
    */
   static List<Counters> enforce(FusingWorkers workers, RoundContext context, Counters totals) {
-    long news = totals.get(DecisionStages.DECISION_EVENTS) + totals.get(DecisionStages.RELEASED);
-    if (news == 0) {
-      return List.of();
+    List<Counters> rounds = new ArrayList<>();
+    if (totals.get(DecisionStages.DECISION_EVENTS) + totals.get(DecisionStages.RELEASED) > 0) {
+      totals.add(DecisionStages.storeDecisions(workers));
+      long rechecked = totals.get(DecisionStages.RECHECKED);
+      if (rechecked > DecisionStages.MAX_RECHECKED) {
+        throw new ShardOverflowException("decisions concern over " + rechecked + " mentions");
+      }
+      if (rechecked > 0) {
+        rounds.addAll(regroup(workers, context, totals));
+      }
     }
-    totals.add(DecisionStages.storeDecisions(workers));
-    long summoned = totals.get(DecisionStages.RECHECKED);
-    if (summoned == 0) {
-      return List.of();
+    for (boolean stale = totals.get(DecisionStages.STALE) > 0; stale; ) {
+      stale = DecisionStages.takeStaleDecisions(workers);
+      rounds.addAll(regroup(workers, context, totals));
     }
-    if (summoned > DecisionStages.MAX_RECHECKED) {
-      throw new ShardOverflowException("decisions concern over " + summoned + " mentions");
-    }
+    return rounds;
+  }
+
+  private static List<Counters> regroup(
+      FusingWorkers workers, RoundContext context, Counters totals) {
     totals.add(DecisionStages.resolveConstraints(workers, context.generation()));
     workers.run(new ExtractConstrainedStage(context));
     return Rounds.regroup(workers, context);

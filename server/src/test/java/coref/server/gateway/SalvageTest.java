@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.schema.ShardLookup;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.store.export.ExportFile;
@@ -83,8 +84,7 @@ class SalvageTest {
     first = fixture.files.pointer().latest();
     fixture.resolve(people("n", PEOPLE, 1) + revisions());
     for (int i = 20; i < 32; i += 2) {
-      String decision = "{\"kind\":\"same\",\"mentions\":[\"n%d\",\"n%d\"]}";
-      fixture.client().post("/v1/decisions", decision.formatted(i, i + 1));
+      decide("same", "n" + i, "n" + (i + 1));
     }
     fixture.resolve(people("m", 1, 3));
     newest = fixture.files.pointer().latest();
@@ -136,6 +136,43 @@ class SalvageTest {
         .noneMatch(line -> after.keySet().containsAll(line.subList(2, 4)));
     assertItCanBeRestored();
     assertThatSendingAgainMendsIt();
+  }
+
+  @Test
+  void aDecisionThatOnlyALostMentionContradictedComesIntoForce() throws Exception {
+    String lost = idsOnShard(1).get(0);
+    List<String> kept = idsOnShard(0);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    decide("same", kept.get(0), lost);
+    decide("different", lost, kept.get(1));
+    decide("same", kept.get(0), kept.get(1));
+    fixture.resolve(people("m", 1, 3));
+    Map<String, String> apart = assignment();
+    assertThat(apart.get(kept.get(0))).isNotEqualTo(apart.get(kept.get(1)));
+    fixture.close();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      newest = files.pointer().latest();
+    }
+
+    lose(1, segment -> segment.family() == TableFamily.RECORD);
+    salvage();
+
+    Map<String, String> after = assignment();
+    assertThat(after.get(kept.get(0))).isEqualTo(after.get(kept.get(1)));
+    assertThat(fixture.get("/v1/decisions?status=contradicted").json().path("decisions")).isEmpty();
+    assertThatSendingAgainMendsIt();
+  }
+
+  private List<String> idsOnShard(int shard) {
+    return IntStream.range(30, 3 * PEOPLE)
+        .mapToObj(i -> "m" + i)
+        .filter(id -> newest.sharding().shardOf(ShardLookup.keyOf(id)) == shard)
+        .toList();
+  }
+
+  private void decide(String kind, String one, String other) throws Exception {
+    String body = "{\"kind\":\"%s\",\"mentions\":[\"%s\",\"%s\"]}".formatted(kind, one, other);
+    fixture.client().post("/v1/decisions", body);
   }
 
   /** The entities' rows still say where each mention is, and the first bodies are of people. */

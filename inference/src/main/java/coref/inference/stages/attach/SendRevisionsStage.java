@@ -10,6 +10,7 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.superentities.NewMention;
 import coref.inference.updates.SubEntityExpander;
@@ -79,6 +80,7 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
         sender.revise(handle, former.summarize(mention), model.summarize(mention));
       }
     }
+    DecisionStages.countStale(shard, counters);
     new HomeShards(sender.restarted, context, shard.sharding()).sendAll(exchange);
   }
 

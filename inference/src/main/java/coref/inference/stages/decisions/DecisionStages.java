@@ -16,6 +16,9 @@ public final class DecisionStages {
   /** Mentions whose decisions are judged again. */
   public static final String RECHECKED = "summoned";
 
+  /** Positive if any {@linkplain DecisionStore#STALE stale} decisions wait to be rechecked. */
+  public static final String STALE = "stale_decisions";
+
   /** The change in the number of decisions that stand. */
   public static final String ACTIVE = "decisions";
 
@@ -54,6 +57,21 @@ public final class DecisionStages {
     return workers.run(new ResolveConstraintsStage());
   }
 
+  /** Counts {@link #STALE} on one shard. */
+  public static void countStale(Shard shard, Counters counters) {
+    shard.scan(
+        DecisionStore.STALE,
+        (key, row) -> {
+          counters.add(STALE, 1);
+          return false;
+        });
+  }
+
+  /** Takes the place of {@link #storeDecisions}. Returns whether stale decisions are left. */
+  public static boolean takeStaleDecisions(Workers workers) {
+    return workers.run(new RecheckStaleDecisionsStage()).get(STALE) > 0;
+  }
+
   /** Derives the mentions' constraints from the decision states, and counts those that stand. */
   public static Counters rebuild(Workers workers) {
     Counters counters = workers.run(new ConstraintRebuild.SendConstraintsStage());
@@ -80,9 +98,9 @@ public final class DecisionStages {
    * Deletes the decision states on mentions that were lost. The notes are parts of a list of
    * losses.
    */
-  public static Counters dropOrphans(Workers workers) {
+  public static Counters dropOrphans(Workers workers, int generation) {
     workers.run(new OrphanDecisionCleanup.AskForMentionsStage());
-    workers.run(new OrphanDecisionCleanup.ReportMissingStage());
+    workers.run(new OrphanDecisionCleanup.ReportEntitiesStage(generation));
     return workers.run(new OrphanDecisionCleanup.DeleteOrphansStage());
   }
 }

@@ -33,6 +33,12 @@ public record DecisionStore(RowReader rows) {
    */
   static final Table BY_MENTION = new Table(10, "decided", Kind.PACKED);
 
+  /**
+   * The keys of the decisions that a salvage has left to be rechecked, with empty rows. The first
+   * pass after it rechecks all, since the score is inexact until then.
+   */
+  static final Table STALE = new Table(26, "stale decisions", Kind.PACKED);
+
   static long keyOf(String mention) {
     return Sharding.colocatedKey(FIRST_KEY, Hashes.of(mention));
   }

@@ -4,14 +4,16 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
+import coref.model.codec.ByteReader;
 
 /**
- * The three stages that delete each decision state on a mention that was lost. A rebuild must
- * follow.
+ * The three stages that delete each decision on a mention that was lost, and find the others that
+ * the loss may have made {@linkplain DecisionStore#STALE stale}. A rebuild must follow.
  */
 final class OrphanDecisionCleanup {
   private OrphanDecisionCleanup() {}
@@ -33,19 +35,18 @@ final class OrphanDecisionCleanup {
     }
   }
 
-  record ReportMissingStage() implements Stage {
+  record ReportEntitiesStage(int generation) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       exchange.forEach(
           DecisionStages.TO_LOCATE,
           (key, in) -> {
-            boolean missing =
-                shard.get(InferenceTables.MENTIONS, lookup.handleOf(in.string())) == null;
-            long verdict = in.fixed64();
-            if (missing) {
-              exchange.send(DecisionStages.LOCATED, DecisionStore.FIRST_KEY).fixed64(verdict);
-            }
+            long handle = lookup.handleOf(in.string());
+            boolean lost = shard.get(InferenceTables.MENTIONS, handle) == null;
+            exchange
+                .send(DecisionStages.LOCATED, in.fixed64())
+                .fixed64(lost ? EntityIds.NONE : lookup.assignment(handle).entity());
           });
     }
   }
@@ -54,18 +55,31 @@ final class OrphanDecisionCleanup {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
-      exchange.forEach(
+      exchange.forEachKey(
           DecisionStages.LOCATED,
-          (home, in) -> {
-            long key = in.fixed64();
-            byte[] row = shard.get(DecisionStore.STATES, key);
-            if (row != null && DecisionState.fromRow(row).isActive()) {
-              Decision decision = DecisionState.fromRow(row).decision();
-              lost.add("decision", decision.kind().label(), decision.first(), decision.second());
+          ByteReader::fixed64,
+          (key, entities) -> {
+            DecisionState state = new DecisionStore(shard).state(key);
+            Decision decision = state.decision();
+            if (entities.contains(EntityIds.NONE)) {
+              if (state.isActive()) {
+                lost.add("decision", decision.kind().label(), decision.first(), decision.second());
+              }
+              shard.delete(DecisionStore.STATES, key);
+            } else if (isStale(state, entities.get(0).equals(entities.get(1)))) {
+              shard.put(DecisionStore.STALE, key, new byte[0]);
             }
-            shard.delete(DecisionStore.STATES, key);
           });
       lost.addTo(counters);
+    }
+
+    /** What contradicted a decision may be gone, and a repaired assignment may disobey one. */
+    private static boolean isStale(DecisionState state, boolean together) {
+      return switch (state.status()) {
+        case CONTRADICTED -> true;
+        case HELD -> together != (state.decision().kind() == Decision.Kind.SAME);
+        case REVOKED -> false;
+      };
     }
   }
 }

@@ -64,7 +64,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     lost.add(workers.run(new RepairAssignmentsStage(this)));
     lost.add(workers.run(new CheckEntitiesStage()));
     lost.add(workers.run(new EvictMentionsStage(this)));
-    lost.add(DecisionStages.dropOrphans(workers));
+    lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
     return lost;
   }
 
