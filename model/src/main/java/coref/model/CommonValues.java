@@ -82,7 +82,7 @@ public final class CommonValues {
   }
 
   /**
-   * The mention's name, made lighter if it is listed.
+   * The mention's name, with its weight capped if it is listed.
    *
    * @param unique in nats: the weight of a value that one entity alone has
    */

@@ -13,7 +13,8 @@ import java.util.Locale;
 import java.util.Optional;
 
 /**
- * That two mentions, given by their ids in either order, name the same entity or different ones.
+ * An analyst's decision that two mentions, given by their ids in either order, name the same entity
+ * (a must-link) or different ones (a cannot-link).
  */
 public record Decision(Kind kind, String first, String second) {
   public enum Kind {
@@ -57,16 +58,15 @@ public record Decision(Kind kind, String first, String second) {
   }
 
   /**
-   * What the {@linkplain Summary#withConstraints summary} of one of its two mentions carries of it.
+   * The number that stands for it in the {@linkplain Summary#withConstraints summary} of one of its
+   * two mentions.
    */
   public long constraintEnd(String mention) {
     long pair = Hashes.of(Hashes.of(first), Hashes.of(second));
     return ConstraintFactor.end(pair, kind == Kind.SAME, mention.equals(first));
   }
 
-  /**
-   * What the API calls it. It spells the decision out, so it is known before any snapshot has it.
-   */
+  /** Its id in the API. The id encodes the decision, so it is known before any snapshot has it. */
   public String id() {
     byte[] both = (first + '\n' + second).getBytes(UTF_8);
     return kind.label().charAt(0) + Base64.getUrlEncoder().withoutPadding().encodeToString(both);

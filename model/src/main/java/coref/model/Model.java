@@ -19,7 +19,7 @@ public final class Model {
   /** The {@linkplain #kindOf kind} of the mentions of each type's largest source. */
   public static final int MAIN_SOURCE = 0;
 
-  /** That of mentions that are laid out as no source's were at the fit. */
+  /** The kind of a mention whose set of attributes matches no source that the fit saw. */
   public static final int UNFAMILIAR = 1;
 
   private static final int MAGIC = 0x4c444d43;
@@ -27,10 +27,12 @@ public final class Model {
   /** Raise it whenever the bytes, the features or the factors change. */
   private static final int FORMAT = 28;
 
-  /** More rounds change little, and let relatives pass for noise. */
+  /** More iterations change little, and make the differences between relatives look like noise. */
   private static final int MAX_EM_ITERATIONS = 4;
 
-  /** How many mentions all rounds together may resolve. A small sample needs more rounds. */
+  /**
+   * How many mentions all iterations together may cluster. A small sample needs more iterations.
+   */
   private static final int MAX_CLUSTERED_MENTIONS = 40_000;
 
   /** Finds a partition with a high score. Fitting calls it between estimates. */
@@ -62,7 +64,7 @@ public final class Model {
     this.common = common;
   }
 
-  /** Fits to a corpus that is taken for one source's. */
+  /** Fits to a corpus as if it had one source. */
   public static Model fit(TrainingSample sample, Clusterer clusterer) {
     return fit(new TrainingSampleBySource(SourceClassifier.ONE, List.of(sample)), clusterer);
   }
@@ -146,15 +148,15 @@ public final class Model {
   }
 
   /**
-   * About how many mentions of a kind, of those above {@link #UNFAMILIAR}, the corpus had at the
-   * fit.
+   * About how many mentions of this kind the corpus had at the fit. The kind must be above {@link
+   * #UNFAMILIAR}.
    */
   public long fittedOf(int kind) {
     Weights source = weights(Mention.Type.values()[kind % 2]).get(kind / 2);
     return (long) StrictMath.exp(source.idfTable().get(IdfKeys.MENTIONS, 0));
   }
 
-  /** Those of the mention's type and source. */
+  /** The weights for the mention's type and source. */
   Weights weights(Mention mention) {
     return weights(mention.type()).get(sources.of(mention));
   }

@@ -23,7 +23,10 @@ import java.util.Objects;
  * those bits, which {@link SourceClustering} learns. Source 0 is the type's largest.
  */
 public final class SourceClassifier {
-  /** In characters: a layout has a bit for each of these that its context reaches. */
+  /**
+   * Lengths of the context, in characters. A layout has a bit for each of these that its context
+   * reaches.
+   */
   private static final int[] CONTEXT_LENGTHS = {1, 64, 128, 256, 512, 1024};
 
   /** The bit of all keys that have none of their own. */
@@ -83,7 +86,7 @@ public final class SourceClassifier {
     return candidates.size() == 1 ? 0 : SourceProfile.likeliest(candidates, layout(mention));
   }
 
-  /** Whether the sample had mentions that were laid out like this one, or less usually. */
+  /** Whether the sample had mentions with this layout, or with a less likely one. */
   boolean isFamiliar(Mention mention) {
     long layout = layout(mention);
     List<SourceProfile> candidates = profiles.get(mention.type().ordinal());
@@ -96,7 +99,10 @@ public final class SourceClassifier {
     return profiles.get(mention.type().ordinal()).stream().anyMatch(source -> source.had(layout));
   }
 
-  /** By Good-Turing: the share of further mentions of these sources that are not seen. */
+  /**
+   * The Good-Turing estimate of the share of further mentions of these sources whose layout is
+   * unseen.
+   */
   public double unseenShare() {
     return profiles.stream().flatMap(List::stream).mapToDouble(SourceProfile::seenOnce).sum()
         / (1 + profiles.stream().flatMap(List::stream).mapToLong(SourceProfile::mentions).sum());

@@ -26,13 +26,13 @@ import java.util.Map;
 
 /**
  * The sufficient statistics of a set of mentions of one type. Its score depends on the set alone,
- * and a change costs what it moves. Not thread-safe, even to ask for a gain.
+ * and a change costs time in the size of what is moved. Not thread-safe, even to ask for a gain.
  *
  * <p>The score is the log odds that the mentions are one entity and not one each. It is the sum of
- * three kinds of factor: the {@linkplain Weights#prior prior}, a {@link SingleValuedFactor} for
- * each thing that an entity has one of, and its {@link MultiValuedFactor}; and of any {@link
- * TopicFactor}, {@link DocumentFactor} and {@link ConstraintFactor}. docs/model.md gives the
- * reasons.
+ * these factors: the {@linkplain Weights#prior prior}, a {@link SingleValuedFactor} for each thing
+ * that an entity has one of, the {@link MultiValuedFactor}, and any {@link TopicFactor}, {@link
+ * DocumentFactor} and {@link ConstraintFactor}. docs/model.md gives the reasons, and
+ * CONTRIBUTING.md the steps to add a factor.
  */
 public final class Summary {
   /** The gain of joining a person and a company: far below any other, and safe to add to. */
@@ -43,12 +43,12 @@ public final class Summary {
   private static final int HAS_CONSTRAINTS = 4 << FIELDS;
   private static final int HAS_TOPICS = 8 << FIELDS;
 
-  /** By trait; null where no mention ever gave one. */
+  /** By single-valued field; null where no mention ever gave one. */
   private final SingleValuedFactor[] singleValued = new SingleValuedFactor[FIELDS];
 
   private final MultiValuedFactor multiValued;
 
-  /** Those of the mentions' type and commonest source; null before the first mention. */
+  /** The weights of the mentions' type and commonest source; null before the first mention. */
   private Weights weights;
 
   /** Null if the type has only one source. */
@@ -121,8 +121,8 @@ public final class Summary {
   }
 
   /**
-   * Gives a single mention the {@linkplain Decision#constraintEnd ties} of its decisions. Returns
-   * this.
+   * Gives a single mention the {@linkplain Decision#constraintEnd constraints} of its decisions.
+   * Returns this.
    */
   public Summary withConstraints(long[] ends) {
     constraints = ends.length == 0 ? null : ConstraintFactor.of(ends);
@@ -163,7 +163,10 @@ public final class Summary {
     return (int) (nats * FixedPoint.NAT);
   }
 
-  /** How many values of the mentions' traits rival the entity's commonest. Takes constant time. */
+  /**
+   * How many of the mentions' single values conflict with the entity's commonest. Takes constant
+   * time.
+   */
   public long conflictingMentions() {
     long dissent = 0;
     for (SingleValuedFactor factor : singleValued) {
@@ -172,7 +175,10 @@ public final class Summary {
     return dissent;
   }
 
-  /** How many distinct values rival the commonest, without their own variants. Costs the values. */
+  /**
+   * How many distinct values conflict with the commonest, not counting their own variants. Takes
+   * time in the number of values.
+   */
   public long conflictingValues() {
     long[] rivals = {0};
     for (SingleValuedFactor factor : singleValued) {
@@ -215,7 +221,7 @@ public final class Summary {
   /**
    * The {@link #gain} if that reaches {@code floor}, and otherwise any number below the floor. Most
    * pairs that a search tries are far below, and their commonest values show that at a fraction of
-   * the cost. That is a judgement and no bound: very seldom it overlooks a gain.
+   * the cost. The pruning is a heuristic and not a bound: very seldom it overlooks a gain.
    */
   public long gainAbove(Summary other, long floor) {
     if (other.size > size) {
@@ -241,7 +247,7 @@ public final class Summary {
     for (int t = 0; t < FIELDS; t++) {
       hope += has(t) && other.has(t) ? singleValued[t].maxGain(other.singleValued[t]) : 0;
     }
-    // The name is the dearest to compare, and so the last.
+    // The name is the most expensive to compare, and so the last.
     for (int t = FIELDS - 1; t >= 0 && hope >= floor; t--) {
       hope -= has(t) && other.has(t) ? singleValued[t].lossByConflict(other.singleValued[t]) : 0;
     }
@@ -385,8 +391,8 @@ public final class Summary {
   }
 
   /**
-   * Of a single mention: distinct hashes, one of which it probably shares with another mention of
-   * its entity, and with few others. Mentions of different types share none.
+   * The blocking keys of a single mention: distinct hashes, one of which it probably shares with
+   * another mention of its entity, and with few others. Mentions of different types share none.
    */
   public long[] keys() {
     if (isPlaceholder()) {
@@ -406,7 +412,10 @@ public final class Summary {
     return keySource().secondaryKey();
   }
 
-  /** Of a mention or a few: keys that the index has no room for, since many may hold them. */
+  /**
+   * Of a mention or a few: further keys that the blocking index has no room for, since their blocks
+   * may be large.
+   */
   public long[] coarseKeys() {
     return isPlaceholder() ? new long[0] : keySource().coarse();
   }
@@ -439,9 +448,9 @@ public final class Summary {
   }
 
   /**
-   * The size; a bit for the type, one for each trait that is given, and one each for documents,
-   * ties and topics; the circumstances; the sources; the topics; the documents; the ties; the
-   * slots. Equal sets write equal bytes.
+   * Writes the size; a bit for the type, one for each single-valued field that is given, and one
+   * each for documents, constraints and topics; then the factors: multi-valued, sources, topics,
+   * documents, constraints, single-valued. Equal sets write equal bytes.
    */
   public void writeTo(ByteWriter out) {
     writeTo(out, null);

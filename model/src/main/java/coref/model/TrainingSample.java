@@ -21,13 +21,13 @@ import java.util.TreeMap;
 import java.util.function.Supplier;
 
 /**
- * A bounded view of a corpus, to fit a model on. It depends on the set of mentions offered, not on
- * their order.
+ * A bounded sample of a corpus, to fit a model on. It depends on the set of mentions offered, not
+ * on their order.
  *
- * <p>It has three parts. A uniform one shows how common each value is, but in a large corpus hardly
- * ever holds two mentions of one entity. The second takes whole <i>clans</i> (all who have one
- * family name, or one first word), and shows how an entity's mentions differ, and how relatives do.
- * The third has only {@linkplain NameVariantSample names}.
+ * <p>It has three parts. A uniform sample shows how common each value is, but in a large corpus
+ * hardly ever holds two mentions of one entity. A cluster sample of whole <i>surname blocks</i>
+ * (all who have one family name, or one first word) shows how an entity's mentions differ, and how
+ * relatives do. The third has only {@linkplain NameVariantSample names}.
  */
 public final class TrainingSample {
   private static final int UNIFORM = 40_000;
@@ -35,7 +35,10 @@ public final class TrainingSample {
   private static final int PER_SURNAME_BLOCK = 400;
   private static final int BY_PERSON = 80_000;
 
-  /** If one mention in so many is drawn, an unlisted word may have a hundred mentions. */
+  /**
+   * If only one mention in this many is drawn, a word that the sample lacks may have a hundred
+   * mentions.
+   */
   private static final int SPARSE_RATIO = 50;
 
   /** Larger mentions are counted but not kept, so that the sample's bytes are bounded too. */
@@ -60,7 +63,7 @@ public final class TrainingSample {
     variants = new NameVariantSample(share(BY_PERSON, parts), share(PER_SURNAME_BLOCK, parts));
   }
 
-  /** With room for chance, so that the parts nearly always hold all that the whole would. */
+  /** With a margin for chance, so that the parts nearly always hold all that the whole would. */
   private static int share(int whole, int parts) {
     double mean = (double) whole / parts;
     return parts == 1 ? whole : (int) (mean + 4 * Math.sqrt(mean) + 2);
@@ -91,7 +94,8 @@ public final class TrainingSample {
       if (out.size() <= MAX_BYTES) {
         byte[] bytes = out.toBytes();
         uniform.offer(id, 0, bytes);
-        // A clan that is too large keeps whole names, so that its entities stay whole.
+        // A surname block that is too large is subsampled by whole names, so that its entities stay
+        // whole.
         long words =
             WordNormalizer.phoneticCode(
                 name.words().get(0) + name.words().get(name.words().size() - 1));
@@ -105,12 +109,12 @@ public final class TrainingSample {
         type.ordinal(), WordNormalizer.phoneticCode(name.surname(type == Mention.Type.PERSON)));
   }
 
-  /** Whether a sample with this {@link #clanLimit} wants the mention's clan. */
+  /** Whether a sample with this {@link #clanLimit} wants the mention's surname. */
   public static boolean isBelow(long clanLimit, Mention mention) {
     return clanOf(mention.type(), ParsedName.of(mention)) < clanLimit;
   }
 
-  /** It takes no clan with this hash or a higher one, whatever more is offered. */
+  /** It takes no surname with this hash or a higher one, whatever more is offered. */
   public long clanLimit() {
     return surnameBlocks.limit();
   }
@@ -172,14 +176,17 @@ public final class TrainingSample {
     return words.refine(weights, type, offered[type.ordinal()]);
   }
 
-  /** Takes the sample for one of a corpus so many times as large, which is yet to come. */
+  /** Treats the sample as one of a corpus this many times as large, which is yet to come. */
   public void extrapolate(double times) {
     for (int type = 0; type < offered.length; type++) {
       offered[type] = (long) Math.ceil(offered[type] * times);
     }
   }
 
-  /** The mentions of the clans that it holds. Among them, namesakes crowd as in the corpus. */
+  /**
+   * The mentions of the surname blocks that it holds. Among them, namesakes are as dense as in the
+   * corpus.
+   */
   public List<Mention> surnameBlocks(Mention.Type type) {
     return List.copyOf(new TreeMap<>(mentions(surnameBlocks, type)).values());
   }

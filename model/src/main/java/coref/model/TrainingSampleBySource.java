@@ -7,11 +7,11 @@ import java.util.List;
 import java.util.stream.Stream;
 
 /**
- * A {@link TrainingSample} for each of a corpus's {@link SourceClassifier}, so that a small source
- * is fitted on as much as it would be alone.
+ * A {@link TrainingSample} for each of a corpus's {@linkplain SourceClassifier sources}, so that a
+ * small source is fitted on as much as it would be alone.
  */
 public record TrainingSampleBySource(SourceClassifier sources, List<TrainingSample> samples) {
-  /** Empty samples of one of so many shares of a corpus. */
+  /** Empty samples of one of this many shares of a corpus. */
   public TrainingSampleBySource(SourceClassifier sources, int parts) {
     this(sources, Stream.generate(() -> new TrainingSample(parts)).limit(sources.count()).toList());
   }

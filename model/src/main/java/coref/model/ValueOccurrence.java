@@ -12,8 +12,8 @@ import java.util.ArrayList;
 import java.util.List;
 
 /**
- * One mention's use of a name or an identifier. Uses show how many entities have a value without
- * any partition, and so also where the search has merged them all.
+ * One mention's use of a name or an identifier. Occurrences show how many entities have a value
+ * without needing a partition, and so also where the search has wrongly merged them all.
  *
  * @param value as {@link CommonValues} lists it
  * @param entityHint differs between entities, and seldom within one: for an identifier the sound of

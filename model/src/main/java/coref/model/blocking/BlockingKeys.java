@@ -11,9 +11,9 @@ import it.unimi.dsi.fastutil.ints.IntArrayList;
 import java.util.Arrays;
 
 /**
- * Where the search looks for a mention's entity. What is rare is a key by itself, and what is
- * crowded is paired with a part of the name, so that few strangers share a key and no one typo
- * spoils them all.
+ * The blocking keys of one mention, which say where the search looks for its entity. A rare value
+ * is a key by itself. A frequent one is combined with a part of the name, so that few unrelated
+ * mentions share a key and no single typo changes all keys.
  *
  * @param birthDate or null
  * @param identifier or null
@@ -26,25 +26,33 @@ public record BlockingKeys(
     WeightedValue identifier,
     MultiValuedFactor multiValued,
     TopicFactor topics) {
-  /** Each is a row on disk. Only a mention with fewer than this has room for the weaker kinds. */
+  /**
+   * Each key costs a row on disk, so the weaker kinds are added only while a mention has fewer than
+   * this.
+   */
   private static final int USUAL_KEY_COUNT = 9;
 
   private static final int MAX_KEYS = 24;
   private static final int TOKENS = 4;
 
-  /** Where the name alone may not lead to the entity, any value that they share has to. */
+  /** A common name does not identify the entity, so this many of the mention's values get keys. */
   private static final int TOKENS_FOR_COMMON_NAME = 10;
 
-  /** Light values that are common are mostly noise, so only these heaviest may all be common. */
+  /**
+   * A common value of low weight is mostly noise, so common values get keys only among this many of
+   * the heaviest.
+   */
   private static final int ANY_TOKENS = 6;
 
-  /** Of the heaviest values, so many are also paired with each other if the name is hot. */
+  /**
+   * If the name is very common, this many of the heaviest values are also combined with each other.
+   */
   private static final int PAIRED_TOKENS = 3;
 
   private static final int COARSE_TOKENS = 4;
   private static final int HASHED_TOKENS = 16;
 
-  /** And so many are also paired with the name less its last word. */
+  /** This many are also combined with the name less its last word. */
   private static final int SHORTENED_TOKENS = 2;
 
   // In nats: the logs of how many entities hold one of a name's keys.
@@ -85,9 +93,9 @@ public record BlockingKeys(
   }
 
   /**
-   * Further keys, for a search that stores none and can tell a crowd's members apart: the clan
-   * however common it is, and the heaviest values whatever the clan, which may be mistyped or
-   * changed.
+   * Further keys, for the idle search, which stores none and can compare the members of a large
+   * block: the surname however common it is, and the heaviest values without the surname, which may
+   * be mistyped or changed.
    */
   public long[] coarse() {
     NameBlockingKeys named = NameBlockingKeys.of(name, weights);
@@ -174,7 +182,7 @@ public record BlockingKeys(
         token, shortestSelectiveName(named, TokenEncoding.frequencyClass(token)), weights);
   }
 
-  /** As little of the name as leaves few strangers who share it, and such a value too. */
+  /** The least part of the name that, with such a value, few unrelated mentions share. */
   private static long shortestSelectiveName(NameBlockingKeys named, FrequencyClass frequencyClass) {
     return switch (frequencyClass) {
       case RARE -> 0;
@@ -212,7 +220,9 @@ public record BlockingKeys(
       }
     }
     if (named.logSurnameEntities <= TOO_MANY_TO_TRY) {
-      keys.addIfRoom(named.surnameKey); // Crowded, it may still be all that a bare name has.
+      keys.addIfRoom(
+          named.surnameKey); // Even if its block is large, it may be the only key of a mention that
+      // has just a name.
     }
   }
 

@@ -13,7 +13,8 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 
 /**
- * The part of {@link BlockingKeys} that follows from a name, worked out once for all who bear it.
+ * The part of {@link BlockingKeys} that follows from a name, computed once for all mentions with
+ * that name.
  */
 final class NameBlockingKeys {
   final Weights weights;
@@ -22,23 +23,25 @@ final class NameBlockingKeys {
   /** The whole keys of the other names that the mention declares. */
   final long[] aliasKeys;
 
-  /** The sounds of the family name or first word, and of the most telling other word. */
+  /** The phonetic codes of the family name or first word, and of the rarest other word. */
   final long surname;
 
   final long other;
 
-  /** The clan's key: with the first initial, unless the clan is rare. */
+  /** The surname's key: with the first initial, unless the surname is rare. */
   final long surnameKey;
 
   /** The first letters of the two words, in either order. */
   final long initials;
 
-  /** In nats: the logs of how many entities are expected to hold the whole key, and the clan's. */
+  /**
+   * In nats: the logs of how many entities are expected to hold the whole key, and the surname's.
+   */
   final double logNameEntities;
 
   final double logSurnameEntities;
 
-  /** The other word with the clan's first letters, for when the rest of those are mistyped. */
+  /** The other word with the surname's first letters, for when the rest of those are mistyped. */
   final long prefixKey;
 
   final long[] rareWordKeys;
@@ -108,12 +111,12 @@ final class NameBlockingKeys {
     aliasKeys = aliases.toLongArray();
   }
 
-  /** Whether more than a few hold the clan's key. */
+  /** Whether more than a few entities have the surname's key. */
   boolean isSurnameFrequent() {
     return logSurnameEntities > FrequencyClass.FEW;
   }
 
-  /** The clan, with the initial if it needs that. */
+  /** The surname, with the initial if it needs that. */
   long shortest() {
     return isSurnameFrequent() ? surnameKey : surname;
   }

@@ -21,7 +21,7 @@ public final class ByteWriter {
     this(128);
   }
 
-  /** With room for about so many bytes. */
+  /** With room for about this many bytes. */
   public ByteWriter(int capacity) {
     buffer = new byte[capacity];
   }

@@ -55,7 +55,7 @@ public final class ChunkReader {
     return new ByteReader(key.toBytes()).key();
   }
 
-  /** Copies so many bytes. */
+  /** Copies this many bytes. */
   public void copy(int count, ByteWriter out) {
     for (int left = count; left > 0; ) {
       requireMore();

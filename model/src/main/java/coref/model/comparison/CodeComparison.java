@@ -4,7 +4,7 @@ import coref.model.features.EditDistance;
 
 /** Compares dates and identifiers. */
 final class CodeComparison {
-  /** A code is one slip away from some forty others, any of which a stranger may have. */
+  /** A code is one typo away from some forty others, any of which another entity may have. */
   private static final int EDIT_PENALTY = WeightedValue.units(3.5);
 
   private CodeComparison() {}
@@ -48,7 +48,7 @@ final class CodeComparison {
     }
     int evidence = Math.min(value.weights[0], leader.weights[0]);
     int link = editDistance(a, b, Math.min(2, a.length() / 3), evidence);
-    // In a crowded series, a near identifier is as likely another's as any other is.
+    // In a dense series, a near identifier is as likely to be another entity's as any other is.
     return ValueComparison.evidence(link) == 0 ? ValueComparison.CONFLICT : link;
   }
 

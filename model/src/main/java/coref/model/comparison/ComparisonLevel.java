@@ -2,7 +2,10 @@ package coref.model.comparison;
 
 import java.util.List;
 
-/** How a value of a slot differs from another, from the most harmless way to the least. */
+/**
+ * How one value of a single-valued field differs from another, from the most harmless way to the
+ * least: the comparison levels of Fellegi and Sunter.
+ */
 public enum ComparisonLevel {
   /** It says the same or less: an initial, a nickname, a year for a date. */
   PART,
@@ -10,9 +13,9 @@ public enum ComparisonLevel {
   REFINEMENT,
   /** Another way to write it, which an entity may use as often as the first. */
   SPELLING,
-  /** One slip of the hand. */
+  /** One typo. */
   TYPO,
-  /** Two slips. */
+  /** Two typos. */
   TYPOS,
   /** A similar word that is a common name in its own right: Liu for Li, Jun for Junyi. */
   LOOKALIKE,
@@ -30,7 +33,7 @@ public enum ComparisonLevel {
     return ordinal() >= SPELLING.ordinal();
   }
 
-  /** Whether relatives differ in this way. */
+  /** Whether relatives typically differ in this way. */
   public boolean isTypicalOfRelatives() {
     return ordinal() >= LOOKALIKE.ordinal();
   }

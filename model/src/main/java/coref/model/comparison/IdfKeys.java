@@ -4,7 +4,10 @@ import coref.model.codec.Hashes;
 import coref.model.features.ParsedName.NameForm;
 import java.util.List;
 
-/** The tokens under which {@link IdfTable} lists the values of traits. */
+/**
+ * The keys under which the {@link IdfTable} lists the values of single-valued fields, and some
+ * fitted constants.
+ */
 public final class IdfKeys {
   /** The keys begin with a character that attribute keys do not. */
   public static final String WORD = "\0word";
@@ -21,7 +24,7 @@ public final class IdfKeys {
   /** Listed if the companies' names are mostly {@linkplain NameForm#DESCRIPTIVE descriptions}. */
   public static final long DESCRIPTIONS = Hashes.of("\0descriptions");
 
-  /** Lists by how much a family name foretells a given name, since both tell of one origin. */
+  /** Lists by how much a family name predicts a given name, since both reflect one origin. */
   public static final long ORIGIN = Hashes.of("\0origin");
 
   /**
@@ -30,7 +33,7 @@ public final class IdfKeys {
    */
   public static final long LONG_TEXTS = Hashes.of("\0texts");
 
-  /** Lists the crowd around an identifier whose own {@link #series} is not listed. */
+  /** Lists the density around an identifier whose own {@link #series} is not listed. */
   public static final long ANY_SERIES = Hashes.of("\0series");
 
   /** Lists the log of the number of mentions that the weights were fitted for. */
@@ -41,12 +44,12 @@ public final class IdfKeys {
 
   public static final long OTHER_IN_DOCUMENT = Hashes.of("\0other in document");
 
-  /** With this many strangers a slip away, a near identifier is no evidence at all. */
+  /** With this many other entities one typo away, a near identifier is no evidence at all. */
   public static final double DENSE_SERIES = 2;
 
   private IdfKeys() {}
 
-  /** Identifiers of one length and beginning. Lists how many strangers are a slip from each. */
+  /** Identifiers of one length and prefix. Lists how many other entities are one typo from each. */
   public static long series(String code) {
     int beginning = code.length() < 2 ? 0 : code.charAt(0) << 8 | code.charAt(1);
     return Hashes.of(ANY_SERIES, (long) code.length() << 16 | beginning);
@@ -57,7 +60,7 @@ public final class IdfKeys {
     return length == 4 ? digits.substring(0, 4) : "-" + digits.substring(4, length);
   }
 
-  /** Lists the rarity of a {@link #datePart}. */
+  /** Lists the IDF of a {@link #datePart}. */
   public static long date(String part) {
     return Hashes.of(1, Hashes.of(part));
   }

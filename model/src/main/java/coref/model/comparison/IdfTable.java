@@ -5,8 +5,9 @@ import coref.model.codec.ByteWriter;
 import java.util.Arrays;
 
 /**
- * Nats by token, for the tokens that are common enough to be listed. Each of a mention's tokens is
- * looked up here, so a token and its weight share one long, and one miss of the cache.
+ * Inverse document frequencies in nats, for the tokens that are common enough to be listed. Each of
+ * a mention's tokens is looked up here, so a token and its weight share one long, and cost one
+ * cache miss.
  */
 public final class IdfTable {
   private static final int UNIT_BITS = 12;

@@ -7,10 +7,12 @@ import coref.model.features.WordNormalizer;
 
 /** Compares two names by pairing their words, in any order, the surest pairs first. */
 final class NameAlignment {
-  /** The doubt that one difference leaves: a slip, or words that are left out. */
+  /** The penalty for one difference: a typo, or words that are left out. */
   private static final int EDIT_PENALTY = WeightedValue.units(2);
 
-  /** What one letter tells. Two words that differ prove no more than their common letters. */
+  /**
+   * The evidence of one letter. Two words that differ are worth no more than their common letters.
+   */
   private static final int LETTER_WEIGHT = WeightedValue.units(2);
 
   /** The share of one description that the other must have, to be a form of it. */
@@ -144,7 +146,7 @@ final class NameAlignment {
       return ComparisonLevel.VARIANT;
     }
     if (level == ComparisonLevel.TYPOS && (unpairedInName | unpairedInReference) != 0) {
-      // Two slips and a missing word are too many accidents: Seonju would pass for any Seung X.
+      // Two typos and a missing word are too many differences: Seonju would match any Seung X.
       return ComparisonLevel.LOOKALIKE;
     }
     return unpairedInName == 0 ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT;
@@ -171,10 +173,10 @@ final class NameAlignment {
   }
 
   /**
-   * The words that one name lacks cost their rarity, so the corpus's boilerplate is cheap. At the
-   * end, where names are cut short, they cost half. A number tells two of a series apart. A
-   * complete name lacks nothing but a word before its brand, such as "Royal", or words after the
-   * other's legal form.
+   * The words that one name lacks cost their IDF, so the corpus's boilerplate is cheap. At the end,
+   * where names are cut short, they cost half. A number tells two of a series apart. A complete
+   * name lacks nothing but a word before its brand, such as "Royal", or words after the other's
+   * legal form.
    */
   private ComparisonLevel shortened(
       ValueWords shorter, ValueWords longer, int loose, ComparisonLevel ifHarmless) {
@@ -271,7 +273,7 @@ final class NameAlignment {
         ComparisonLevel likeness = mayPair(i, j) ? compareWords(i, j) : null;
         if (likeness != null) {
           penalty += penaltyOf(i, j, likeness);
-          // The relation's cost pays for one word's slip only.
+          // The comparison level's cost covers only one word's typo.
           penalty += likeness.isNoise() && level.isNoise() ? EDIT_PENALTY : 0;
           level = level.worse(likeness);
           pair(1 << i, 1 << j);
@@ -322,7 +324,7 @@ final class NameAlignment {
     int other = referenceLetters[j];
     boolean initial = name.words[i].length() == 1 || reference.words[j].length() == 1;
     boolean nicknames = (initial ? one | other : one & other) < 0;
-    // Two slips change at most four letters. Short forms keep the first.
+    // Two typos change at most four letters. Short forms keep the first.
     return Integer.bitCount((one ^ other) << 1) <= 4
         || name.words[i].charAt(0) == reference.words[j].charAt(0)
         || (person && nicknames);

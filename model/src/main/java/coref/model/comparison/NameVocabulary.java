@@ -5,19 +5,19 @@ import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 
 /**
- * What the corpus says of the words of names: which are names in their own right, and which stand
- * for each other.
+ * What the corpus says of the words of names: which are names in their own right, and which are
+ * aliases of each other.
  *
  * @param person whether the names are persons'
  * @param table nats, by {@link #word} and by {@link #pair}
  */
 public record NameVocabulary(boolean person, IdfTable table) {
-  /** The key of the rarity of all words that are not listed. */
+  /** The key of the IDF of all words that are not listed. */
   public static final long OTHER_WORDS = Hashes.of("\0other words");
 
   private static final double UNLISTED = -1;
 
-  /** In nats: any one slip for a word is at least this much rarer than the word. */
+  /** In nats: any one typo for a word is at least this much rarer than the word. */
   private static final double TYPO_IDF_GAP = 4;
 
   /** One that knows no word. */
@@ -25,7 +25,7 @@ public record NameVocabulary(boolean person, IdfTable table) {
     return new NameVocabulary(person, new IdfTable());
   }
 
-  /** The key of a word's rarity among the entities' commonest names. */
+  /** The key of a word's IDF among the entities' commonest names. */
   public static long word(String word) {
     return Hashes.of(0, word.hashCode()); // A string remembers its hash code.
   }
@@ -35,7 +35,7 @@ public record NameVocabulary(boolean person, IdfTable table) {
     return Hashes.of(1, word(one) + word(other));
   }
 
-  /** Whether even the rarer of two similar words is too common to be a slip for the other. */
+  /** Whether even the rarer of two similar words is too common to be a typo for the other. */
   boolean areDistinct(String one, String other) {
     double first = table.get(word(one), UNLISTED);
     double second = first == UNLISTED ? UNLISTED : table.get(word(other), UNLISTED);

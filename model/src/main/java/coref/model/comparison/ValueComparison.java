@@ -1,10 +1,10 @@
 package coref.model.comparison;
 
 /**
- * What one value says about being a form of another. A search makes tens of millions of links, so
- * each is nineteen bits of an int: its {@link ComparisonLevel}; the worst relation on the way from
- * the other value to the commonest one; whether relatives have as much in common; and the evidence
- * that the two have in common, in {@link WeightedValue#UNIT}s.
+ * The result of comparing one value with another, also called a <i>link</i>. A search makes tens of
+ * millions, so each is packed into nineteen bits of an int: its {@link ComparisonLevel}; the worst
+ * level on the path from the other value to the commonest one; whether relatives would have as much
+ * in common; and the evidence that the two have in common, in {@link WeightedValue#UNIT}s.
  */
 public final class ValueComparison {
   static final int BITS = 19;
@@ -49,12 +49,12 @@ public final class ValueComparison {
     return link >> 9;
   }
 
-  /** Whether it leads to the commonest value by way of a rivalry. */
+  /** Whether its path to the commonest value includes a conflict. */
   public static boolean conflictsWithTopValue(int link) {
     return link != NONE && worst(link).isTypicalOfRelatives();
   }
 
-  /** Whether the value is another name or code altogether, and no form of any leader. */
+  /** Whether the value is another name or code altogether, and no form of any top value. */
   public static boolean isUnrelated(int link) {
     return link != NONE && level(link).ordinal() >= ComparisonLevel.RENAMING.ordinal();
   }

@@ -30,7 +30,7 @@ public final class ValueWords {
 
   public final String[] words;
 
-  /** For each word, how unlikely it is that a stranger has it too. */
+  /** For each word, how unlikely it is that an unrelated entity has it too. */
   public final int[] weights;
 
   /** Of the whole, which may be less than its words' sum. */

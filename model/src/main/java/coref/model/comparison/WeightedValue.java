@@ -6,8 +6,9 @@ import coref.model.codec.Hashes;
 import java.util.Arrays;
 
 /**
- * A value of a slot, with its weights baked in: the words of a name, or a single code. Most values
- * are only counted and written again, so it stays packed until its {@link ValueWords} is asked for.
+ * A value of a single-valued field, with its weights: the words of a name, or a single code. Most
+ * values are only counted and written again, so it stays packed until its {@link ValueWords} is
+ * asked for.
  */
 public final class WeightedValue implements Comparable<WeightedValue> {
   /** Weights are stored in eighths of a nat, so that most fit a byte. */
@@ -16,7 +17,10 @@ public final class WeightedValue implements Comparable<WeightedValue> {
   /** The score of one stored unit of weight. */
   public static final int UNIT = FixedPoint.NAT / PER_NAT;
 
-  /** Of the packed bytes. A feeder can find two values with the same, so it proves nothing. */
+  /**
+   * A hash of the packed bytes. An adversary can find two values with the same, so equal
+   * fingerprints prove nothing.
+   */
   public final long fingerprint;
 
   /** Of the whole, which may be less than its words' sum. */
@@ -90,7 +94,7 @@ public final class WeightedValue implements Comparable<WeightedValue> {
     return value.completeness < ValueWords.TWO_WORDS ? value : ValueInterner.intern(value);
   }
 
-  /** The more telling value first. */
+  /** The value with more evidence first. */
   @Override
   public int compareTo(WeightedValue other) {
     if (completeness != other.completeness) {

@@ -72,7 +72,7 @@ final class WordComparison {
     return sound > Byte.MAX_VALUE && sound == WordNormalizer.phoneticCode(other);
   }
 
-  /** Whether they are the same once folded, but for one slip in five letters. */
+  /** Whether they are the same once folded, but for one typo in five letters. */
   private static boolean areRomanizations(String word, String other) {
     String one = Romanization.fold(word);
     String two = Romanization.fold(other);

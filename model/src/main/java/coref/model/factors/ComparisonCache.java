@@ -3,24 +3,24 @@ package coref.model.factors;
 import coref.model.comparison.WeightedValue;
 
 /**
- * What one thread saw last. A search meets the same few values again and again, and then moves on,
- * so small tables in which the newest wins serve well. No score depends on what they hold.
+ * The comparisons that one thread made last, in a direct-mapped cache. A search meets the same few
+ * values again and again, and then moves on. No score depends on what the cache holds.
  */
 final class ComparisonCache {
   private static final ThreadLocal<ComparisonCache> OF_THREAD =
       ThreadLocal.withInitial(ComparisonCache::new);
   private static final int COMPARISONS = 1 << 11;
 
-  /** Working room for changing a slot. */
+  /** Scratch space for changing a factor. */
   final ValueCountsDelta scratchDelta = new ValueCountsDelta(this);
 
-  /** In threes: a value's fingerprint, its leader's, and their link. */
+  /** In threes: a value's fingerprint, its top value's, and their link. */
   private final long[] comparisons = new long[3 * COMPARISONS];
 
-  /** The two values of each link, which their fingerprints only suggest. */
+  /** The two values of each comparison, since fingerprints can collide. */
   private final WeightedValue[] compared = new WeightedValue[3 * COMPARISONS];
 
-  /** The trait and the model of each link. */
+  /** The single-valued field and the model of each link. */
   private final DisagreementCosts[] comparedUnder = new DisagreementCosts[COMPARISONS];
 
   private ComparisonCache() {}

@@ -6,8 +6,9 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
 /**
- * The factor of analysts' decisions. A decision ties two mentions, and each carries one end of the
- * tie. An entity that holds both ends gains the weight for "same", and loses it for "different".
+ * The factor of analysts' decisions: must-link and cannot-link constraints, as weights that no
+ * evidence outweighs. Each of a decision's two mentions carries one <i>end</i> of the constraint.
+ * An entity that holds both ends gains the weight for "same", and loses it for "different".
  */
 public final class ConstraintFactor {
   /** Ten million nats, which no evidence outweighs. */
@@ -19,7 +20,7 @@ public final class ConstraintFactor {
   private final LongSet ends = new LongOpenHashSet(2);
   private long score;
 
-  /** One end of the tie between the two mentions that have this hash. */
+  /** One end of the constraint between the two mentions that have this hash. */
   public static long end(long pair, boolean same, boolean first) {
     return pair << 2 | (same ? SAME : 0) | (first ? FIRST : 0);
   }
@@ -41,7 +42,7 @@ public final class ConstraintFactor {
     other.ends.forEach(sign > 0 ? this::add : this::remove);
   }
 
-  /** The score after {@link #add}, which is not made. */
+  /** The score that {@link #add} would give. It changes nothing. */
   public long scoreWith(ConstraintFactor other, int sign) {
     long across = 0;
     for (long end : other.ends) {

@@ -11,15 +11,15 @@ import coref.model.comparison.WeightedValue;
 import java.util.stream.IntStream;
 
 /**
- * What it costs an entity to hold differing values of one trait, as scores. Each array is by {@link
- * ComparisonLevel}.
+ * What it costs an entity to hold differing values of one single-valued field, as scores. Each
+ * array is by {@link ComparisonLevel}.
  *
  * @param first for a value's first mention
- * @param repeat for each further one, since chance does not make the same blunder twice
+ * @param repeat for each further one, since chance seldom makes the same error twice
  * @param competingValueCost for a value that is common within the entity: see {@link
  *     #competingValueCost(int, long, long)}
- * @param householdCredit what a nat in common earns a value that could be a relative's. Where there
- *     are relatives it is little, as they have the family name in common too
+ * @param householdCredit what a nat in common earns a value that could be a relative's. In a corpus
+ *     with relatives it is little, as they have the family name in common too
  * @param repeatedIdentifierCredit see {@link #repeatedIdentifierCredit(WeightedValue, long)}
  * @param unrelatedValueCost see {@link #unrelatedValueCost(long)}
  * @param unique the weight of a value that one entity alone has
@@ -34,10 +34,13 @@ public record DisagreementCosts(
     long repeatedIdentifierCredit,
     long unrelatedValueCost,
     long unique) {
-  /** A value with this share of the mentions is no accident. */
+  /** A value with this share of an entity's mentions is systematic, and no random error. */
   private static final double SYSTEMATIC_SHARE = 0.25;
 
-  /** More repeats prove no more, or two halves of a giant would outweigh an analyst's decision. */
+  /**
+   * More repeats prove no more, or two halves of a very large entity would outweigh an analyst's
+   * decision.
+   */
   private static final long MAX_CREDITED_REPEATS = 1 << 15;
 
   private static final double[] LOG_FACTORIALS =
@@ -85,8 +88,9 @@ public record DisagreementCosts(
   }
 
   /**
-   * What a leader pays for repeating a slip. A large entity may do that, but not in a quarter of
-   * its mentions. A rival value has paid in its {@link #term}, in full however large the entity is.
+   * The cost of a top value that is a typo of a commoner one. A large entity may repeat a typo, but
+   * not in a quarter of its mentions. A conflicting value has already paid in full in its {@link
+   * #term}, however large the entity is.
    */
   long competingValueCost(int link, long count, long mentions) {
     if (link == ValueComparison.NONE
@@ -105,10 +109,10 @@ public record DisagreementCosts(
   }
 
   /**
-   * What an entity pays if so many mentions give values that are {@linkplain
+   * What an entity pays if this many mentions give values that are {@linkplain
    * ValueComparison#isUnrelated unrelated} to its commonest. Each such value gets the part for its
-   * own mentions back in its {@link #term}. So one rival costs nothing more, and among k equal
-   * rivals each mention pays in proportion to log k: twice what the {@link
+   * own mentions back in its {@link #term}. So one such value costs nothing more, and among k
+   * equally common ones each mention pays in proportion to log k: twice what the {@link
    * #repeatedIdentifierCredit} of a shared identifier earns it. No identifier can then hold many
    * unrelated names together, and no merge lowers this cost.
    */
@@ -117,9 +121,10 @@ public record DisagreementCosts(
   }
 
   /**
-   * An identifier that both sides of a merge repeat is no typo. This makes the merge gain more as
-   * they grow, so that it pays for every repeat of another name. It is not for a stand-in that many
-   * entities were seen to have, which would draw them all together.
+   * An identifier that both sides of a merge repeat is no typo. This credit makes the merge gain
+   * more as the sides grow, so that it covers the cost of every repeat of another name. A
+   * placeholder that many entities were seen to have gets none, since it would draw them all
+   * together.
    */
   private long repeatedIdentifierCredit(WeightedValue value, long count) {
     if (repeatedIdentifierCredit == 0
@@ -135,8 +140,8 @@ public record DisagreementCosts(
   }
 
   /**
-   * By Stirling's formula, roughly; 0 for 1. Beyond {@link #MAX_CREDITED_REPEATS} it goes straight
-   * on.
+   * By Stirling's formula, roughly; 0 for 1. Beyond {@link #MAX_CREDITED_REPEATS} it grows
+   * linearly.
    */
   private static double logFactorial(long n) {
     double curved = (double) Math.min(n, MAX_CREDITED_REPEATS);

@@ -48,7 +48,8 @@ public final class DocumentFactor {
   public static DocumentFactor of(Features features, Weights weights) {
     long penalty = features.document() == null ? 0 : units(IdfKeys.OTHER_IN_DOCUMENT, weights);
     long bonus = penalty == 0 ? 0 : units(IdfKeys.SAME_IN_DOCUMENT, weights);
-    // Where documents only part relatives, a birth date or an identifier does that for fewer bytes.
+    // Where documents only separate relatives, a birth date or an identifier does that for fewer
+    // bytes.
     if (penalty == 0 || (bonus == 0 && features.hasDateOrIdentifier())) {
       return null;
     }

@@ -6,8 +6,8 @@ import coref.model.comparison.ValueWords;
 import coref.model.features.Nicknames;
 
 /**
- * Three bytes about an entity, by which the key index tells most strangers apart without reading
- * them. It only guides the search, and is no part of any score.
+ * Three bytes about an entity, by which the blocking index tells most unrelated entities apart
+ * without reading them. It only guides the search, and is no part of any score.
  *
  * <pre>
  * bits  0-11  the set of its names' initials
@@ -48,7 +48,7 @@ public final class EntitySignature {
 
   private EntitySignature() {}
 
-  /** Any of the slots may be null or empty. */
+  /** Any of the factors may be null or empty. */
   public static int of(
       SingleValuedFactor name, SingleValuedFactor birthDate, SingleValuedFactor identifier) {
     int signature = name == null || name.isEmpty() ? UNKNOWN : initials(name);
@@ -88,7 +88,7 @@ public final class EntitySignature {
     return 1 + Math.floorMod(value, FIELD);
   }
 
-  /** An entity that holds rival values may have to give some away, so it matches any. */
+  /** An entity with conflicting values may have to give some mentions away, so it matches any. */
   private static boolean isDecisive(SingleValuedFactor factor) {
     return factor != null
         && factor.topValue() != null

@@ -9,9 +9,10 @@ import coref.model.features.TokenizedField;
  *
  * @param number from 1, or 0 for a key that the fit did not see
  * @param token stands for the key in a {@link TokenBag}: alike for all sources, or 0 for none
- * @param unlisted the rarity of a word or a part that is too rare to be listed
+ * @param unlisted the IDF of a word or a part that is too rare to be listed
  * @param unlistedWhole the same of a {@linkplain TokenizedField#isWhole whole value}
  * @param hit minus the log of how often a mention's value is among the rest of its entity's
+ *     (Fellegi and Sunter's m probability)
  * @param miss the cost of its not being there
  * @param reliability from 0, for what belongs to the filing and not the entity, such as its date,
  *     to 1

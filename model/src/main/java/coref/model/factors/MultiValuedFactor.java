@@ -5,16 +5,17 @@ import coref.model.codec.ByteWriter;
 import coref.model.comparison.WeightedValue;
 
 /**
- * The values of an entity's fields, of which it may have many, and their factor. It has three
- * terms.
+ * The factor of the fields of which an entity may have many values, such as addresses and
+ * employers. It has three terms.
  *
  * <ul>
  *   <li><b>Shared.</b> Each mention of a value but the first earns the value's weight. So a merge
  *       earns a shared value once, however large its two sides are.
  *   <li><b>Unshared.</b> Each mention of a field but the first pays the field's cost of a miss. The
  *       weights of its values give that back.
- *   <li><b>Spread.</b> An entity with many values shares some with anyone, and would swallow all
- *       its namesakes. So it pays for its distinct values, more for each as they grow in number.
+ *   <li><b>Spread.</b> An entity with many values shares some with anyone by chance, and would
+ *       absorb all its namesakes. So it pays for its distinct values, more for each as they grow in
+ *       number.
  * </ul>
  */
 public final class MultiValuedFactor {
@@ -46,7 +47,7 @@ public final class MultiValuedFactor {
   private long unshared;
   private long score;
 
-  /** Those of no mentions. */
+  /** The factor of no mentions. */
   public MultiValuedFactor() {}
 
   MultiValuedFactor(TokenBag bag, long mentions, long ambiguity) {
@@ -163,7 +164,7 @@ public final class MultiValuedFactor {
     return (long) ((double) (TokenBag.sum(tally) * WeightedValue.UNIT) / TokenBag.count(tally));
   }
 
-  /** The tokens of at most so many values, the heaviest first. */
+  /** The tokens of at most this many values, the heaviest first. */
   public int[] heaviest(int most) {
     long[] ranked = new long[most];
     for (int i = bag.compact().fields(); i < bag.size(); i++) {

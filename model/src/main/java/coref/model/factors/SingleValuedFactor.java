@@ -9,14 +9,14 @@ import java.util.Objects;
 import java.util.function.Consumer;
 
 /**
- * The values that an entity's mentions give for one {@link
- * coref.model.comparison.SingleValuedField}, and their factor.
+ * The factor of one {@link coref.model.comparison.SingleValuedField}, with the values that an
+ * entity's mentions give for it.
  *
  * <p>A mention that repeats a value earns the value's weight. The commonest value is taken for the
  * true one; each other value earns what it has in common with a commoner one, and pays the {@link
  * DisagreementCosts} of their difference. Comparing all pairs would be quadratic, so values are
- * compared only with the <i>leaders</i>: the few commonest. A change that leaves the leaders as
- * they are costs only the values that it touches.
+ * compared only with the <i>top values</i>: the few commonest. A change that leaves those as they
+ * are takes time only in the values that it touches.
  */
 public final class SingleValuedFactor {
   /** More than any merge gains. */
@@ -27,12 +27,15 @@ public final class SingleValuedFactor {
   /** The commonest value; null if none is common. */
   private WeightedValue topValue;
 
-  /** Null if all mentions give the leader, as in most slots. */
+  /** Null if all mentions give the same value, as they mostly do. */
   private ValueCounts valueCounts;
 
   private long mentions;
 
-  /** The sum of the values' terms: the score, but for the leaders' rivalry and the discord. */
+  /**
+   * The sum of the values' terms: the score, but for the costs of competing and of unrelated
+   * values.
+   */
   private long terms;
 
   private long score;
@@ -69,7 +72,7 @@ public final class SingleValuedFactor {
     return score;
   }
 
-  /** How many mentions give a value that rivals the commonest. */
+  /** How many mentions give a value that conflicts with the commonest. */
   public long conflictingMentions() {
     return conflictingMentions;
   }
@@ -82,8 +85,8 @@ public final class SingleValuedFactor {
   }
 
   /**
-   * About the most that a merge could gain: a shared value once, and back what one side pays for a
-   * difference that the other explains, or has paid for already.
+   * An estimated upper bound on the gain of a merge: a shared value once, plus what one side pays
+   * for a difference that the other explains, or has paid for already.
    */
   public long maxGain(SingleValuedFactor other) {
     if (topValue == null || other.topValue == null) {
@@ -97,7 +100,7 @@ public final class SingleValuedFactor {
     return disagreementCosts.gainOfAgreeing(heavier, mentions, other.mentions) + refund;
   }
 
-  /** By how much a merge falls short of {@link #maxGain}, if the sides are plainly rivals. */
+  /** By how much a merge falls short of {@link #maxGain}, if the sides' values plainly conflict. */
   public long lossByConflict(SingleValuedFactor other) {
     if (topValue == null || other.topValue == null) {
       return 0;
@@ -123,7 +126,10 @@ public final class SingleValuedFactor {
     return maxGain(other) - best;
   }
 
-  /** Whether a leader is the first or a rival, and not just another form of one of those. */
+  /**
+   * Whether a top value is the commonest or conflicts with it, and is not just another form of one
+   * of those.
+   */
   private boolean isIndependentValue(int rank) {
     return rank == 0 || ValueComparison.conflictsWithTopValue(comparison(rank));
   }
@@ -145,7 +151,7 @@ public final class SingleValuedFactor {
     }
   }
 
-  /** The same values at another source's costs. Unless those are this slot's, it is a copy. */
+  /** The same values at another source's costs. Unless those are this factor's, it is a copy. */
   @SuppressWarnings("ReferenceEquality") // A model has each of its costs once.
   public SingleValuedFactor withCosts(DisagreementCosts costs) {
     if (costs == disagreementCosts) {
@@ -196,7 +202,7 @@ public final class SingleValuedFactor {
     }
   }
 
-  // The values of a slot that is not empty, by their positions in its ballot.
+  // The number of distinct values. The factor must not be empty.
 
   int distinct() {
     return valueCounts == null ? 1 : valueCounts.distinct;
@@ -206,7 +212,7 @@ public final class SingleValuedFactor {
     return valueCounts == null ? 1 : valueCounts.topValues;
   }
 
-  /** How many of the first values include all that have more than so many votes. */
+  /** The length of the shortest prefix of the values that includes all with a count above this. */
   int contenders(long votes) {
     return valueCounts == null
         ? 1
@@ -238,10 +244,10 @@ public final class SingleValuedFactor {
   }
 
   /**
-   * Equal slots write equal bytes: a count and the only value, or 0 and the ballot.
+   * Equal factors write equal bytes: a count and the only value, or 0 and the {@link ValueCounts}.
    *
-   * @param whole null, or a slot that has all these values and has just been written. Then each is
-   *     written as its position there
+   * @param whole null, or a factor that has all these values and has just been written. Then each
+   *     is written as its position there
    */
   public void writeTo(ByteWriter out, boolean single, SingleValuedFactor whole) {
     if (valueCounts != null) {

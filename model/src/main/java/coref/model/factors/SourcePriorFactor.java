@@ -11,7 +11,7 @@ import java.util.List;
  * <p>Each source has its own odds against a match, and its own weights for names. The mentions of
  * one source pay its prior among themselves. Each source but the one with the highest odds then
  * pays once to join that one. A name in common earns only the lesser of its two weights, so the
- * difference is given back: it counts as it does where there are more strangers.
+ * difference is given back: it counts as it does where there are more unrelated entities.
  */
 public final class SourcePriorFactor {
   /** By source. */
@@ -46,7 +46,9 @@ public final class SourcePriorFactor {
     return sum;
   }
 
-  /** The weights of the source that most mentions have. Its noise holds for the whole entity. */
+  /**
+   * The weights of the source that most mentions have. Its error rates apply to the whole entity.
+   */
   public Weights mainSource() {
     int commonest = 0;
     for (int source = 1; source < mentions.length; source++) {

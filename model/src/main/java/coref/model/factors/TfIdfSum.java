@@ -14,8 +14,9 @@ import java.util.Arrays;
  *
  * <p>The total is divided by n^g, for n texts. Two equal groups then gain by a merge only if the
  * texts of one resemble those of the other 2^g - 1 times as much as they resemble each other. The
- * exponent grows with the name's bearers: it is 0.07 for two of them and 0.23 for ten. So a
- * much-named person may have many subjects, and a hundred namesakes in one trade stay apart.
+ * exponent grows with the number of entities that have the name: it is 0.07 for two and 0.23 for
+ * ten. So a frequently named person may have many subjects, while a hundred namesakes in one trade
+ * stay apart.
  */
 final class TfIdfSum {
   /** In nats: what two texts earn for each square nat of their dot product. */
@@ -24,7 +25,7 @@ final class TfIdfSum {
   /** In nats: the exponent reaches 1, and grows no further, with e to this power of namesakes. */
   private static final double MAX_LOG_NAME_ENTITIES = 10;
 
-  /** Beyond so many texts, each earns no more, or one could outweigh an analyst's decision. */
+  /** Beyond this many texts, each earns no more, or one could outweigh an analyst's decision. */
   private static final double MAX_PAIRED = 1 << 15;
 
   /** The roots of the chance levels have this many steps for each unit of a word's weight. */

@@ -13,7 +13,7 @@ import java.util.Arrays;
  * it need not shift all the others for each.
  */
 final class TokenBag {
-  /** A tally is a count in the high bits and a sum of weights in the low ones. */
+  /** A token's statistics are a count in the high bits and a sum of weights in the low ones. */
   private static final int SUM_BITS = 36;
 
   private static final int LARGE = 1024;
@@ -111,8 +111,8 @@ final class TokenBag {
   }
 
   /**
-   * For each token of a tidy bag, its position here, or a negative number. The searches have no
-   * branch to mispredict, so the processor runs several at once.
+   * For each token of a compacted bag, its position here, or a negative number. The searches have
+   * no branch to mispredict, so the processor runs several at once.
    */
   int[] locate(TokenBag other) {
     int[] positions = new int[other.size];
@@ -138,7 +138,9 @@ final class TokenBag {
     return positions;
   }
 
-  /** The tally of a token that was {@linkplain #locate located}; zero if no mention holds it. */
+  /**
+   * The statistics of a token that was {@linkplain #locate located}; zero if no mention holds it.
+   */
   long statsOf(int token, int position) {
     return position >= 0 ? stats[position] : recent == null ? 0 : recent.search(token);
   }
@@ -203,7 +205,8 @@ final class TokenBag {
 
   /**
    * Equal bags write equal bytes: the fields' bits; how many values, and their tokens in four bytes
-   * each; how many bits the sums and the counts need; all tallies, in as many bytes as that makes.
+   * each; how many bits the sums and the counts need; all tokens' statistics, in as many bytes as
+   * that makes.
    */
   void writeTo(ByteWriter out) {
     compact();
@@ -224,9 +227,9 @@ final class TokenBag {
   }
 
   /**
-   * Writes a part of a whole that has just been written: how many tokens, and each as the step from
-   * one position in the whole to the next. Its lowest bit is set if the tally is the whole's mean,
-   * as most are; otherwise the tally follows.
+   * Writes a subset of a bag that has just been written: how many tokens, and each as the step from
+   * one position in that bag to the next. Its lowest bit is set if its statistics are that bag's
+   * mean, as most are; otherwise they follow.
    */
   void writeTo(ByteWriter out, boolean single, TokenBag whole) {
     int[] positions = whole.locate(compact());
@@ -252,7 +255,7 @@ final class TokenBag {
     return bag;
   }
 
-  /** The tally of one mention that gives a token its mean weight. */
+  /** The statistics of one mention that gives a token its mean weight. */
   private long meanAt(int position) {
     long count = count(stats[position]);
     return packStats(1, (long) ((double) sum(stats[position]) / count + 0.5));

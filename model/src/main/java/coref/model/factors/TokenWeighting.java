@@ -9,12 +9,12 @@ import java.util.Arrays;
 import java.util.List;
 
 /**
- * Weighs the values of one mention's fields.
+ * Weighs the values of one mention's multi-valued fields.
  *
- * <p>A street, its postcode and its city come together, so they must count once. A mention's fields
- * are worth what the rarest is worth, plus what each other one was learned to add to that; the sum
- * is dealt out among their tokens. It takes no table of which value implies which, so it holds for
- * values that the fit never saw.
+ * <p>A street, its postcode and its city are correlated, so they must count once. A mention's
+ * fields are worth what the rarest is worth, plus what each other one was learned to add to that;
+ * the sum is divided among their tokens. It needs no table of which value implies which, so it
+ * holds for values that the fit never saw.
  */
 public final class TokenWeighting {
   /**
@@ -24,12 +24,12 @@ public final class TokenWeighting {
 
   private static final double ITEMS_OR_WORDS = 4;
 
-  /** In nats: a word's rarity overstates it by this much, as writers on one subject share words. */
+  /** In nats: a word's IDF overstates it by this much, as writers on one subject share words. */
   private static final double TOPIC_DISCOUNT = 2;
 
   /**
    * In nats: a value that many entities have is common, unless it is rarer than this. Among a
-   * billion entities every street has its crowd, and still two namesakes seldom share one.
+   * billion entities every street has many, and still two namesakes seldom share one.
    */
   private static final double MIN_RARE_IDF = 10;
 
@@ -93,7 +93,9 @@ public final class TokenWeighting {
     fieldWeight = Math.min(sum, most * rarest);
   }
 
-  /** The circumstances of one mention, under the weights of its own source among those of all. */
+  /**
+   * The multi-valued factor of one mention, under the weights of its own source among those of all.
+   */
   public static MultiValuedFactor of(
       List<TokenizedField> fields, int ambiguity, Weights weights, List<Weights> sources) {
     FieldWeights anywhere = weights.field(IdfKeys.ANYWHERE);
@@ -166,8 +168,8 @@ public final class TokenWeighting {
   }
 
   /**
-   * A token must be the same in every source, so it is crowded or common if it is so in any. Of a
-   * value that a source does not list, only the largest has a say.
+   * A token must be the same in every source, so it is frequent or common if it is so in any. If a
+   * source does not list the value, only the largest source decides.
    */
   private int token(int t, List<Weights> sources) {
     long value = field.keyIndependent(tokens[t]);

@@ -56,7 +56,7 @@ public final class TopicFactor {
     }
   }
 
-  /** Of one mention: hashes of its name with each of so many words of its text. */
+  /** Of one mention: hashes of its name with each of this many words of its text. */
   public long[] keys(int most) {
     Long2ObjectMap.Entry<TfIdfSum> only = byName.long2ObjectEntrySet().iterator().next();
     return only.getValue().keys(only.getLongKey(), most);

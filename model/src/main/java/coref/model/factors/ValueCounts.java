@@ -8,17 +8,18 @@ import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Arrays;
 
 /**
- * The distinct values of a slot, each with its count and its {@link ValueComparison}. The
- * <i>leaders</i> come first, by rank; then the other <i>contenders</i>; then the rest, whose counts
- * are at most {@link #threshold}. So the commonest can be found again after a change without
- * looking at them all.
+ * The distinct values of a single-valued field, each with its count and its {@link
+ * ValueComparison}. The <i>top values</i> come first, by rank; then the other <i>contenders</i>,
+ * which could become one; then the rest, whose counts are at most {@link #threshold}. So the
+ * commonest can be found again after a change without looking at them all.
  */
 final class ValueCounts {
   static final int MAX_TOP_VALUES = 8;
 
   /**
-   * A leader has more than one in this many of the votes. Otherwise a giant's rare values would
-   * take turns as its last leader, and each turn would have all its values compared anew.
+   * A top value has more than one in this many of the mentions. Otherwise a very large entity's
+   * rare values would take turns as its last top value, and each turn would have all its values
+   * compared anew.
    */
   private static final int TOP_VALUE_SHARE = 64;
 
@@ -52,12 +53,12 @@ final class ValueCounts {
     return copy;
   }
 
-  /** A leader has more votes than this. */
+  /** A top value has a higher count than this. */
   static long minTopCount(long total) {
     return rounded(total) / TOP_VALUE_SHARE;
   }
 
-  /** Negative if the first ranks higher. Leaders depend on the counts alone. */
+  /** Negative if the first ranks higher. Top values depend on the counts alone. */
   static int compareRanks(WeightedValue one, long votes, WeightedValue other, long otherVotes) {
     int order = Long.compare(rounded(otherVotes), rounded(votes));
     return order != 0 ? order : one.compareTo(other);

@@ -7,9 +7,9 @@ import coref.model.comparison.ValueComparison;
 import coref.model.comparison.WeightedValue;
 
 /**
- * Works out what a slot would be after a change, without touching it or allocating. Its rows are
- * the slot's contenders, then the other values that the change touches. If the leaders change, any
- * value may be explained differently, and all of them become rows.
+ * Computes what a {@link SingleValuedFactor} would be after a change, without changing it or
+ * allocating. Its rows are the factor's contenders, then the other values that the change touches.
+ * If the top values change, any value may be explained differently, and all of them become rows.
  */
 final class ValueCountsDelta {
   private final ComparisonCache cache;
@@ -22,10 +22,10 @@ final class ValueCountsDelta {
   private boolean[] isTop = new boolean[16];
   private int rows;
 
-  /** So many rows are the slot's first values, in their places. */
+  /** This many rows are the factor's first values, in their positions. */
   private int copied;
 
-  /** The leaders' rows. */
+  /** The top values' rows. */
   private final int[] ranked = new int[MAX_TOP_VALUES];
 
   private final int[] options = new int[MAX_TOP_VALUES];
@@ -40,7 +40,7 @@ final class ValueCountsDelta {
     this.cache = cache;
   }
 
-  /** The slot's score if the other's values were added (sign 1) or taken away (sign -1). */
+  /** The factor's score if the other's values were added (sign 1) or taken away (sign -1). */
   long score(SingleValuedFactor factor, SingleValuedFactor other, int sign) {
     disagreementCosts = factor.disagreementCosts;
     total = factor.mentions() + sign * other.mentions();
@@ -124,7 +124,7 @@ final class ValueCountsDelta {
     }
   }
 
-  /** A row's best link to one of the first few leaders. */
+  /** A row's best link to one of the first few top values. */
   private int bestComparison(int row, int few) {
     for (int rank = 0; rank < few; rank++) {
       int link = cache.compare(values[row], values[ranked[rank]], disagreementCosts);
@@ -149,7 +149,10 @@ final class ValueCountsDelta {
     return best;
   }
 
-  /** Whether a rival fits a vague leader too: "J. Smith" may be John or Jane, but not both. */
+  /**
+   * Whether a conflicting value matches a vague top value too: "J. Smith" may be John or Jane, but
+   * not both.
+   */
   private boolean isTaken(int vague, int few) {
     for (int rank = 0; rank < few; rank++) {
       if (ValueComparison.level(options[rank]).isTypicalOfRelatives()) {
@@ -162,7 +165,7 @@ final class ValueCountsDelta {
     return false;
   }
 
-  /** Makes the change that was last worked out, in the ballot of that slot. */
+  /** Applies the change that was last computed to that factor's counts. */
   void commit(ValueCounts valueCounts) {
     long bar = ValueCounts.minTopCount(total) / 2;
     valueCounts.threshold =
@@ -204,7 +207,9 @@ final class ValueCountsDelta {
     return rows++;
   }
 
-  /** Also gives back the room that a giant took, and the values that it would keep alive. */
+  /**
+   * Also frees the memory that a very large entity needed, and the values that it would keep alive.
+   */
   private void reserve(int size) {
     if (size > values.length || values.length > 64L * size + 4096) {
       values = new WeightedValue[2 * size];

@@ -11,15 +11,15 @@ import coref.model.features.ParsedName.NameForm;
 import coref.model.features.TokenizedField;
 import java.util.List;
 
-/** Weighs a mention's name, birth date and identifier. All reckoning here is in nats. */
+/** Weighs a mention's name, birth date and identifier. All weights here are in nats. */
 public final class ValueWeighting {
   /** However rare, a name leaves this much doubt: about one in fifty has a namesake. */
   public static final double MAX_NAME_CERTAINTY = 4;
 
-  /** The share of their rarity that a long name's further words add to that. */
+  /** The share of their IDF that a long name's further words add to that. */
   private static final double FURTHER_WORDS = 0.15;
 
-  /** The rarity of an initial that is not listed. */
+  /** The IDF of an initial that is not listed. */
   public static final double INITIAL = 3;
 
   /** Keeps a word that every entity has from dividing by zero. */
@@ -32,7 +32,7 @@ public final class ValueWeighting {
 
   private ValueWeighting() {}
 
-  /** The mention's value for a trait, or null. */
+  /** The mention's value for a single-valued field, or null. */
   public static WeightedValue of(SingleValuedField field, Features features, Weights weights) {
     ParsedName name = features.name();
     return switch (field) {
@@ -46,14 +46,14 @@ public final class ValueWeighting {
     };
   }
 
-  /** The rarity of a {@linkplain IdfKeys#wholeName whole name}, as far as its words tell. */
+  /** The IDF of a {@linkplain IdfKeys#wholeName whole name}, as far as its words tell. */
   public static double idfFromWords(List<String> words, Weights weights) {
     double sum = 0;
     for (int i = 0; i < words.size(); i++) {
       boolean middleName = weights.person() && i > 0 && i < words.size() - 1;
       sum += middleName ? 0 : word(words.get(i), weights);
     }
-    // Founders avoid names that are taken.
+    // Founders avoid company names that are taken.
     double beyond = Math.max(0, sum - weights.uniqueIdf());
     return weights.person()
         ? sum - originCorrection(words, weights)
@@ -105,7 +105,7 @@ public final class ValueWeighting {
     return name(words, nats, weights.uniqueIdf() + MAX_NAME_CERTAINTY + 1, NameForm.PLAIN, alias);
   }
 
-  /** The words share the whole's rarity, most of it going to the rarest. */
+  /** The words share the whole's IDF, most of it going to the rarest. */
   private static ValueWords companyName(ParsedName name, ValueWords alias, Weights weights) {
     List<String> words = name.words();
     double whole =

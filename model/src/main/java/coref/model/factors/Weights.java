@@ -41,11 +41,12 @@ public record Weights(
   private static final double PRIOR_BONUS = 2;
 
   /**
-   * The prior's term for an entity of so many mentions: the odds against each but the first.
+   * The prior's term for an entity of this many mentions: the odds against each but the first.
    *
    * <p>Where few mentions stand alone, those odds are lower than the number of entities suggests.
-   * But that speaks only for a stray mention joining an entity, and not for two entities merging.
-   * So an entity earns a bonus as it grows to a few mentions, and a merge of two forfeits one.
+   * But that speaks only for a single mention joining an entity, and not for two entities merging.
+   * So an entity earns a bonus as it grows to a few mentions, and a merge of two loses one of their
+   * bonuses.
    */
   public long prior(long mentions) {
     double bonus = PRIOR_BONUS * Math.max(0, logEntities - priorOdds);
@@ -58,7 +59,7 @@ public record Weights(
     return (int) (FULLY_AMBIGUOUS * Math.max(0, Math.min(1, share)));
   }
 
-  /** In nats: the rarity of a value that one entity alone has. */
+  /** In nats: the IDF of a value that one entity alone has. */
   public double uniqueIdf() {
     return (double) logEntities / FixedPoint.NAT;
   }
@@ -70,7 +71,7 @@ public record Weights(
         > logEntities / 2;
   }
 
-  /** In nats: the rarity of a name's word that is not listed. */
+  /** In nats: the IDF of a name's word that is not listed. */
   public double unlistedWord() {
     return field(IdfKeys.WORD).unlisted();
   }

@@ -1,12 +1,14 @@
 package coref.model.features;
 
-/** Counts slips of the hand: a character added, dropped, replaced, or swapped with the next. */
+/**
+ * The Damerau-Levenshtein distance: characters added, dropped, replaced, or swapped with the next.
+ */
 public final class EditDistance {
   private EditDistance() {}
 
   /**
-   * The number of slips between two texts, or {@code most + 1} if there are more. Commons Text's
-   * distances fill a table for each pair; with so small a limit, trying each slip is much faster.
+   * The number of edits between two texts, or {@code most + 1} if there are more. Commons Text's
+   * distances fill a table for each pair; with so small a limit, trying each edit is much faster.
    */
   public static int between(String a, String b, int most) {
     return between(a, 0, b, 0, most);

@@ -115,7 +115,9 @@ public record Features(
     return birthDate != null || identifier != null;
   }
 
-  /** Without punctuation and leading zeros; null if nothing else is left, or it is a stand-in. */
+  /**
+   * Without punctuation and leading zeros; null if nothing else is left, or it is a placeholder.
+   */
   private static String identifier(String value) {
     String code = WordNormalizer.joined(value);
     int start = 0;
@@ -126,7 +128,7 @@ public record Features(
   }
 
   /**
-   * 99999999 or 123456789. The fit finds other stand-ins, but in a corpus of billions only those
+   * 99999999 or 123456789. The fit finds other placeholders, but in a corpus of billions only those
    * that a hundred thousand entities have.
    */
   private static boolean isPlaceholder(String code) {

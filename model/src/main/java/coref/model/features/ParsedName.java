@@ -235,7 +235,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
         .count();
   }
 
-  /** A last word that is one slip from a usual legal form is that form. */
+  /** A last word that is one typo from a usual legal form is that form. */
   private static String correctLegalForm(String word) {
     if (!FORMS.containsKey(word)) {
       for (String form : USUAL_FORMS) {

@@ -10,9 +10,9 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Lists the rarity of years of birth and of days of the year, and the dates that stand for
- * "unknown". It counts families and takes no partition: counted by entity, a date that the unjoined
- * aliases of one person share would seem common, and would keep them apart.
+ * Lists the IDF of years of birth and of days of the year, and the dates that stand for "unknown".
+ * It counts families and needs no partition: counted by entity, a date that the unjoined aliases of
+ * one person share would seem common, and would keep them apart.
  */
 final class DateFrequencyEstimator {
   /** A placeholder has this many times the families of any date beside it. */

@@ -12,9 +12,9 @@ import coref.model.features.TokenizedField;
 import java.util.List;
 
 /**
- * Turns the rates at which a trait's values differ into costs. A value costs minus the log of its
- * rate. One that could be a relative's costs more, since relatives share what strangers do not, and
- * the other factors take all that for proof.
+ * Turns the rates at which a single-valued field's values differ into costs. A difference costs
+ * minus the log of its rate. One that could be a relative's costs more, since relatives share
+ * addresses and associates, which the other factors count as evidence.
  */
 final class DisagreementCostEstimator {
   /** The share of a mention's lists and text that a large entity has by chance. */
@@ -23,7 +23,9 @@ final class DisagreementCostEstimator {
   /** Where there are no relatives, errors are often copied: a repeat costs only this share. */
   private static final double COPIED_ERROR_COST = 0.4;
 
-  /** What each step in the root of a rival's count costs, in repeats of a conflict. */
+  /**
+   * What each step in the square root of a competing value's count costs, in repeats of a conflict.
+   */
   private static final double COMPETING_VALUE_COST = 2;
 
   /**
@@ -69,7 +71,8 @@ final class DisagreementCostEstimator {
       coded += features.hasDateOrIdentifier() ? 1 : 0;
     }
     int count = some.size() + 1;
-    // A relative has all of a mention's circumstances, and the prior alone may not outweigh them.
+    // A relative shares all of a mention's multi-valued fields, and the prior alone may not
+    // outweigh them.
     double surplus = all / count - (double) weights.priorOdds() / FixedPoint.NAT;
     fromRelatives = household.relativeShare() * Math.max(weights.uniqueIdf() / 2, surplus);
     byChance = CHANCE_SHARE * listsAndText / count;

@@ -11,7 +11,7 @@ import java.util.Map;
 /**
  * Learns what it means when one document has two mentions of one family name. In an article they
  * are mostly one person, named again. In a register's filing they are relatives, even where one
- * name could be short for the other. It takes no partition.
+ * name could be short for the other. It needs no partition.
  */
 final class DocumentWeightEstimator {
   /** Of two relatives' names, one passes for a form of the other at most this often. */

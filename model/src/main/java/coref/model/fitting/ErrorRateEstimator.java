@@ -10,14 +10,14 @@ import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import java.util.List;
 
-/** Learns how often each trait is written in each wrong way. */
+/** Learns how often each single-valued field is written in each wrong way. */
 final class ErrorRateEstimator {
-  /** Imagined mentions, with the rates that are assumed without data. */
+  /** Pseudo-counts of mentions, with the rates that are assumed without data. */
   private static final double PSEUDO_COUNT = 50;
 
   private ErrorRateEstimator() {}
 
-  /** By trait. */
+  /** By single-valued field. */
   static List<DisagreementCosts> estimate(
       List<SampledMention> sample,
       List<List<SampledMention>> examples,

@@ -13,7 +13,7 @@ import java.util.Map;
 
 /** Learns how steady each field is within an entity, and which fields come together. */
 final class FieldWeightEstimator {
-  /** Imagined trials, at the rate that is assumed without data. */
+  /** Pseudo-counts of trials, at the rate that is assumed without data. */
   private static final double PSEUDO_COUNT = 10;
 
   /** A field that is found to be less steady than this counts for less. */

@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 
 /**
  * Counts how many entities of the uniform sample have each value. Entities are counted and not
- * mentions, so that a giant's own address stays as telling as anyone's.
+ * mentions, so that a very large entity's own address stays as telling as anyone's.
  */
 final class FrequencyEstimator {
   /** Rarer values are not listed: one estimate for them all is more accurate than their counts. */
@@ -29,8 +29,7 @@ final class FrequencyEstimator {
   static final int MAX_LISTED_ANYWHERE = 50_000;
 
   /**
-   * The rarity of what is not listed. Pooled, a key's words would make its whole values seem
-   * common.
+   * The IDF of what is not listed. Pooled, a key's words would make its whole values seem common.
    */
   record UnlistedIdf(double part, double whole) {
     static final UnlistedIdf UNKNOWN = new UnlistedIdf(0, 0);
@@ -116,7 +115,7 @@ final class FrequencyEstimator {
     columns.computeIfAbsent(key, FieldCounts::new).count(TokenizedField.token(key, text), entity);
   }
 
-  /** The count that a value needs, so that at most so many are listed. */
+  /** The count that a value needs, so that at most this many are listed. */
   static long minListedCount(LongStream all, int most) {
     long[] counts = all.sorted().toArray();
     return counts.length <= most

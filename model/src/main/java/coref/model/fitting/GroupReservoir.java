@@ -10,8 +10,9 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * Of items that come in groups, the groups with the lowest hashes, as many as fit whole. Of a large
- * group it keeps the items of lowest rank. What is kept does not depend on the order of offers.
+ * A bottom-k sample of groups: keeps the groups with the lowest hashes, as many as fit whole. Of a
+ * large group it keeps the items of lowest rank. What is kept does not depend on the order of
+ * offers.
  *
  * <p>A long item counts as several, so that the bytes are bounded as well.
  */

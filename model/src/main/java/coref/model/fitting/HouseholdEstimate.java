@@ -15,10 +15,10 @@ import java.util.function.BiConsumer;
 import java.util.function.Predicate;
 
 /**
- * What it means when two mentions of one clan share a rare value, and yet conflict. In a register
- * they are a household or a group of companies; in a noisy list they are one entity. Noise spoils a
- * name or a date, and relatives differ in both, so the sample can tell which. It takes no
- * partition, so a search that has merged the households cannot hide them.
+ * Estimates what it means when two mentions with one surname share a rare value, and yet conflict.
+ * In a register they are a household or a group of companies; in a noisy list they are one entity.
+ * Noise changes a name or a date, and relatives differ in both, so the sample can tell which. It
+ * needs no partition, so a search that has merged the households cannot hide them.
  *
  * @param relativeShare the share of such conflicts of names that mark a relative, and are no mere
  *     noise
@@ -85,8 +85,8 @@ record HouseholdEstimate(double relativeShare, double identifying) {
   }
 
   /**
-   * Pairs each mention with one before it that has the same clan and a rare value in common, or
-   * failing that a rare word, which strangers share more often.
+   * Pairs each mention with one before it that has the same surname and a rare value in common, or
+   * failing that a rare word, which unrelated entities share more often.
    */
   private static void forEachPair(
       List<SampledMention> sample,

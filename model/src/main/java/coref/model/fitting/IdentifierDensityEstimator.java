@@ -10,17 +10,20 @@ import java.util.Map;
 import java.util.TreeSet;
 
 /**
- * Measures how crowded each series of identifiers is. Where numbers are dealt in order, one that is
- * a slip away belongs to a real stranger, and often to one of the same place and age.
+ * Measures how dense each series of identifiers is. Where numbers are issued in order, one that is
+ * a typo away belongs to another real entity, and often to one of the same place and age.
  *
- * <p>A thin sample of a vast register hardly ever holds two neighbours. But the gaps between its
- * sorted identifiers are the true gaps times its thinness, so they tell as much at any size.
+ * <p>A sparse sample of a very large register hardly ever holds two neighbours. But the gaps
+ * between its sorted identifiers are the true gaps divided by the sampling rate, so the estimate
+ * holds at any size.
  */
 final class IdentifierDensityEstimator {
-  /** A gap spans this many identifiers, so that one entity's typos do not pass for a crowd. */
+  /**
+   * A gap spans this many identifiers, so that one entity's typos are not taken for a dense series.
+   */
   private static final int SPAN = 6;
 
-  /** How many texts are one slip from an identifier, for each of its characters. */
+  /** How many texts are one typo from an identifier, for each of its characters. */
   private static final int EDITS_PER_CHARACTER = 10;
 
   private static final int LISTED = 8;
@@ -37,7 +40,7 @@ final class IdentifierDensityEstimator {
 
   private IdentifierDensityEstimator() {}
 
-  /** Lists, for each series and for all, how many others are a slip from one of its identifiers. */
+  /** Lists, for each series and for all, how many others are a typo from one of its identifiers. */
   static void list(List<SampledMention> sample, PopulationEstimate population, IdfTable idfTable) {
     TreeSet<String> distinct =
         new TreeSet<>(Comparator.comparingInt(String::length).thenComparing(code -> code));

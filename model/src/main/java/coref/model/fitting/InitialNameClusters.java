@@ -31,7 +31,7 @@ final class InitialNameClusters {
   /** The number of the mention's entity, once all mentions of the name were added. */
   int clusterOf(Features features, double doubt) {
     int usual = (int) (1 + doubt * (Math.sqrt(mentions) - 1));
-    // A giant's few typos among many repeats count for little.
+    // A very large entity's few typos among many repeats count for little.
     int shown = (int) ((long) identifiers.size() * identifiers.size() / (identified + 1));
     return shown > usual && features.identifier() != null
         ? Math.floorMod(Hashes.of(features.identifier()), shown)

@@ -10,12 +10,13 @@ import java.util.Set;
 
 /**
  * Tells a name that is frequent because many people have it from one that is frequent because one
- * person is much named. It looks at the other names, so no partition can bias it: the words of a
+ * person is often named. It looks at the other names, so no partition can bias it: the words of a
  * common name are in many of those too.
  *
- * <p>That is trusted only where there is little else. If mentions have addresses or employers,
- * those hold a much-named person together, and it is safer to expect namesakes. And in a corpus
- * that was collected by name, where few names occur just once, the other names show nothing.
+ * <p>That is trusted only where there is little other evidence. If mentions have addresses or
+ * employers, those hold a frequently named person together, and it is safer to expect namesakes.
+ * And in a corpus that was collected by name, where few names occur just once, the other names show
+ * nothing.
  */
 final class NameAmbiguityEstimator {
   private static final Set<String> WELL_KNOWN = Set.copyOf(AttributeKeys.wellKnown().values());

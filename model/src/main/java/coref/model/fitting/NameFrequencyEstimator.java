@@ -11,7 +11,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Lists the rarity of whole names that the sample has often. Their words alone mislead both ways: a
+ * Lists the IDF of whole names that the sample has often. Their words alone mislead both ways: a
  * thousand people may share two rare words, and one company may own two common ones.
  */
 final class NameFrequencyEstimator {
@@ -141,16 +141,18 @@ final class NameFrequencyEstimator {
   }
 
   /**
-   * A name's entities are its mentions over their typical size. The geometric mean lets neither a
-   * giant hide its namesakes, nor its stray mentions pass for as many people.
+   * A name's entities are its mentions over their typical size. With the geometric mean, a very
+   * large entity does not hide its namesakes, and its unattached mentions are not taken for as many
+   * people.
    */
   private static double idf(NameCounts counts, PopulationEstimate population, Weights weights) {
     double drawn = population.samplingRate();
-    // A thin sample hides the sizes, and the corpus's mean stands in.
+    // A sparse sample hides the sizes, and the corpus's mean stands in.
     double size =
         Math.max(
             StrictMath.exp(counts.logSizes / counts.mentions), (1 - drawn) * population.meanSize());
-    // Without codes to tell people apart, a search that merged them all would prove itself right.
+    // Without dates or identifiers to tell people apart, a search that merged them all would
+    // confirm its own estimate.
     double unvouched =
         weights.person() ? WeightEstimator.identifierScarcity(counts.coded / counts.mentions) : 0;
     double found =

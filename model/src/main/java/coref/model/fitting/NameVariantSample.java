@@ -13,13 +13,14 @@ import java.util.List;
 /**
  * A sample of persons, each with the ways in which their name is written. It is drawn by
  * identifier, and by birth date and family name, so it needs no partition. It keeps nothing but
- * names, and so holds many times the persons of the sample by clan: enough to learn nicknames from.
+ * names, and so holds many times the persons of the sample by surname: enough to learn nicknames
+ * from.
  */
 public final class NameVariantSample {
-  /** More names under one identifier are those of strangers who share a placeholder. */
+  /** More names under one identifier are those of unrelated entities who share a placeholder. */
   private static final int MAX_NAMES = 8;
 
-  /** A shorter date lacks its day, and a shorter identifier is often a stand-in. */
+  /** A shorter date lacks its day, and a shorter identifier is often a placeholder. */
   private static final int MIN_CODE = 8;
 
   private final GroupReservoir reservoir;

@@ -54,7 +54,7 @@ final class NameVocabularyEstimator {
 
   /**
    * Those between mentions that agree in one end of the name and in a rare value, each with whether
-   * their codes allow them to be one person. It takes no partition, which would confirm itself.
+   * their codes allow them to be one person. It needs no partition, which would confirm itself.
    */
   private static Map<Substitution, Boolean> substitutions(
       List<List<SampledMention>> entities, Weights weights) {
@@ -163,7 +163,7 @@ final class NameVocabularyEstimator {
         });
   }
 
-  /** Only an entity's commonest name counts, so that a slip does not pass for a name. */
+  /** Only an entity's commonest name counts, so that a typo does not pass for a name. */
   private static void listWords(List<List<SampledMention>> entities, IdfTable table) {
     Map<String, Integer> holders = new HashMap<>();
     for (List<SampledMention> entity : entities) {

@@ -3,7 +3,7 @@ package coref.model.fitting;
 import java.util.List;
 
 /**
- * The entities of the whole corpus, as the sample's clans show them.
+ * The entities of the whole corpus, as the sample's surname blocks show them.
  *
  * @param entities how many
  * @param meanSize their mentions on average
@@ -12,7 +12,9 @@ import java.util.List;
  */
 record PopulationEstimate(
     double entities, double meanSize, double singletonShare, double samplingRate) {
-  /** A few imagined mentions, half of them alone, steady the estimates for a tiny corpus. */
+  /**
+   * Pseudo-counts of mentions, half of them alone, which smooth the estimates for a tiny corpus.
+   */
   private static final int PSEUDO_COUNT = 10;
 
   /** However many mentions seem to stand alone, the next round must be able to find otherwise. */

@@ -7,8 +7,8 @@ import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import java.util.List;
 
 /**
- * How the mentions of one source are laid out: the layouts that its sample had and, for any other,
- * a naive Bayes model in which each bit is an independent coin.
+ * The layouts of one source's mentions: those that its sample had and, for any other, a Bernoulli
+ * naive Bayes model.
  */
 public final class SourceProfile {
   /** Added to each count, so that no layout is impossible. */

@@ -14,8 +14,8 @@ import java.util.Map;
 /**
  * Lists the inverse document frequency of each word that recurs, if a source has long texts.
  *
- * <p>It counts mentions and not entities, so no partition can bias it. A much-named person counts
- * for only a few, or the words that are said of them would pass for everyone's.
+ * <p>It counts mentions and not entities, so no partition can bias it. A frequently named person
+ * counts for only a few, or the words that are said of them would pass for everyone's.
  */
 final class TextIdfEstimator {
   /** In distinct words: the mean length of the text that a word stands in. A title has fewer. */

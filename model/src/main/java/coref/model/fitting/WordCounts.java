@@ -14,9 +14,9 @@ import java.util.Arrays;
 import java.util.function.DoubleUnaryOperator;
 
 /**
- * How often the words of names occur in the whole corpus. A sample gives one rarity to all words
- * that it has under three times, and among a billion mentions those have from one bearer to tens of
- * thousands.
+ * How often the words of names occur in the whole corpus. A sample gives one IDF to all words that
+ * it has under three times, and among a billion mentions those belong to anything from one entity
+ * to tens of thousands.
  *
  * <p>It is built in three steps, each in bounded memory: a {@link WordCounter} for each share of
  * the mentions; a {@link WordCounter} for each share of the words, which adds up what the former
@@ -40,8 +40,8 @@ public final class WordCounts {
 
   /**
    * Counts by word. A count is the word's mentions, above a bitmap of the hashes of the whole names
-   * that it was seen in (linear counting). So counts can be added, and one much-named entity does
-   * not pass for many.
+   * that it was seen in (linear counting). So counts can be added, and one frequently named entity
+   * does not pass for many.
    */
   public static final class WordCounter {
     /** A share of the mentions that has more words than this counts the first that it meets. */
@@ -50,7 +50,7 @@ public final class WordCounts {
     private static final int NAME_BITS = 32;
     private static final long NAMES = (1L << NAME_BITS) - 1;
 
-    /** Beyond so many set bits, the bitmap tells only that there are many names. */
+    /** Beyond this many set bits, the bitmap tells only that there are many names. */
     private static final int SATURATED = 24;
 
     /** About how many mentions an entity has for each way that its name is written. */
@@ -88,7 +88,7 @@ public final class WordCounts {
 
     /**
      * For {@link WordCounts#merge}: the mentions that were offered, and the commonest of the words
-     * that were added, if these are one of so many equal shares of all words.
+     * that were added, if these are one of this many equal shares of all words.
      */
     public byte[] commonest(int shares) {
       long[] sorted = counts.values().longStream().map(WordCounter::mentionsOf).sorted().toArray();
@@ -142,8 +142,8 @@ public final class WordCounts {
   }
 
   /**
-   * Gives each word that the sample could not list the rarity that its count shows. Those that it
-   * did list were counted by entity, which is better, and stay. Changes the weights' rarities.
+   * Gives each word that the sample could not list the IDF that its count shows. Those that it did
+   * list were counted by entity, which is better, and stay. Changes the weights' IDFs.
    *
    * @param fitted the mentions that the weights are for, which may be one source's. All uses of a
    *     word are then taken for that source's

@@ -13,8 +13,8 @@ import java.util.Map;
 /**
  * A new model, and whether it is worth rescoring the corpus for.
  *
- * <p>The sample's name groups are resolved under the old model and under the new, and the new one
- * scores both outcomes. The difference is the old model's <i>regret</i>. Counting disagreements
+ * <p>The sample's surname blocks are resolved under the old model and under the new, and the new
+ * one scores both outcomes. The difference is the old model's <i>regret</i>. Counting disagreements
  * would not do: any two fits differ on the cases that are too close to call, and those add no
  * regret.
  *

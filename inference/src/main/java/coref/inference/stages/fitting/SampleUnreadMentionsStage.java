@@ -23,9 +23,9 @@ import java.util.List;
  * stored ones, so that a bulk load's model is fitted to all of it. It counts the words of both in
  * the same read.
  *
- * <p>A shard's sample has room only for a random share of each name group, and a share of the log
- * may hold whole name groups. So the few mentions whose name groups may be drawn go to the shards
- * of their ids.
+ * <p>A shard's sample has room only for a random share of each surname block, and a share of the
+ * log may hold whole surname blocks. So the few mentions whose surname blocks may be drawn go to
+ * the shards of their ids.
  *
  * @param sources as {@link SourceClassifier#writeTo} writes them
  * @param clanLimits by source, those of the stored mentions' samples
