@@ -9,7 +9,7 @@ from urllib.parse import urlsplit
 
 import pandas as pd
 import pytest
-from coref import BadInput, Client, Mention, NotFound, Refused, Unavailable, frames
+from coref import BadInput, Client, Erased, Mention, NotFound, Refused, Unavailable, frames
 from running import Service, eventually, unreachable_url
 
 
@@ -104,6 +104,23 @@ def test_a_decision_splits_an_entity_and_shows_in_the_changes(client: Client) ->
 
     client.revoke(decision.id)
     eventually(lambda: client.mention("py-a").entity == client.mention("py-b").entity)
+
+
+def test_an_erased_mention_is_gone_and_a_purge_ends(service: Service, client: Client) -> None:
+    client.ingest([Mention(id, "person", "Ottoline Vasquez-Brandt") for id in ("py-gone", "py/gone.2")], wait=True)
+    before = client.snapshot().mentions
+
+    client.erase("py-gone")
+    service.run("erase", "py/gone.2", "--wait")
+    assert client.erasures_pending() > 0
+    eventually(lambda: client.snapshot().mentions == before - 2)
+    with pytest.raises(Erased):
+        client.mention("py-gone")
+    with pytest.raises(NotFound):
+        client.erase("py-never-sent")
+
+    client.purge()
+    eventually(lambda: client.erasures_pending() == 0)
 
 
 def test_every_fault_is_outlasted_and_nothing_is_lost_or_doubled(service: Service, client: Client) -> None:

@@ -61,6 +61,7 @@ and some throwaway prototypes from before this repository.
 - [Segment files, against RocksDB's and Lucene's](segment-format.md)
 - [Reading segments by position, not through a mapping](reading-by-position.md)
 - [One rebuild for upgrades, restores and lost segments](one-rebuild.md)
+- [Erasure: a tombstone, and a purge that is the one rebuild](erasure.md)
 - [Compaction](compaction.md)
 - [Deleting blobs while distributors come and go](collection-without-locks.md)
 - [Where a node's disk goes](disk.md)

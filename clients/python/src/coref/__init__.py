@@ -1,7 +1,7 @@
 """A client for coref. `coref.frames` turns data frames into mentions, and answers into data frames."""
 
 from .client import Client
-from .errors import BadInput, CorefError, Expired, NotFound, Refused, Unavailable
+from .errors import BadInput, CorefError, Erased, Expired, NotFound, Refused, Unavailable
 from .records import (
     Alternative,
     AuditEntry,
@@ -27,6 +27,7 @@ __all__ = [
     "CorefError",
     "Decision",
     "Entity",
+    "Erased",
     "Expired",
     "Explanation",
     "Mention",

@@ -138,7 +138,7 @@ class Client:
         return (parse(Decision, item) for item in items)
 
     def changes(self, after: int, up_to: int | None = None) -> Iterator[Change]:
-        """The entities that were created, merged and split between two epochs."""
+        """The entities that were created, merged, split and erased between two epochs."""
         items = self._items("/v1/changes", "changes", **{"from": after, "to": up_to})
         return (parse(Change, item) for item in items)
 
@@ -182,6 +182,18 @@ class Client:
 
     def _send_json(self, method: str, path: str, /, **body: object) -> Json:
         return self._transport.send(method, path, body=json.dumps(body).encode()).json()
+
+    def erase(self, mention: str, *, reference: str | None = None) -> None:
+        """Erases a mention for good. That is durable at once, and within two epochs its id raises `Erased`."""
+        self._transport.send("DELETE", f"/v1/mentions/{_segment(mention)}", {"reference": reference})
+
+    def purge(self) -> None:
+        """Has the bytes of erased mentions removed from every disk now, and not by the service's deadline."""
+        self._transport.send("POST", "/v1/purge")
+
+    def erasures_pending(self) -> int:
+        """How many acknowledged erasures may still have bytes on some disk."""
+        return int(self._get("/v1/status")["erasures_pending"])
 
     def _get(self, path: str, /, **query: object) -> Json:
         return self._transport.send("GET", path, query).json()

@@ -30,3 +30,7 @@ class NotFound(Refused):
 
 class Expired(Refused):
     """The epoch, or the cursor's, is no longer retained. Start again at the newest."""
+
+
+class Erased(Refused):
+    """The mention was erased, and its id cannot be used again."""

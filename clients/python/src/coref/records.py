@@ -94,7 +94,7 @@ class Change:
     """`into` says how many mentions went to each entity. Beyond 1,000 entities, further changes follow."""
 
     epoch: int
-    kind: Literal["created", "merged", "split"]
+    kind: Literal["created", "merged", "split", "erased"]
     entity: str
     mentions: int
     into: Mapping[str, int]

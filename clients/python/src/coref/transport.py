@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from urllib.parse import urlencode, urlsplit
 
-from .errors import BadInput, Expired, NotFound, Refused, Unavailable
+from .errors import BadInput, Erased, Expired, NotFound, Refused, Unavailable
 from .records import Json
 
 _SILENCE_SECONDS = 30
@@ -104,4 +104,5 @@ def _unless_refused(answer: Answer) -> Answer:
     if answer.status < 300:
         return answer
     problem = answer.json()
-    raise _REFUSALS.get(answer.status, Refused)(str(problem.get("detail", problem)), answer.status, problem)
+    refusal = Erased if problem.get("erased") else _REFUSALS.get(answer.status, Refused)
+    raise refusal(str(problem.get("detail", problem)), answer.status, problem)

@@ -6,10 +6,11 @@ const PATIENCE_MILLIS = 20_000;
 
 /** A request that failed. The status is 0 if there was no answer. */
 export class Problem extends Error {
-  constructor(status, detail, epoch) {
+  constructor(status, detail, epoch, erased) {
     super(detail);
     this.status = status;
     this.epoch = epoch;
+    this.erased = erased;
   }
 }
 
@@ -109,7 +110,7 @@ async function send(method, resource, { query = {}, body, token = user()?.token 
     const status = response?.ok === false ? response.status : 0;
     throw new Problem(status, status === 401 ? "Your session has ended; reload the page." : "The service did not answer.");
   }
-  if (!response.ok) throw new Problem(response.status, answer.detail, answer.epoch);
+  if (!response.ok) throw new Problem(response.status, answer.detail, answer.epoch, answer.erased);
   return answer;
 }
 

@@ -1,4 +1,4 @@
-// The entities that were created, merged and split between two epochs.
+// The entities that were created, merged, split and erased between two epochs.
 
 import { find, firstFilled, get, path } from "./api.js";
 import { form, go, h } from "./dom.js";
@@ -7,7 +7,7 @@ import { badge, card, code, empty, entityLink, field, heading, pager, table, tab
 
 const PAGE = 20;
 const PARTS_SHOWN = 3;
-const TONES = { created: "good", merged: "accent", split: "warning" };
+const TONES = { created: "good", merged: "accent", split: "warning", erased: "danger" };
 
 export async function changes(given) {
   const from = given.from ?? Math.max(0, (given.to ?? (await get("backlog")).epoch) - 1);

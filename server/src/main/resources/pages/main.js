@@ -86,6 +86,9 @@ function trouble(problem, name, parameters) {
     reportError(problem);
     return { title: "Error", content: notice("danger", `This is a bug in coref's pages: ${problem}`) };
   }
+  if (problem.erased) {
+    return { title: "Erased", content: notice("warning", problem.message) };
+  }
   const passing = !TROUBLES[problem.status];
   const title = TROUBLES[problem.status] ?? "The service cannot answer just now";
   const content = h("section", { class: "card empty", role: "alert" }, h("h1", {}, title));

@@ -39,7 +39,7 @@ export async function operations({ epoch }) {
 }
 
 /** What an operator should know first. docs/runbook.md says what to do about each. */
-function findings({ snapshot, epochs, lost, nodes, storage, distributor }) {
+function findings({ snapshot, epochs, lost, nodes, storage, distributor, purge_waiting_for: unpurged }) {
   const found = [];
   const note = (applies, tone, words) => applies && found.push([tone, words]);
   note(lost.advice, "danger", lost.advice);
@@ -66,6 +66,7 @@ function findings({ snapshot, epochs, lost, nodes, storage, distributor }) {
       "warning",
       `${number(storage.short_of_copies)} ledgers and shards lack a copy. Take no node down until they are rebuilt.`,
     );
+    note(unpurged.length, "warning", `A purge waits for: ${unpurged.join(", ")}.`);
     note(storage.refilling.length, "warning", `Refilling: ${storage.refilling.join(", ")}.`);
     note(
       storage.voters.length < Math.min(5, nodes.length),

@@ -3,8 +3,10 @@ package coref.cli;
 import coref.batch.ResolveCommand;
 import coref.batch.options.ExitCodes;
 import coref.cli.client.AuditCommand;
+import coref.cli.client.EraseCommand;
 import coref.cli.client.ExportCommand;
 import coref.cli.client.IngestCommand;
+import coref.cli.client.PurgeCommand;
 import coref.cli.client.QuarantineCommand;
 import coref.cli.client.RestoreCommand;
 import coref.cli.client.SalvageCommand;
@@ -53,6 +55,8 @@ public final class Main {
           SearchCommand.class,
           StatusCommand.class,
           QuarantineCommand.class,
+          EraseCommand.class,
+          PurgeCommand.class,
           ExportCommand.class,
           RestoreCommand.class,
           SalvageCommand.class,

@@ -19,6 +19,7 @@ import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.DayEvaluation;
 import coref.tools.evaluation.EvaluationSlice;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLConnection;
@@ -231,6 +232,59 @@ class MainJobTest {
     assertThat(exportAndVerify("after")).isEqualTo(before);
     assertThat(dir.resolve("export-after/audit.ndjson")).hasContent(trail);
     assertAnswersAgree(before, 4, cluster.nodes());
+  }
+
+  @Test
+  @Order(6)
+  void aPurgeIsPendingUntilANodeThatWasAwayHasCleanedItsDiskToo() throws Exception {
+    Path bodies = Files.writeString(dir.resolve("to-erase.ndjson"), PurgeTest.BODIES);
+    Map<String, String> entityOf = exportAndVerify("before-purge");
+    cluster.coref("ingest", bodies, "--wait");
+    assertThat(cluster.nodes())
+        .flatMap(MainJobTest::erasedWordOn)
+        .anyMatch(hit -> hit.file().startsWith("bookie/journal"));
+    List<NodeEntry> running = new ArrayList<>(cluster.nodes());
+    NodeEntry away =
+        running.stream()
+            .filter(
+                node ->
+                    erasedWordOn(node).stream()
+                        .anyMatch(hit -> hit.file().startsWith("bookie/blobs")))
+            .findFirst()
+            .orElseThrow();
+    running.remove(away);
+    CorefClient client = cluster.client(running.get(0));
+    cluster.kill(away);
+
+    cluster.coref("erase", PurgeTest.ID);
+    cluster.coref("purge");
+    PurgeTest.await(
+        () ->
+            client
+                .get("/v1/status")
+                .path("purge_waiting_for")
+                .toString()
+                .equals("[\"" + away.id() + "\"]"));
+
+    assertThat(cluster.coref("status"))
+        .contains("1 may still have bytes", "waits for " + away.id());
+    assertThat(running).flatMap(MainJobTest::erasedWordOn).isEmpty();
+    assertThat(erasedWordOn(away)).isNotEmpty();
+
+    cluster.up();
+    cluster.coref("purge", "--wait");
+
+    assertThat(cluster.nodes()).flatMap(MainJobTest::erasedWordOn).isEmpty();
+    assertThat(client.isErased(PurgeTest.ID)).isTrue();
+    assertThat(exportAndVerify("after-purge")).containsOnlyKeys(entityOf.keySet());
+  }
+
+  private static Set<DecodedFiles.Hit> erasedWordOn(NodeEntry node) {
+    try {
+      return DecodedFiles.search(Path.of(node.data()), PurgeTest.WORD);
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
   }
 
   private static String ingest(String file) throws Exception {

@@ -6,6 +6,7 @@ import static java.util.stream.Collectors.toCollection;
 import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.FreeSpaceMeasuringWorkers;
+import coref.distributor.rebuild.Purger;
 import coref.distributor.rebuild.Salvager;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.EpochResolver;
@@ -120,6 +121,10 @@ final class EpochBuilder {
   /** Rebuilds with the same workers and settings. */
   Salvager salvager() {
     return new Salvager(environment, factory, search, rebuilder());
+  }
+
+  Purger purger() {
+    return new Purger(environment, factory, search);
   }
 
   SnapshotRebuilder rebuilder() {

@@ -4,17 +4,21 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.rebuild.SnapshotRebuilder;
+import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.model.mentions.BadInputException;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.Semaphore;
 import org.slf4j.Logger;
@@ -48,13 +52,17 @@ public final class EpochLoop implements AutoCloseable {
    * @param search how each epoch searches, and how much of a refit it takes on
    * @param idleDelay how long there has to be no other work before the idle search runs; null if it
    *     is switched off
+   * @param erasureDeadline how long the bytes of an erased mention may stay on the disks
    */
   public record Settings(
       Duration retention,
       Duration idlePoll,
       Duration burstWindow,
       InferenceSettings search,
-      Duration idleDelay) {
+      Duration idleDelay,
+      Duration erasureDeadline) {
+    public static final Duration DEFAULT_ERASURE_DEADLINE = Duration.ofDays(30);
+
     /** The idle delay of a service, as {@link #parseIdleDelay} takes it. */
     public static final String DEFAULT_IDLE_DELAY = "30";
 
@@ -63,7 +71,13 @@ public final class EpochLoop implements AutoCloseable {
 
     /** With the standard search, and no idle search. */
     public Settings(Duration retention, Duration idlePoll, Duration burstWindow) {
-      this(retention, idlePoll, burstWindow, InferenceSettings.STANDARD, null);
+      this(
+          retention,
+          idlePoll,
+          burstWindow,
+          InferenceSettings.STANDARD,
+          null,
+          DEFAULT_ERASURE_DEADLINE);
     }
 
     /** From a number of seconds, or null from "off". */
@@ -95,6 +109,7 @@ public final class EpochLoop implements AutoCloseable {
   private final AttemptLog attempts;
   private final QuarantineRetrySchedule retries;
   private final IdleSearchScheduler idle;
+  private final PurgeSchedule purges;
   private final Semaphore wakeUps = new Semaphore(0);
   private Thread runner;
   private volatile boolean closed;
@@ -124,6 +139,8 @@ public final class EpochLoop implements AutoCloseable {
     this.settings = settings;
     this.attempts = builder.attempts();
     this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
+    this.purges =
+        new PurgeSchedule(settings.erasureDeadline(), System::nanoTime, System::currentTimeMillis);
     this.debouncer = new CutDebouncer(storage.log(), settings.burstWindow(), settings.search());
     this.idle =
         new IdleSearchScheduler(
@@ -183,6 +200,8 @@ public final class EpochLoop implements AutoCloseable {
       attempts.blocked("LostLedgers", dataLoss.advice());
       return false;
     }
+    // Before the cut, which therefore holds every erasure that these requests are for.
+    ErasureState requests = withNewRequests(published.erasures());
     Cut cut = storage.log().cut(published.cut());
     if (inheritsLongAttempt(published, cut)) {
       discardAttempts(collector);
@@ -194,18 +213,53 @@ public final class EpochLoop implements AutoCloseable {
             : Optional.of(() -> builder.salvager().salvage(published, dataLoss));
     long refitRequests = Math.max(published.refitRequests(), storage.pointer().refitRequests());
     boolean retry = retries.isDue(published.resolution().quarantine());
+    boolean purgeDue = purges.isDue(published.erasures());
     if (rebuild.isEmpty()
+        && !purgeDue
+        && requests.equals(published.erasures())
         && !retry
         && !mentionsWait
         && !builder.hasBackgroundWork(published)
         && refitRequests == published.refitRequests()) {
       debouncer.idle();
-      attempts.idle();
+      if (!purges.isFailing()) { // Or else the status goes on saying why.
+        attempts.idle();
+      }
       status = LoopStatus.IDLE;
       return idle.advance(published, cut, () -> isWorkWaiting(published), this::loadAndPublish);
     }
+    // Tasks of a failed attempt may still write erased bytes under this epoch's number, so a purge
+    // waits for the next. That also keeps a failing purge from stopping the epochs.
+    boolean purging = purgeDue && rebuild.isEmpty() && attempts.current().failures() == 0;
     attempts.running(null);
-    Manifest base = rebuild.isEmpty() ? published : rebuild.get().run();
+    Manifest next;
+    if (purging) {
+      next = buildWithPurge(published, cut, refitRequests);
+    } else {
+      next =
+          build(published, rebuild.isEmpty() ? published : rebuild.get().run(), cut, refitRequests);
+    }
+    loadAndPublish(withErasuresCounted(next, requests));
+    debouncer.published(Duration.ofMillis(next.report().millis()));
+    idle.postpone();
+    return true;
+  }
+
+  private Manifest buildWithPurge(Manifest published, Cut cut, long refitRequests)
+      throws IOException, InterruptedException {
+    try {
+      Manifest next = build(published, builder.purger().purge(published), cut, refitRequests);
+      purges.succeeded();
+      return next;
+    } catch (IOException | RuntimeException | VirtualMachineError e) {
+      purges.failed();
+      throw e;
+    }
+  }
+
+  /** The next snapshot, from the published one or from a rebuild of it. */
+  private Manifest build(Manifest published, Manifest base, Cut cut, long refitRequests)
+      throws IOException, InterruptedException {
     if (!base.cut().equals(published.cut())) {
       cut = storage.log().cut(base.cut());
     }
@@ -215,11 +269,23 @@ public final class EpochLoop implements AutoCloseable {
         debouncer.expectedCorpus(base.cut(), base.resolution(), cut, base.sharding().shards());
     status = new LoopStatus(cut.mentionsSince(base.cut()), status.failuresInARow, status.lastError);
     LOG.info("epoch {}: taking up {} mentions", base.epoch() + 1, status.backlog);
-    Manifest next = builder.build(base, cut, refitRequests, expectedCorpus);
-    loadAndPublish(next);
-    debouncer.published(Duration.ofMillis(next.report().millis()));
-    idle.postpone();
-    return true;
+    return builder.build(base, cut, refitRequests, expectedCorpus);
+  }
+
+  private ErasureState withNewRequests(ErasureState published) throws IOException {
+    PurgeTracker tracker = storage.pointer().purges();
+    return published.afterEpoch(0, tracker.erasureRequests(), tracker.purgeRequests(), 0);
+  }
+
+  private static Manifest withErasuresCounted(Manifest next, ErasureState requests) {
+    Map<String, Long> totals = next.report().totals();
+    long applied =
+        totals.getOrDefault(CounterNames.ERASED, 0L)
+            + totals.getOrDefault(CounterNames.RESENT_ERASED, 0L);
+    ErasureState counted =
+        next.erasures()
+            .afterEpoch(applied, requests.requests(), requests.purgeRequests(), next.publishedAt());
+    return next.with(next.provenance().with(counted));
   }
 
   /**
@@ -235,7 +301,8 @@ public final class EpochLoop implements AutoCloseable {
 
   private boolean isWorkWaiting(Manifest published) throws IOException {
     return !LogMentionInput.between(published.cut(), storage.log().cut(published.cut())).isEmpty()
-        || storage.pointer().refitRequests() > published.refitRequests();
+        || storage.pointer().refitRequests() > published.refitRequests()
+        || !withNewRequests(published.erasures()).equals(published.erasures());
   }
 
   private void loadAndPublish(Manifest next)

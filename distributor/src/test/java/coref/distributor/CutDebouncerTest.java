@@ -11,6 +11,7 @@ import coref.store.log.LogEntry;
 import java.time.Duration;
 import java.util.Map;
 import java.util.PrimitiveIterator;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
@@ -35,6 +36,16 @@ class CutDebouncerTest {
 
     @Override
     public void read(long stream, long first, long end, Consumer<LogEntry> consumer) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public Set<Long> streams() {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void seal(Set<Long> streams) {
       throw new UnsupportedOperationException();
     }
 

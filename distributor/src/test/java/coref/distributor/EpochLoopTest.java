@@ -353,7 +353,8 @@ final class EpochLoopTest {
             SETTINGS.idlePoll(),
             SETTINGS.burstWindow(),
             SETTINGS.search().withFullMentions(1),
-            null));
+            null,
+            Duration.ofDays(1)));
     await(() -> pointer().latest().epoch() == 1);
     assertThat(whileBuilding).isNotEmpty().doesNotContainAnyElementsOf(blobsOf(lost));
   }

@@ -204,7 +204,12 @@ final class IdleSearchSchedulerTest {
             (base, mentions) -> new InterceptingWorkers(local.workers.begin(base, mentions)),
             candidate -> {},
             new EpochLoop.Settings(
-                Duration.ofHours(1), Duration.ofMillis(2), Duration.ZERO, BY_NAME, idleDelay));
+                Duration.ofHours(1),
+                Duration.ofMillis(2),
+                Duration.ZERO,
+                BY_NAME,
+                idleDelay,
+                Duration.ofDays(1)));
     loop = started;
     Callable<Void> run =
         () -> {

@@ -6,13 +6,16 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.ExtractConstrainedStage;
+import coref.inference.stages.decisions.RegroupConstrainedStage;
+import coref.inference.stages.erasure.RemoveErasedMentionsStage;
 import coref.inference.stages.rounds.Rounds;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
  * Makes the entities obey the analysts' decisions. It runs after the search, in an epoch that has
- * new or revoked decisions, or that revises a mention which a decision names, and after a salvage.
+ * new or revoked decisions, or that revises a mention which a decision names, or that erases any;
+ * and after a salvage.
  */
 final class ConstraintEnforcer {
   private ConstraintEnforcer() {}
@@ -25,7 +28,11 @@ final class ConstraintEnforcer {
    */
   static List<Counters> enforce(FusingWorkers workers, RoundContext context, Counters totals) {
     List<Counters> rounds = new ArrayList<>();
-    if (totals.get(DecisionStages.DECISION_EVENTS) + totals.get(DecisionStages.RELEASED) > 0) {
+    long news =
+        totals.get(DecisionStages.DECISION_EVENTS)
+            + totals.get(DecisionStages.RELEASED)
+            + totals.get(RemoveErasedMentionsStage.REMOVED);
+    if (news > 0) {
       totals.add(DecisionStages.storeDecisions(workers));
       long rechecked = totals.get(DecisionStages.RECHECKED);
       if (rechecked > DecisionStages.MAX_RECHECKED) {
@@ -46,6 +53,6 @@ final class ConstraintEnforcer {
       FusingWorkers workers, RoundContext context, Counters totals) {
     totals.add(DecisionStages.resolveConstraints(workers, context.generation()));
     workers.run(new ExtractConstrainedStage(context));
-    return Rounds.regroup(workers, context);
+    return Rounds.resample(workers, context, new RegroupConstrainedStage(context));
   }
 }

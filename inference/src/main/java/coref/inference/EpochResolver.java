@@ -23,7 +23,10 @@ import coref.inference.stages.admission.UpdateQuarantineStage;
 import coref.inference.stages.attach.SendRevisionsStage;
 import coref.inference.stages.attach.SummarizeMentionsStage;
 import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.erasure.RemoveErasedMentionsStage;
+import coref.inference.stages.erasure.ResampleAfterErasureStage;
 import coref.inference.stages.fitting.NewSourceDetector;
+import coref.inference.stages.refit.ClearGenerationStage;
 import coref.inference.stages.refit.RefitController;
 import coref.inference.stages.refit.RefitController.CorpusSize;
 import coref.inference.stages.refit.RefitController.ModelState;
@@ -151,10 +154,20 @@ public final class EpochResolver {
             (attaching || byName != null) && review == null
                 ? StoppingRule.afterAttaching(read)
                 : StoppingRule.THOROUGH);
+    if (totals.get(CounterNames.ERASED) > 0) {
+      rounds.addAll(erase(workers, context(epoch, state), previous, totals));
+      size =
+          new CorpusSize(
+              mentions - totals.get(RemoveErasedMentionsStage.REMOVED),
+              previous.companies() + totals.get(CounterNames.COMPANIES));
+    }
     rounds.forEach(totals::add);
     for (Counters round : ConstraintEnforcer.enforce(workers, context(epoch, state), totals)) {
       rounds.add(round);
       totals.add(round);
+    }
+    if (size.mentions() == 0) {
+      return new Result(startAfresh(workers), totals, rounds);
     }
     long score = state.score() + totals.get(CounterNames.GAIN);
     ModelRef model = state.model();
@@ -179,7 +192,7 @@ public final class EpochResolver {
     ResolutionState resolution =
         new ResolutionState(
             epoch,
-            mentions,
+            size.mentions(),
             previous.entities() + totals.get(CounterNames.ENTITIES),
             state.score(),
             previous.conflicts() + totals.get(CounterNames.CONFLICTS),
@@ -187,12 +200,28 @@ public final class EpochResolver {
             state.generation(),
             restless,
             state.refit(),
-            restless == 0 && state.refit() == null ? mentions : previous.mentionsWhenSettled(),
+            restless == 0 && state.refit() == null
+                ? size.mentions()
+                : previous.mentionsWhenSettled(),
             size.companies(),
             previous.decisions() + totals.get(DecisionStages.ACTIVE),
             previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
             UpdateQuarantineStage.after(previous.quarantine(), totals));
     return new Result(resolution, totals, rounds);
+  }
+
+  /** Removes the mentions that the pass erases, and returns the counters of the further rounds. */
+  private static List<Counters> erase(
+      FusingWorkers workers, RoundContext context, ResolutionState previous, Counters totals) {
+    long retryRequests = previous.quarantine().retryRequests();
+    totals.add(workers.run(new RemoveErasedMentionsStage(context, retryRequests)));
+    return Rounds.resample(workers, context, new ResampleAfterErasureStage(context));
+  }
+
+  /** Every mention is erased. No model can be fitted to nothing, so the next mentions get one. */
+  private static ResolutionState startAfresh(FusingWorkers workers) {
+    workers.run(new ClearGenerationStage(0).then(new ClearGenerationStage(1)));
+    return ResolutionState.EMPTY;
   }
 
   /**

@@ -46,6 +46,7 @@ final class DecisionsTest {
   private final Map<String, Mention> corpus = new HashMap<>();
   private final Set<Decision> standing = new LinkedHashSet<>();
   private final List<Mention> mentions = new ArrayList<>();
+  private final Set<String> erased = new HashSet<>();
   private final List<DecisionEvent> rulings = new ArrayList<>();
   private InMemoryResolver resolver = new InMemoryResolver(4, 2, InferenceSettings.STANDARD, MODEL);
   private Map<String, Long> entityOf;
@@ -83,6 +84,83 @@ final class DecisionsTest {
       phases.add(refit == null ? null : refit.phase());
     }
     assertThat(phases).contains(RefitPhase.RESCORING, RefitPhase.REVIEWING);
+  }
+
+  @Test
+  void erasuresLeaveEveryEpochExactThroughDecisionsRevisionsAndASlicedRefit() {
+    resolver.close();
+    InferenceSettings settings =
+        new InferenceSettings(seed, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 2, 700, 0);
+    resolver = new InMemoryResolver(5, 2, settings, null);
+    mentions.addAll(people.mentions("m", 10_200, 2500));
+    add("g", 300, "Maria Okafor", MARIA);
+    epoch(false);
+    Set<RefitPhase> phases = new HashSet<>();
+    for (int day = 0; day < 7; day++) {
+      IntStream.range(0, 40).forEach(i -> ruleAtRandom());
+      IntStream.range(0, 10).forEach(i -> reviseAtRandom());
+      if (day != 1) { // The pause lets the fit end.
+        mentions.addAll(people.mentions("day" + day + "-", 100, 2500));
+        erase("day" + day + "-7");
+      }
+      for (int i = 0; i < 5; i++) {
+        erase("m" + random.nextInt(120));
+        erase("m" + random.nextInt(10_200));
+        erase("g" + random.nextInt(300));
+      }
+      epoch(day == 0);
+      ResolutionState.RefitProgress refit = resolver.resolution().refit();
+      phases.add(refit == null ? null : refit.phase());
+      DecisionStore store = new DecisionStore(resolver.shardFor(DecisionStore.FIRST_KEY).rows());
+      assertThat(erased)
+          .flatMap(id -> Arrays.stream(store.keysOn(id)).mapToObj(store::state).toList())
+          .noneMatch(DecisionState::wasMade);
+    }
+    assertThat(phases).contains(RefitPhase.RESCORING, RefitPhase.REVIEWING);
+  }
+
+  @Test
+  void anEntityComesApartWhenTheMentionThatHeldItTogetherIsErased() {
+    add("a", 1, "Maria Okafor", MARIA);
+    add("b", 1, "Wei Dorsen", Map.of());
+    add("link", 1, "Maria Okafor", MARIA);
+    epoch(false);
+    make(SAME, "a0", "link0");
+    make(SAME, "link0", "b0");
+    assertThat(new HashSet<>(epoch(false).values())).hasSize(1);
+
+    erase("link0");
+
+    assertThat(new HashSet<>(epoch(false).values())).hasSize(2);
+  }
+
+  @Test
+  void aSameThatWasOverruledByWayOfAnErasedMentionComesIntoForce() {
+    List.of("a", "b", "c", "m").forEach(id -> add(id, 1, "Person " + id.repeat(5), Map.of()));
+    epoch(false);
+    make(SAME, "a0", "m0");
+    make(SAME, "m0", "b0");
+    make(DIFFERENT, "m0", "c0");
+    Decision overruled = make(SAME, "a0", "c0");
+    epoch(false);
+    assertThat(verdictOn(overruled).inForce()).isFalse();
+
+    erase("m0");
+    epoch(false);
+
+    assertThat(verdictOn(overruled).status()).isEqualTo(Status.HELD);
+  }
+
+  @Test
+  void erasingAFewMentionsStartsNoRefit() {
+    mentions.addAll(people.mentions("m", 500, 100));
+    resolver.close();
+    resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null);
+    epoch(false);
+
+    erase("m3");
+
+    assertThat(advance(false).refit()).isNull();
   }
 
   /** The ruling was still in the log when a salvage gave up its mentions. */
@@ -296,7 +374,8 @@ final class DecisionsTest {
   }
 
   private void reviseAtRandom() {
-    Mention old = corpus.get("m" + random.nextInt(120));
+    String id = "m" + random.nextInt(120);
+    Mention old = corpus.getOrDefault(id, Mention.tombstone(id));
     Mention next = people.mention(old.id(), random.nextInt(20), old.revision() + 1);
     Mention.Type type = random.nextInt(5) == 0 ? Mention.Type.COMPANY : next.type();
     Mention revised =
@@ -304,6 +383,11 @@ final class DecisionsTest {
             old.id(), null, type, next.name(), next.attrs(), null, next.revision(), Map.of());
     corpus.put(old.id(), revised);
     mentions.add(revised);
+  }
+
+  private void erase(String id) {
+    mentions.add(Mention.tombstone(id));
+    erased.add(id);
   }
 
   private void add(String prefix, int count, String name, Map<String, String> attrs) {
@@ -331,6 +415,8 @@ final class DecisionsTest {
   /** Runs one epoch on what was sent since the last. */
   private ResolutionState advance(boolean refit) {
     mentions.forEach(mention -> corpus.put(mention.id(), mention));
+    corpus.keySet().removeAll(erased);
+    standing.removeIf(decision -> !Collections.disjoint(decision.mentions(), erased));
     MentionInput.WithDecisions source =
         (part, parts, toMentions, toRulings) -> {
           TestPopulation.source(mentions).read(part, parts, toMentions);

@@ -13,6 +13,7 @@ import coref.query.index.SearchTokenizer;
 import coref.query.results.Conflict;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
+import coref.query.results.MentionErasedException;
 import coref.query.results.PageCursor;
 import coref.query.results.QuarantinedMention;
 import coref.query.results.ResolvedMention;
@@ -33,7 +34,8 @@ import java.util.concurrent.CompletableFuture;
 /**
  * Reads one snapshot across its shards. It never blocks and holds no state, so make one for each
  * request. Bad arguments are a {@link BadInputException}, thrown at once or, for the cursor of
- * another entity, in the future. Otherwise a future fails only if a shard could not be asked.
+ * another entity, in the future. Otherwise a future fails only if a shard could not be asked, or a
+ * mention was erased.
  */
 public final class SnapshotReader {
   /** The most items on a page. */
@@ -61,6 +63,7 @@ public final class SnapshotReader {
     var unused = SearchTokenizer.of("Жуков 王伟");
   }
 
+  /** The future fails with {@link MentionErasedException} if the mention was erased. */
   public CompletableFuture<Optional<ResolvedMention>> mention(String id) {
     return client.query(new MentionByIdQuery(id));
   }

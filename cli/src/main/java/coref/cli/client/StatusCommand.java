@@ -70,6 +70,9 @@ public final class StatusCommand implements Callable<Integer> {
     row(out, "idle search", describeIdleSearch(status.path("idle_search")));
     row(out, "conflicts", snapshot.path("conflicts").asText());
     row(out, "waiting", status.path("waiting") + " mentions, of those sent to this node");
+    if (status.path("erasures_pending").asLong() > 0) {
+      row(out, "erasures", PurgeCommand.describe(status));
+    }
     row(out, "shards", snapshot.path("shards").asText());
     row(out, "copies", status.path("copies") + " of each mention");
     JsonNode storage = status.path("storage");

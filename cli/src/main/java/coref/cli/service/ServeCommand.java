@@ -74,6 +74,12 @@ public final class ServeCommand implements Callable<Integer> {
           "How long nothing has to arrive before the search goes over old entities again.")
   String idleSearch = EpochLoop.Settings.DEFAULT_IDLE_DELAY;
 
+  @Option(
+      names = "--erasure-deadline",
+      paramLabel = "SECONDS",
+      description = "How long the bytes of an erased mention may stay on the disk.")
+  long erasureDeadline = Settings.DEFAULT.erasureDeadline().toSeconds();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ListenAddress listener = new ListenAddress(host, port, certificate, key);
@@ -109,12 +115,14 @@ public final class ServeCommand implements Callable<Integer> {
     OptionChecks.check("--threads", threads, 1, 4096);
     OptionChecks.check("--retention", retention, 0, Integer.MAX_VALUE);
     OptionChecks.check("--backlog", backlog, 1, Integer.MAX_VALUE);
+    OptionChecks.check("--erasure-deadline", erasureDeadline, 0, Integer.MAX_VALUE);
     return new Settings(
         shards,
         threads,
         Duration.ofSeconds(retention),
         GatewayLimits.DEFAULT.withBacklogPerShard(backlog),
-        EpochLoop.Settings.parseIdleDelay(idleSearch));
+        EpochLoop.Settings.parseIdleDelay(idleSearch),
+        Duration.ofSeconds(erasureDeadline));
   }
 
   private static String tokenIn(Path file) throws IOException {

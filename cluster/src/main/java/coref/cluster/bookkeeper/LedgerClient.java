@@ -102,6 +102,9 @@ public final class LedgerClient implements AutoCloseable {
                     UnreadableLedgerDetector.REPORTS)) {
               createIfAbsent(zooKeeper, path, new byte[0]);
             }
+            for (String path : ZooKeeperPurgeTracker.ZNODES) {
+              createIfAbsent(zooKeeper, path, new byte[0]);
+            }
             createIfAbsent(zooKeeper, ROOT + "/LAYOUT", LedgerFolders.layout());
             return new LedgerClient(
                 zooKeeper, BookKeeper.forConfig(settings()).zk(zooKeeper).build());

@@ -1,5 +1,6 @@
 package coref.cluster.config;
 
+import static coref.distributor.EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE;
 import static coref.distributor.EpochLoop.Settings.DEFAULT_IDLE_DELAY;
 import static coref.distributor.EpochLoop.Settings.parseIdleDelay;
 
@@ -64,6 +65,7 @@ public record NodeConfig(
       throw new BadInputException(
           "bulk-load is \"%s\"; expected \"on\" or \"off\".".formatted(settings.get("bulk-load")));
     }
+    erasureDeadlineIn(settings);
     seeds = List.copyOf(seeds);
     settings = Map.copyOf(settings);
   }
@@ -136,6 +138,20 @@ public record NodeConfig(
   /** How long the cluster is idle before the idle search runs; null if that is switched off. */
   public Duration idleDelay() {
     return parseIdleDelay(setting("idle-search").orElse(DEFAULT_IDLE_DELAY));
+  }
+
+  /** How long the bytes of an erased mention may stay on the disks. */
+  public Duration erasureDeadline() {
+    return erasureDeadlineIn(settings);
+  }
+
+  private static Duration erasureDeadlineIn(Map<String, String> settings) {
+    String seconds = settings.get("erasure-deadline");
+    if (seconds != null && !seconds.matches("[0-9]{1,9}")) {
+      throw new BadInputException(
+          "erasure-deadline is \"%s\"; expected a number of seconds.".formatted(seconds));
+    }
+    return seconds == null ? DEFAULT_ERASURE_DEADLINE : Duration.ofSeconds(Long.parseLong(seconds));
   }
 
   public Optional<String> setting(String name) {

@@ -79,7 +79,8 @@ final class DistributorTerm {
                 InferenceSettings.STANDARD
                     .withFullMentions(node.backlogPerShard())
                     .withTaskBytes(SparkDriver.taskBytes(node)),
-                node.idleDelay()));
+                node.idleDelay(),
+                node.erasureDeadline()));
   }
 
   private static Duration retention(NodeConfig node) {

@@ -3,6 +3,7 @@ package coref.cluster.storage;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
+import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.rpc.StatusClient;
@@ -84,7 +85,8 @@ public final class ClusterStorage implements Storage {
 
   @Override
   public EpochPointer pointer() {
-    return new ZooKeeperEpochPointer(curator, latest, leaderZnode);
+    return new ZooKeeperEpochPointer(
+        curator, latest, leaderZnode, new ZooKeeperPurgeTracker(ledgers::get));
   }
 
   public AccessStore access() {

@@ -98,6 +98,22 @@ final class LedgerIngestLog implements IngestLog {
         .readSurvivors(stream, first, end, goneNodes, entry -> consumer.accept(decode(entry)));
   }
 
+  @Override
+  public Set<Long> streams() throws IOException {
+    StreamPositions streams = ledgers.get().streams();
+    var unusedAfterQuorumRound = streams.changeCount();
+    Set<Long> ids = new HashSet<>(ledgers.get().listStreams());
+    streams.all().forEach(stream -> ids.add(stream.id()));
+    return ids;
+  }
+
+  @Override
+  public void seal(Set<Long> streams) throws IOException {
+    for (long stream : streams) {
+      var unused = ledgers.get().streams().seal(stream);
+    }
+  }
+
   /** Drops whole streams. Later cuts leave them out: a stream's id is never used again. */
   @Override
   public synchronized void trim(Cut published) throws IOException {

@@ -6,6 +6,7 @@ import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -28,9 +29,14 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   private final CuratorFramework curator;
   private final EpochPointerReader latest;
   private final Optional<String> leaderZnode;
+  private final PurgeTracker purges;
 
   ZooKeeperEpochPointer(
-      CuratorFramework curator, EpochPointerReader latest, Optional<String> leaderZnode) {
+      CuratorFramework curator,
+      EpochPointerReader latest,
+      Optional<String> leaderZnode,
+      PurgeTracker purges) {
+    this.purges = purges;
     this.curator = curator;
     this.latest = latest;
     this.leaderZnode = leaderZnode;
@@ -215,6 +221,11 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     latest.read();
     return ZooKeeperClients.call(() -> curator.setData().forPath(EpochPointerState.TICKETS))
         .getVersion();
+  }
+
+  @Override
+  public PurgeTracker purges() {
+    return purges;
   }
 
   private EpochPointerState readAsLeader(Stat stat) throws IOException, DeposedException {

@@ -1,6 +1,7 @@
 package coref.distributor.disk;
 
 import coref.inference.context.RefitDiskSpace;
+import coref.inference.dataflow.Workers;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.DiskReserve;
@@ -8,6 +9,7 @@ import coref.store.compaction.Compactor;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Objects;
@@ -131,6 +133,19 @@ public final class DiskBudget {
   private static boolean isUnderWay(RefitProgress refit) {
     return refit != null
         && (refit.phase() == RefitPhase.RESCORING || refit.phase() == RefitPhase.REVIEWING);
+  }
+
+  /** Fails unless the disks could hold the whole snapshot once more. */
+  public static void requireRoomForCopy(Workers workers, Manifest snapshot, int replicationFactor)
+      throws IOException {
+    long needed = replicationFactor * Segment.bytesOf(snapshot.segments().get(0));
+    FreeSpaceMeasuringWorkers measuring = new FreeSpaceMeasuringWorkers(workers);
+    long free = measuring.forEachShard(measuring);
+    if (free < needed) {
+      throw new IOException(
+          "A purge needs %d MiB of free disk for each shard, and there are %d. Add nodes or disk."
+              .formatted(needed >> 20, free >> 20));
+    }
   }
 
   /** Of all copies of the first shard, which is like any other. */

@@ -5,12 +5,16 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
@@ -44,6 +48,9 @@ public final class GarbageCollector implements AutoCloseable {
   /** Beyond that, old snapshots may keep this much besides their record. */
   public static final long SPARE_BYTES_PER_SHARD = 4 << 20;
 
+  /** Lets the queries finish that began before a purge was published. */
+  private static final Duration PURGE_GRACE = Duration.ofSeconds(2);
+
   private final Storage storage;
   private final long retentionNanos;
   private final LongSupplier clock;
@@ -65,6 +72,12 @@ public final class GarbageCollector implements AutoCloseable {
   private long trimmed = -1;
   private long retired = -1;
   private long stripped = -1;
+  private long collectedErasures;
+
+  /** The streams that there were after the purge of {@link #sealedFor} erasures. */
+  private Set<Long> sealed = Set.of();
+
+  private long sealedFor;
 
   /** The clock is monotonic, in nanoseconds. */
   public GarbageCollector(Storage storage, Duration retention, LongSupplier clock) {
@@ -125,6 +138,40 @@ public final class GarbageCollector implements AutoCloseable {
     if (latest.epoch() > trimmed) {
       storage.log().trim(latest.cut());
       trimmed = latest.epoch();
+    }
+    ErasureState erasures = latest.erasures();
+    if (erasures.rewritten() > collectedErasures
+        && publishedFor(Math.min(retentionNanos, PURGE_GRACE.toNanos()))
+            >= erasures.rewrittenEpoch()) {
+      collectPurged(latest);
+    }
+  }
+
+  /**
+   * After a purge, deletes all that is older, whatever the retention. It takes several calls if the
+   * log's streams hold mentions that no snapshot has yet.
+   */
+  private void collectPurged(Manifest latest) throws IOException, DeposedException {
+    ErasureState erasures = latest.erasures();
+    PurgeTracker tracker = storage.pointer().purges();
+    collectedErasures = tracker.collected();
+    if (collectedErasures >= erasures.rewritten()) {
+      return;
+    }
+    if (sealedFor < erasures.rewritten()) {
+      sealed = storage.log().streams();
+      storage.log().seal(sealed);
+      sealedFor = erasures.rewritten();
+    }
+    storage.pointer().retireBefore(erasures.rewrittenEpoch());
+    index(latest);
+    deleteBlobs(latest);
+    storage.log().trim(latest.cut());
+    if (Collections.disjoint(sealed, storage.log().streams())
+        && storage.blobs().list().stream()
+            .allMatch(blob -> blob.epoch() >= erasures.rewrittenEpoch())) {
+      tracker.markCollected(erasures);
+      LOG.info("the log and the blobs hold nothing of the first {} erasures", erasures.rewritten());
     }
   }
 

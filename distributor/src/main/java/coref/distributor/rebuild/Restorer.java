@@ -1,5 +1,6 @@
 package coref.distributor.rebuild;
 
+import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.Counters;
@@ -14,6 +15,7 @@ import coref.store.export.ExportFile;
 import coref.store.export.SnapshotClaim;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.StagedChunk;
+import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
@@ -51,6 +53,7 @@ final class Restorer {
   private final long epoch;
   private final RebuildPassExecutor passes;
   private long lastTicket;
+  private long erased;
 
   Restorer(
       TaskEnvironment environment,
@@ -108,7 +111,9 @@ final class Restorer {
     }
     Provenance.RestoreInfo restore =
         new Provenance.RestoreInfo(export, empty.epoch(), epoch, lastTicket);
-    return passes.result(restored, new Provenance(FormatVersions.CURRENT, restore));
+    // The export's model may have been fitted to mentions that were erased since.
+    ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
+    return passes.result(restored, new Provenance(FormatVersions.CURRENT, restore).with(erasures));
   }
 
   /** Null if this build cannot read it, and has to fit one. */
@@ -157,7 +162,9 @@ final class Restorer {
     BodyImporter bodies = new BodyImporter(workers, settings);
     StagedChunkInput staged = new StagedChunkInput(chunks);
     switch (kind) {
-      case MENTIONS -> bodies.mentions(staged);
+      case ERASURES, MENTIONS -> {
+        return bodies.mentions(staged);
+      }
       case CONFLICTS -> bodies.conflicts(staged);
       case SUPERSEDED -> bodies.superseded(staged);
       case ASSIGNMENTS, DECISIONS, REDIRECTS, QUARANTINE -> {
@@ -173,6 +180,7 @@ final class Restorer {
       throw new InconsistentExportException(
           stored.get(RowImporter.BAD_ASSIGNMENTS) + " assignments are repeated, or of no mention");
     }
+    erased += stored.get(CounterNames.ERASED);
     for (byte[] ticket : stored.payloads()) {
       lastTicket = Math.max(lastTicket, new ByteReader(ticket).varint());
     }

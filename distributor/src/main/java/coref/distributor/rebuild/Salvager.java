@@ -4,15 +4,9 @@ import static java.util.stream.Collectors.toSet;
 
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.rebuild.RecordRepair;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
-import coref.store.compaction.SurvivingRowRewriter;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.DataLoss;
@@ -20,13 +14,11 @@ import coref.store.snapshot.DataLoss.Kind;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
-import coref.store.snapshot.SegmentStacks;
 import coref.store.snapshot.TableFamily;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -170,40 +162,27 @@ public final class Salvager {
       stacks.add(stack.stream().filter(it -> !broken.contains(it.family())).toList());
     }
 
-    Manifest readable = withStacks(published, stacks);
-    List<byte[]> rewritten;
+    Manifest readable = published.withSegments(stacks);
+    List<List<Segment>> rewritten;
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
       rewritten =
-          running.run(new RewriteRecordStage(published.epoch() + 1, damaged, lost)).payloads();
+          new RewriteRecordStage(published.epoch() + 1, damaged, lost, Set.of()).runOn(running);
     }
     List<List<Segment>> whole =
         IntStream.range(0, stacks.size())
             .mapToObj(
                 shard -> {
-                  List<Segment> stack =
-                      new ArrayList<>(Segment.read(new ByteReader(rewritten.get(shard))));
+                  List<Segment> stack = new ArrayList<>(rewritten.get(shard));
                   stack.addAll(stacks.get(shard));
                   return List.copyOf(stack);
                 })
             .toList();
 
     RebuildPassExecutor passes =
-        new RebuildPassExecutor(environment, workers, settings, withStacks(published, whole));
+        new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
     listParts.add(
         passes.run(new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()))::run));
     return passes.result(published.resolution(), published.provenance());
-  }
-
-  private static Manifest withStacks(Manifest base, List<List<Segment>> stacks) {
-    return new Manifest(
-        base.epoch(),
-        base.publishedAt(),
-        base.cut(),
-        base.resolution(),
-        base.refitRequests(),
-        new SegmentStacks(stacks),
-        base.report(),
-        base.provenance());
   }
 
   private long store(List<byte[]> parts, long epoch) throws IOException {
@@ -217,30 +196,6 @@ public final class Salvager {
       return environment.storage().blobs().put(file, epoch);
     } finally {
       Files.deleteIfExists(file);
-    }
-  }
-
-  /** Each shard notes the segments that replace its damaged record, or none. */
-  private record RewriteRecordStage(long epoch, Map<Integer, List<Segment>> damaged, Set<Long> lost)
-      implements Stage {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      List<Segment> record = damaged.getOrDefault(shard.index(), List.of());
-      ByteWriter note = new ByteWriter();
-      try {
-        Segment.write(
-            SurvivingRowRewriter.rewrite(
-                record,
-                lost,
-                TaskEnvironment.current().segments(),
-                epoch,
-                shard.sharding(),
-                shard.index()),
-            note);
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-      counters.addPayload(note.toBytes());
     }
   }
 }

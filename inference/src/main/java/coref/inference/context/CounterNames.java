@@ -9,6 +9,13 @@ public final class CounterNames {
   public static final String ADDED = "added";
 
   public static final String REVISED = "revised";
+
+  /** Ids that are erased for the first time. */
+  public static final String ERASED = "erased";
+
+  /** Ids that were erased earlier, and for which a body was sent again. */
+  public static final String RESENT_ERASED = "resent_erased";
+
   public static final String CONFLICTS = "conflicts";
 
   /** The change in the number of entities. */

@@ -26,7 +26,8 @@ public record InferenceTables(Table assignments, Table entities, Table pages, Ta
   public static final Table REDIRECTS = new Table(3, "redirects", Kind.PACKED);
 
   /**
-   * Handle to {@link MentionChange}, for each mention that this epoch added, revised or reassigned.
+   * Handle to {@link MentionChange}, for each mention that this epoch added, revised or reassigned,
+   * or erased. An erased one has a replaced body, and no assignment any more.
    */
   public static final Table CHANGES = new Table(4, "changes", Kind.SCRATCH);
 
@@ -41,6 +42,12 @@ public record InferenceTables(Table assignments, Table entities, Table pages, Ta
 
   /** Handle to {@link QuarantineEntry}, for each mention that is resolved as a placeholder. */
   public static final Table QUARANTINE = new Table(7, "quarantine", Kind.PACKED);
+
+  /** Handle to the id of each mention that was erased. It is kept for good. */
+  public static final Table ERASED = new Table(24, "erased", Kind.PACKED);
+
+  /** The handles of the mentions that this pass erases, with empty rows. */
+  public static final Table ERASING = new Table(25, "erasing", Kind.SCRATCH);
 
   public static InferenceTables of(int generation) {
     int first = 16 + 4 * generation;

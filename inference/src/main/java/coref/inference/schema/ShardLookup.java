@@ -12,8 +12,8 @@ import coref.model.mentions.Mention;
  * Reads one shard of a resolved corpus. Handles, entity ids and page ids are keys: ask the shard
  * that holds the key.
  *
- * <p>A mention's handle is the hash of its id, or the next free key if another id has that hash.
- * Mentions are never deleted, so a handle never changes.
+ * <p>A mention's handle is the hash of its id, or the next free key if another id has that hash. An
+ * erased mention keeps its handle, so a handle never changes.
  */
 public record ShardLookup(RowReader rows, InferenceTables tables) {
   public ShardLookup(RowReader rows, ResolutionState resolution) {
@@ -28,14 +28,25 @@ public record ShardLookup(RowReader rows, InferenceTables tables) {
   /** The handle that the id has, or would get. */
   public long handleOf(String mentionId) {
     for (long key = keyOf(mentionId); ; key = Sharding.colocatedKey(key, key + 1)) {
-      byte[] row = rows.get(InferenceTables.MENTIONS, key);
-      if (row == null || idOf(row).equals(mentionId)) {
+      String holder = idAt(key);
+      if (holder == null || holder.equals(mentionId)) {
         return key;
       }
     }
   }
 
-  /** The id in a row of mentions, without decoding the rest. */
+  /** The id that has this handle, whether its mention is stored or erased; or null. */
+  public String idAt(long handle) {
+    byte[] row = rows.get(InferenceTables.MENTIONS, handle);
+    row = row == null ? rows.get(InferenceTables.ERASED, handle) : row;
+    return row == null ? null : idOf(row);
+  }
+
+  public boolean isErased(long handle) {
+    return rows.get(InferenceTables.ERASED, handle) != null;
+  }
+
+  /** The id in a row of mentions or of erased ids, without decoding the rest. */
   public static String idOf(byte[] row) {
     return new ByteReader(row).string();
   }
@@ -80,7 +91,8 @@ public record ShardLookup(RowReader rows, InferenceTables tables) {
   }
 
   /**
-   * The id that a retired one leads to, which may be retired in turn, or {@link EntityIds#NONE}.
+   * The id that a retired one leads to, which may be retired in turn, or {@link EntityIds#NONE}. An
+   * id whose mentions were all erased leads to itself, so that it is never given out again.
    */
   public long successor(long entity) {
     byte[] row = rows.get(InferenceTables.REDIRECTS, entity);

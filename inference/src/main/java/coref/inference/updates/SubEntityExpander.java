@@ -149,6 +149,10 @@ public final class SubEntityExpander {
     }
   }
 
+  public static void unmark(long handle, Shard shard) {
+    shard.delete(MARKED, handle);
+  }
+
   /** Passes marks on from pages to their mentions, and stores those that have arrived. */
   public static void apply(ShardLookup lookup, Shard shard, Exchange exchange) {
     exchange.forEach(

@@ -57,6 +57,25 @@ public record Mention(
     return new Mention("", null, type, PLACEHOLDER_NAME, Map.of(), null);
   }
 
+  /**
+   * What the ingest log holds for an erasure. It takes the path of a mention with that id. No
+   * client can send one as a mention, since its name is empty.
+   */
+  public static Mention tombstone(String id) {
+    return new Mention(id, null, Type.PERSON, "", Map.of(), null);
+  }
+
+  public boolean isTombstone() {
+    return name.isEmpty();
+  }
+
+  /** The same for the binary form, without decoding it. */
+  public static boolean isTombstone(ByteReader in) {
+    in.skipBytes().count();
+    in.signed();
+    return in.count() == 0;
+  }
+
   public boolean isPlaceholder() {
     return id.isEmpty() && name.equals(PLACEHOLDER_NAME);
   }

@@ -162,7 +162,8 @@ public final class MentionJson {
     return value;
   }
 
-  private static String checkId(String id) {
+  /** Returns the id, or throws {@link BadInputException} if no mention can have it. */
+  public static String checkId(String id) {
     if (id == null || id.isEmpty()) {
       return required(id, "id");
     }

@@ -23,8 +23,8 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Writes down the entities that an epoch created, merged and split, at their home shard. It rides
- * on the directory's stages, and takes about seven bytes an entity, so it is kept for good.
+ * Writes down the entities that an epoch created, merged, split and erased, at their home shard. It
+ * rides on the directory's stages, and takes about seven bytes an entity, so it is kept for good.
  *
  * <p>A row is a run of {@link EntityChange}s of one kind. Its key is the shard's first, plus the
  * epoch, the kind and the row's number.
@@ -117,6 +117,9 @@ public final class ChangeHistory {
         // The round that retired it named a successor, but later ones may have moved its mentions.
         ShardLookup.redirect(entity, into.get(0).entity(), shard);
       }
+    } else if (now == 0) {
+      add(new EntityChange(epoch, Kind.ERASED, entity, before, List.of()));
+      ShardLookup.redirect(entity, entity, shard);
     }
   }
 

@@ -5,6 +5,7 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ResolutionState;
@@ -49,7 +50,12 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
       MentionChange change,
       ChangeHistory.MentionFlows flows,
       DeltaCombiner combiner) {
-    long entity = lookup.assignment(handle).entity();
+    Assignment now = lookup.assignment(handle);
+    if (now == null) { // It was erased.
+      combiner.add(change.before().entity(), ProfileDelta.removing(change.replaced()), false);
+      return;
+    }
+    long entity = now.entity();
     boolean sameText = change.before() != null && change.replaced() == null;
     if (sameText && change.before().entity() == entity) {
       return;

@@ -21,7 +21,9 @@ public record EntityChange(
     /** The id is retired. */
     MERGED,
     /** The entity lost mentions, and lives on. */
-    SPLIT;
+    SPLIT,
+    /** All of its mentions were erased. The id is retired, and leads nowhere. */
+    ERASED;
 
     /** The word used in the API. */
     public String label() {
@@ -49,7 +51,8 @@ public record EntityChange(
     EntityChange change =
         new EntityChange(
             epoch, kind, EntityIds.reverseBits(in.varint()), in.varint(), new ArrayList<>(0));
-    for (long left = kind == Kind.CREATED ? 0 : change.mentions; left > 0; ) {
+    for (long left = kind == Kind.CREATED || kind == Kind.ERASED ? 0 : change.mentions;
+        left > 0; ) {
       Destination share = new Destination(EntityIds.reverseBits(in.varint()), in.varint());
       change.into.add(share);
       left -= share.mentions;

@@ -61,7 +61,7 @@ final class MultiPassChanges {
           ENTITIES,
           (handle, row) -> {
             long origin = new ByteReader(row).varint() - 1;
-            if (origin != EntityIds.NONE) {
+            if (origin != EntityIds.NONE && !lookup.isErased(handle)) {
               flows.add(origin, lookup.assignment(handle).entity());
             }
             return true;

@@ -1,5 +1,6 @@
 package coref.query.shard;
 
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
@@ -36,7 +37,8 @@ public record EntityMembersQuery(long key, long from, int limit)
   public void answer(ShardLookup shard, ByteWriter out) {
     byte[] slice = shard.rows().parse(shard.tables().entities(), key, this::slice);
     if (slice == null) {
-      out.varint(0).fixed64(shard.successor(key));
+      long successor = shard.successor(key);
+      out.varint(0).fixed64(successor == key ? EntityIds.NONE : successor);
       return;
     }
     new EntityProfile(shard.rows(), key).preview().writeTo(out.varint(1));

@@ -72,6 +72,7 @@ public record ExportLinesQuery(HandleRange slice, long shardEnd, ExportFile file
       case CONFLICTS -> InferenceTables.CONFLICTS;
       case SUPERSEDED -> InferenceTables.SUPERSEDED;
       case QUARANTINE -> InferenceTables.QUARANTINE;
+      case ERASURES -> InferenceTables.ERASED;
       case DECISIONS -> throw new IllegalArgumentException("decisions are not divided by key");
     };
   }
@@ -85,6 +86,12 @@ public record ExportLinesQuery(HandleRange slice, long shardEnd, ExportFile file
               .objectNode()
               .put("id", ShardLookup.idOf(shard.rows().get(InferenceTables.MENTIONS, key)))
               .put("error", QuarantineEntry.fromRow(row).error())
+              .toString()
+              .getBytes(UTF_8);
+      case ERASURES ->
+          JsonNodeFactory.instance
+              .objectNode()
+              .put("id", ShardLookup.idOf(row))
               .toString()
               .getBytes(UTF_8);
       default -> MentionJson.toBytes(ShardLookup.mentionOf(row));

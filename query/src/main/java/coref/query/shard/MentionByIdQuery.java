@@ -8,6 +8,7 @@ import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
+import coref.query.results.MentionErasedException;
 import coref.query.results.ResolvedMention;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Optional;
@@ -42,6 +43,8 @@ public record MentionByIdQuery(String id) implements ShardQuery<Optional<Resolve
       out.bytes(shard.rows().get(InferenceTables.MENTIONS, handle));
       out.longs(MentionConstraints.current(shard.rows(), handle))
           .varint(shard.isQuarantined(handle) ? 1 : 0);
+    } else {
+      out.varint(shard.isErased(handle) ? 1 : 0);
     }
   }
 
@@ -49,6 +52,9 @@ public record MentionByIdQuery(String id) implements ShardQuery<Optional<Resolve
   public Optional<ResolvedMention> readAnswer(ByteReader in) {
     long entity = in.fixed64();
     if (entity == EntityIds.NONE) {
+      if (in.varint() == 1) {
+        throw new MentionErasedException(id);
+      }
       return Optional.empty();
     }
     Mention mention = ShardLookup.mentionOf(in.bytes());

@@ -139,6 +139,32 @@ public final class CorefClient {
         gateway, response.headers().firstValue("Coref-Gateway").orElse(""));
   }
 
+  /** Returns once the mention's erasure is acknowledged. */
+  public void erase(String id) throws IOException, InterruptedException {
+    erase(id, null);
+  }
+
+  /** The same, with a case number for the audit trail, or null. */
+  public void erase(String id, String reference) throws IOException, InterruptedException {
+    delete(
+        "/v1/mentions/"
+            + encode(id)
+            + (reference == null ? "" : "?reference=" + encode(reference)));
+  }
+
+  /** Whether the newest snapshot has the id as erased. */
+  public boolean isErased(String id) throws IOException, InterruptedException {
+    try {
+      find("/v1/mentions/" + encode(id));
+      return false;
+    } catch (ErrorResponseException e) {
+      if (e.status() == 410) {
+        return true;
+      }
+      throw e;
+    }
+  }
+
   public void requestRefit() throws IOException, InterruptedException {
     post("/v1/refit", "");
   }

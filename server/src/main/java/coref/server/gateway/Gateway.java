@@ -3,6 +3,7 @@ package coref.server.gateway;
 import static coref.server.gateway.http.Right.ADMIN;
 import static coref.server.gateway.http.Right.ANY;
 import static coref.server.gateway.http.Right.DECIDE;
+import static coref.server.gateway.http.Right.ERASE;
 import static coref.server.gateway.http.Right.INGEST;
 import static coref.server.gateway.http.Right.READ;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -19,6 +20,7 @@ import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.endpoints.AuditEndpoints;
 import coref.server.gateway.endpoints.ChangeFeedEndpoint;
 import coref.server.gateway.endpoints.DecisionEndpoints;
+import coref.server.gateway.endpoints.ErasureEndpoints;
 import coref.server.gateway.endpoints.ExplanationEndpoint;
 import coref.server.gateway.endpoints.IngestEndpoint;
 import coref.server.gateway.endpoints.OperationsEndpoints;
@@ -63,6 +65,7 @@ public final class Gateway implements AutoCloseable {
   private final IngestEndpoint ingest;
   private final QueryEndpoints queries;
   private final DecisionEndpoints decisions;
+  private final ErasureEndpoints erasures;
   private final ScoringExecutor scoringExecutor;
   private final RestoreEndpoints restores;
   private final List<Route> routes;
@@ -83,6 +86,7 @@ public final class Gateway implements AutoCloseable {
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new QueryEndpoints(deployment, epochs, metrics);
     decisions = new DecisionEndpoints(deployment, epochs, uploads, ingest, queries, audit);
+    erasures = new ErasureEndpoints(deployment, epochs, ingest, queries, audit);
     scoringExecutor = new ScoringExecutor(deployment.storage().blobs(), queries);
     ExplanationEndpoint explanations = new ExplanationEndpoint(epochs, queries, scoringExecutor);
     ReconciliationEndpoint reconciliation =
@@ -104,6 +108,8 @@ public final class Gateway implements AutoCloseable {
             Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
             Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
             Route.post("/v1/mentions", INGEST, ingest::mentions),
+            Route.delete("/v1/mentions/{id}", ERASE, erasures::erase),
+            Route.post("/v1/purge", ERASE, erasures::purge),
             Route.post("/v1/decisions", DECIDE, decisions::create),
             Route.get("/v1/decisions", READ, decisions::list),
             Route.get("/v1/decisions/{id}", READ, decisions::get),
@@ -121,6 +127,7 @@ public final class Gateway implements AutoCloseable {
                 "/v1/snapshots/{epoch}/superseded", ADMIN, snapshots.lines(ExportFile.SUPERSEDED)),
             Route.get(
                 "/v1/snapshots/{epoch}/quarantine", READ, snapshots.lines(ExportFile.QUARANTINE)),
+            Route.get("/v1/snapshots/{epoch}/erasures", READ, snapshots.lines(ExportFile.ERASURES)),
             Route.get("/v1/snapshots/{epoch}/decisions", READ, snapshots::decisions),
             Route.get("/v1/snapshots/{epoch}/model", READ, snapshots::model),
             Route.get("/v1/status", ANY, operations::status),
@@ -221,6 +228,7 @@ public final class Gateway implements AutoCloseable {
   @Override
   public void close() {
     decisions.close();
+    erasures.close();
     scoringExecutor.close();
     restores.close();
     ingest.close();

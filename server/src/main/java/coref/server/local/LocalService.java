@@ -37,16 +37,23 @@ public final class LocalService implements AutoCloseable {
    * @param threads how many sample at once
    * @param retention how long a snapshot is kept after the next
    * @param idleDelay how long the service is idle before the idle search runs; null for never
+   * @param erasureDeadline how long the bytes of an erased mention may stay on the disk
    */
   public record Settings(
-      int shards, int threads, Duration retention, GatewayLimits limits, Duration idleDelay) {
+      int shards,
+      int threads,
+      Duration retention,
+      GatewayLimits limits,
+      Duration idleDelay,
+      Duration erasureDeadline) {
     public static final Settings DEFAULT =
         new Settings(
             8,
             BoundedThreadPool.CORES,
             EpochLoop.Settings.DEFAULT.retention(),
             GatewayLimits.DEFAULT,
-            null);
+            null,
+            EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE);
   }
 
   private final Closer parts = Closer.create();
@@ -95,7 +102,8 @@ public final class LocalService implements AutoCloseable {
                 STANDARD
                     .withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))
                     .withTaskBytes(taskBytes(shards.size())),
-                settings.idleDelay));
+                settings.idleDelay,
+                settings.erasureDeadline));
     parts.register(epochs::close);
 
     Gateway gateway = new Gateway(new LocalDeployment(storage, segments, server, epochs), limits);

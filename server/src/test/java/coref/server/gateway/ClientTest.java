@@ -161,6 +161,7 @@ class ClientTest {
             "redirects-00000.tsv",
             "conflicts-00000.ndjson",
             "superseded-00000.ndjson",
+            "erasures-00000.ndjson",
             "quarantine-00000.ndjson");
 
     Path precious = Files.writeString(out.resolve("mentions.ndjson"), "the user's own");

@@ -49,6 +49,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -367,6 +368,16 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     @Override
     public Cut cut(Cut previous) throws IOException {
       return files.log().cut(previous);
+    }
+
+    @Override
+    public Set<Long> streams() {
+      throw new AssertionError("a gateway only appends");
+    }
+
+    @Override
+    public void seal(Set<Long> streams) {
+      throw new AssertionError("a gateway only appends");
     }
 
     @Override

@@ -60,12 +60,14 @@ class RestoreTest {
               + GatewayFixture.mention("\uFEFFodd", "Zed Odd")
               + GatewayFixture.mention("m0", "Rival Body")
               + GatewayFixture.mention("m1", "Rival Too")
+              + GatewayFixture.mention("erased", "Rival Body")
               + revised);
       for (int i = 10; i < 30; i += 2) {
         decide(old, "same", "m" + i, "m" + (i + 1));
       }
       decide(old, "different", "m10", "m11");
       old.client().delete("/v1/decisions/" + decide(old, "different", "m40", "m41"));
+      old.client().erase("erased");
       old.resolve(GatewayFixture.mention("last", "Grace Hopper"));
       snapshot = old.client().latest();
       whole = ExportContents.from(old.client(), source);
@@ -151,6 +153,10 @@ class RestoreTest {
     }
     for (String redirect : whole.lines(ExportFile.REDIRECTS)) {
       String[] ids = ExportFolder.columns(redirect);
+      if (ids[0].equals(ids[1])) { // Its only mention was erased.
+        assertThat(fixture.get("/v1/entities/" + ids[0]).status()).isEqualTo(404);
+        continue;
+      }
       assertThat(fixture.get("/v1/entities/" + ids[0]).json().path("id").asText())
           .isEqualTo(ids[1]);
     }

@@ -17,9 +17,9 @@ import java.util.List;
 import java.util.Set;
 
 /**
- * Rewrites a shard's record without its lost segments. Each key gets the newest row that is left,
- * which may be one that a lost segment had replaced or deleted. A patch is left out unless the row
- * that it applies to is known, since a lost segment may have held that row.
+ * Rewrites a shard's record, without its lost segments if it has any. Each key gets the newest row
+ * that is left, which may be one that a lost segment had replaced or deleted. A patch is left out
+ * unless the row that it applies to is known, since a lost segment may have held that row.
  */
 public final class SurvivingRowRewriter {
   private static final int FILES = 16;
@@ -29,10 +29,16 @@ public final class SurvivingRowRewriter {
   /** A segment's place in the stack. Its layer is null if it is lost. */
   private record StackEntry(Segment segment, Layer layer) {}
 
-  /** Returns the segments that stand for those of the record, which are given oldest first. */
+  /**
+   * Returns the segments that stand for those of the record, which are given oldest first. They
+   * hold no replaced or deleted row, and their dictionaries are made of their own rows.
+   *
+   * @param omitted tables that are left out
+   */
   public static List<Segment> rewrite(
       List<Segment> record,
       Set<Long> lost,
+      Set<Table> omitted,
       SegmentCache folder,
       long epoch,
       Sharding sharding,
@@ -46,7 +52,7 @@ public final class SurvivingRowRewriter {
       for (Segment segment : record) {
         Layer layer = lost.contains(segment.blob()) ? null : opened.next();
         if (layer != null) {
-          layers.add(new WithoutOrphanPatches(layer, List.copyOf(beneath)));
+          layers.add(new WithoutOrphanPatches(layer, List.copyOf(beneath), omitted));
         }
         beneath.add(0, new StackEntry(segment, layer));
       }
@@ -68,7 +74,8 @@ public final class SurvivingRowRewriter {
   }
 
   /** {@code beneath} is newest first. */
-  private record WithoutOrphanPatches(Layer layer, List<StackEntry> beneath) implements Layer {
+  private record WithoutOrphanPatches(Layer layer, List<StackEntry> beneath, Set<Table> omitted)
+      implements Layer {
     private boolean isOrphan(int table, long key, LayerRow row) {
       if (!row.isPatch()) {
         return false;
@@ -136,7 +143,7 @@ public final class SurvivingRowRewriter {
 
     @Override
     public List<Table> tables() {
-      return layer.tables();
+      return layer.tables().stream().filter(table -> !omitted.contains(table)).toList();
     }
 
     @Override

@@ -9,6 +9,8 @@ import java.util.Locale;
  * stream of the API that fills them, and their digest. A restore loads them in this order.
  */
 public enum ExportFile {
+  /** The "id" of each mention that was erased. */
+  ERASURES("ndjson"),
   MENTIONS("ndjson"),
   ASSIGNMENTS("tsv"),
   DECISIONS("ndjson"),

@@ -37,7 +37,7 @@ public record ExportFolder(Path folder) {
   private static final int MAX_LINE_BYTES = 8 * LineReader.MAX_LINE_BYTES;
 
   /** Raise it when an older build would lose something by passing over what is new. */
-  private static final int FORMAT = 2;
+  private static final int FORMAT = 3;
 
   /**
    * What snapshot.json holds.

@@ -4,6 +4,7 @@ import coref.store.BlobStore;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -72,6 +73,16 @@ final class LocalBlobStore implements BlobStore {
   boolean isMissing(long id) {
     ListedBlob blob = blobs.get(id);
     return blob == null || Files.notExists(fileOf(blob));
+  }
+
+  /** Whether the file is a link to that blob. The id of a deleted one may be given out again. */
+  boolean isStoredAs(long id, Path file) throws IOException {
+    ListedBlob blob = blobs.get(id);
+    try {
+      return blob != null && Files.isSameFile(fileOf(blob), file);
+    } catch (NoSuchFileException e) {
+      return false;
+    }
   }
 
   /** Keeps the id of a blob whose file is lost from being given to another. */

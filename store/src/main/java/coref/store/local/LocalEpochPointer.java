@@ -7,6 +7,7 @@ import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -16,6 +17,7 @@ import java.util.Optional;
 /** One file for each retained snapshot. The one with the highest number is the newest. */
 final class LocalEpochPointer implements EpochPointer {
   private final Path folder;
+  private final PurgeTracker purges;
   private volatile Manifest latest;
   private volatile long oldest;
   private volatile long refitRequests;
@@ -27,7 +29,9 @@ final class LocalEpochPointer implements EpochPointer {
   private long tickets;
 
   /** Without a manifest, it starts at epoch 0 if {@code mayBeNew}. */
-  LocalEpochPointer(Path folder, int shards, boolean mayBeNew) throws IOException {
+  LocalEpochPointer(Path folder, int shards, boolean mayBeNew, PurgeTracker purges)
+      throws IOException {
+    this.purges = purges;
     this.folder = folder;
     long[] epochs = DurableFileOps.numbers(folder, "manifest");
     if (epochs.length > 0) {
@@ -57,7 +61,7 @@ final class LocalEpochPointer implements EpochPointer {
     }
   }
 
-  private static long readCounter(Path file) throws IOException {
+  static long readCounter(Path file) throws IOException {
     return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
   }
 
@@ -185,6 +189,11 @@ final class LocalEpochPointer implements EpochPointer {
   public synchronized long nextTicket() throws IOException {
     DurableFileOps.replace(ticketFile(), (tickets + 1 + "\n").getBytes(UTF_8));
     return ++tickets;
+  }
+
+  @Override
+  public PurgeTracker purges() {
+    return purges;
   }
 
   private Manifest read(long epoch) throws IOException {

@@ -11,8 +11,10 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Queue;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentLinkedQueue;
 import java.util.concurrent.ConcurrentSkipListMap;
@@ -88,9 +90,7 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
     }
     try {
       if (open == null || open.bytes() >= fileBytes) {
-        long stream = nextStream++;
-        open = LogFile.create(fileOf(stream));
-        streams.put(stream, open);
+        beginStream();
       }
       open.append(group.stream().map(QueuedBatch::batch).toList());
       group.forEach(entry -> entry.done.complete(null));
@@ -99,6 +99,28 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
       open = null;
       group.forEach(entry -> entry.done.completeExceptionally(e));
     }
+  }
+
+  private void beginStream() throws IOException {
+    long stream = nextStream++;
+    open = LogFile.create(fileOf(stream));
+    streams.put(stream, open);
+  }
+
+  @Override
+  public Set<Long> streams() {
+    return Set.copyOf(streams.keySet());
+  }
+
+  /** All but the newest have ended anyway. */
+  @Override
+  public void seal(Set<Long> ending) throws IOException {
+    Callable<Void> roll =
+        () -> {
+          beginStream();
+          return null;
+        };
+    ThreadPools.runAll(writer, List.of(roll));
   }
 
   @Override

@@ -29,7 +29,10 @@ public final class LocalStorage implements Storage {
     this.blobs = new LocalBlobStore(DurableFileOps.createFolder(folder.resolve("blobs")));
     this.pointer =
         new LocalEpochPointer(
-            DurableFileOps.createFolder(folder.resolve("epochs")), shards, blobs.list().isEmpty());
+            DurableFileOps.createFolder(folder.resolve("epochs")),
+            shards,
+            blobs.list().isEmpty(),
+            new LocalPurgeTracker(folder, blobs));
     pointer.latest().blobs().forEach(blobs::reserve);
     long firstUnused =
         pointer.latest().cut().streams().keySet().stream().mapToLong(id -> id + 1).max().orElse(0);

@@ -2,6 +2,7 @@ package coref.store.log;
 
 import java.io.IOException;
 import java.util.List;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 
@@ -52,6 +53,12 @@ public interface IngestLog {
       throws IOException {
     read(stream, first, end, consumer);
   }
+
+  /** The streams of which anything is stored. It has each one that was begun before the call. */
+  Set<Long> streams() throws IOException;
+
+  /** Has later appends go to other streams, so that these are trimmed once a cut holds them. */
+  void seal(Set<Long> streams) throws IOException;
 
   /** May drop entries of this cut, whose mentions are in a published snapshot. */
   void trim(Cut published) throws IOException;

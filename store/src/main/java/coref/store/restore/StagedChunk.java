@@ -8,6 +8,8 @@ import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import coref.store.BlobStore;
 import coref.store.export.DecisionJson;
 import coref.store.export.ExportFile;
@@ -66,6 +68,10 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   private static void encode(ExportFile kind, LineReader line, ByteWriter out) {
     switch (kind) {
       case MENTIONS, CONFLICTS, SUPERSEDED -> line.mention().writeTo(out);
+      case ERASURES ->
+          Mention.tombstone(
+                  MentionJson.checkId(DecisionJson.parse(line.bytes()).path("id").textValue()))
+              .writeTo(out);
       case DECISIONS -> {
         DecisionState state = DecisionJson.parseState(DecisionJson.parse(line.bytes()));
         out.bytes(state.toRow());

@@ -89,6 +89,8 @@ public interface EpochPointer {
    */
   long nextTicket() throws IOException;
 
+  PurgeTracker purges();
+
   /** Another distributor has taken over. */
   final class DeposedException extends Exception {
     private static final long serialVersionUID = 1L;

@@ -16,7 +16,7 @@ import java.io.Serializable;
  */
 public record FormatVersions(int record, int tables, int model, long words)
     implements Serializable {
-  private static final int RECORD = 3;
+  private static final int RECORD = 4;
 
   /** Raise it whenever a derived table changes. Nothing else is needed. */
   private static final int TABLES = 4;

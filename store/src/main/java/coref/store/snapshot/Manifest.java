@@ -90,7 +90,27 @@ public record Manifest(
 
   /** Whether the service has never held anything, so that it can take a restore. */
   public boolean isEmpty() {
-    return resolution.mentions() == 0 && provenance.restore() == null;
+    return resolution.mentions() == 0 && provenance.restore() == null && erasures().applied() == 0;
+  }
+
+  public ErasureState erasures() {
+    return provenance.erasures();
+  }
+
+  public Manifest with(Provenance other) {
+    return new Manifest(epoch, publishedAt, cut, resolution, refitRequests, stacks, report, other);
+  }
+
+  public Manifest withSegments(List<List<Segment>> segments) {
+    return new Manifest(
+        epoch,
+        publishedAt,
+        cut,
+        resolution,
+        refitRequests,
+        new SegmentStacks(segments),
+        report,
+        provenance);
   }
 
   /** Whether its derived tables are of another format, and so have to be rebuilt to be read. */

@@ -1,12 +1,13 @@
 package coref.store.snapshot;
 
 /**
- * Where a snapshot's data comes from.
+ * Where a snapshot's data comes from, and what was taken out of it.
  *
  * @param restore the one that filled the service, or null
  * @param salvage the last one, or null
  */
-public record Provenance(FormatVersions format, RestoreInfo restore, SalvageInfo salvage) {
+public record Provenance(
+    FormatVersions format, RestoreInfo restore, SalvageInfo salvage, ErasureState erasures) {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
 
@@ -30,12 +31,21 @@ public record Provenance(FormatVersions format, RestoreInfo restore, SalvageInfo
   public record SalvageInfo(
       long epoch, long listBlob, long unpublishedMentions, long mentions, long decisions) {}
 
+  /** A manifest of an older version has no erasures. */
+  public Provenance {
+    erasures = erasures == null ? ErasureState.NONE : erasures;
+  }
+
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, restore, null);
+    this(format, restore, null, null);
   }
 
   public Provenance after(SalvageInfo last) {
-    return new Provenance(format, restore, last);
+    return new Provenance(format, restore, last, erasures);
+  }
+
+  public Provenance with(ErasureState state) {
+    return new Provenance(format, restore, salvage, state);
   }
 
   /** The epoch that this one replaces as the newest. */
@@ -55,6 +65,6 @@ public record Provenance(FormatVersions format, RestoreInfo restore, SalvageInfo
 
   /** The same, once this build has written the derived tables. */
   public Provenance upgraded() {
-    return new Provenance(FormatVersions.CURRENT, restore, salvage);
+    return new Provenance(FormatVersions.CURRENT, restore, salvage, erasures);
   }
 }

@@ -46,7 +46,7 @@ class SurvivingRowRewriterTest {
 
       List<Segment> rewritten =
           SurvivingRowRewriter.rewrite(
-              stack, Set.of(stack.get(1).blob()), folder, 2, new Sharding(1), 0);
+              stack, Set.of(stack.get(1).blob()), Set.of(), folder, 2, new Sharding(1), 0);
 
       Map<Long, String> rows = new TreeMap<>();
       try (ShardView view = folder.open(rewritten)) {

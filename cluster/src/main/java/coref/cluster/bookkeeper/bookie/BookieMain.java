@@ -47,6 +47,7 @@ public final class BookieMain {
     LedgerClient ledgers = connect(node);
     checkCluster(node, ledgers);
     new LedgerInventory(ledgers).setRepairing(node.address(), true);
+    DiskPurger.register(node, ledgers);
     LocalBookie bookie;
     try {
       bookie = LocalBookie.start(node, ledgers);
@@ -61,8 +62,11 @@ public final class BookieMain {
     Thread keeper = new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership));
     keeper.setDaemon(true);
     keeper.start();
+    Thread purger = new Thread(new DiskPurger(node, ledgers, bookie), "purger");
+    purger.setDaemon(true);
+    purger.start();
     BookieServer server = bookie.server();
-    while (server.isRunning() && keeper.isAlive()) {
+    while (server.isRunning() && keeper.isAlive() && purger.isAlive()) {
       Thread.sleep(CHECK_INTERVAL_MILLIS);
     }
     Runtime.getRuntime().halt(1);

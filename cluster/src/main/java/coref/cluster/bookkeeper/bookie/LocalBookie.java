@@ -36,6 +36,8 @@ import org.apache.bookkeeper.util.DiskChecker;
 public record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
   private static final StatsLogger NO_STATS = NullStatsLogger.INSTANCE;
   private static final long MB = 1 << 20;
+  static final int JOURNAL_MB = 32;
+  static final int ENTRY_LOG_MB = 16;
 
   /** Left free when the bookie stops taking entries, for the voter, compaction and the logs. */
   private static final long RESERVE_BYTES = 256 * MB;
@@ -99,7 +101,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
 
     settings.setJournalDirName(Bookies.folder(node).resolve("journal").toString());
     settings.setJournalSyncData(true).setJournalFlushWhenQueueEmpty(true);
-    settings.setMaxJournalSizeMB(32).setMaxBackupJournals(0).setJournalMaxMemorySizeMb(32);
+    settings.setMaxJournalSizeMB(JOURNAL_MB).setMaxBackupJournals(0).setJournalMaxMemorySizeMb(32);
     settings.setProperty("journalPreAllocSizeMB", 4);
 
     settings.setLedgerDirNames(new String[] {Bookies.folder(node).resolve("ledgers").toString()});
@@ -117,7 +119,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
 
   /** Most ledgers live for minutes. Small entry logs then die whole, or are cheap to compact. */
   private static void configureFastGc(ServerConfiguration settings) {
-    settings.setEntryLogSizeLimit(16 * MB);
+    settings.setEntryLogSizeLimit(ENTRY_LOG_MB * MB);
     settings.setGcWaitTime(10_000).setVerifyMetadataOnGc(true);
     settings.setGcOverreplicatedLedgerWaitTime(0, SECONDS);
     settings.setMinorCompactionThreshold(0.3).setMinorCompactionInterval(20);

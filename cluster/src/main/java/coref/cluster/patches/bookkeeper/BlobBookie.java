@@ -1,5 +1,6 @@
 package coref.cluster.patches.bookkeeper;
 
+import coref.cluster.bookkeeper.naming.LedgerIds;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
 import java.io.IOException;
@@ -39,6 +40,8 @@ public final class BlobBookie extends BookieImpl {
   /** The blobs whose first entry this process wrote. An earlier one's writes may have been lost. */
   private final Set<Long> begun = ConcurrentHashMap.newKeySet();
 
+  private volatile long firstEpoch;
+
   public BlobBookie(
       ServerConfiguration settings,
       RegistrationManager registration,
@@ -66,6 +69,10 @@ public final class BlobBookie extends BookieImpl {
   public void addEntry(
       ByteBuf entry, boolean deferred, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException, InterruptedException {
+    if (isOfPurgedEpoch(entry)) {
+      refuse(entry, callback, context);
+      return;
+    }
     super.addEntry(deferred ? stubOf(entry) : entry, deferred, callback, context, key);
   }
 
@@ -77,13 +84,28 @@ public final class BlobBookie extends BookieImpl {
     if (!sentRebuiltCopies.getAndSet(true)) {
       LOG.info("Taking rebuilt copies, with {} MiB of room", blobs.freeBytes() >> 20);
     }
-    if (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !throttle.admitsBlob()) {
-      long number = BlobFiles.numberOf(entry);
-      entry.release();
-      callback.writeComplete(BookieProtocol.EIO, ledger, number, null, context);
+    if (isOfPurgedEpoch(entry)
+        || (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !throttle.admitsBlob())) {
+      refuse(entry, callback, context);
       return;
     }
     super.recoveryAddEntry(entry, callback, context, key);
+  }
+
+  /** Keeps a task that wakes from a long pause from storing erased bytes again. */
+  public void refuseBlobsBefore(long epoch) {
+    firstEpoch = epoch;
+  }
+
+  private boolean isOfPurgedEpoch(ByteBuf entry) {
+    return BlobFiles.isOfBlob(entry) && LedgerIds.epochOf(BlobFiles.ledgerOf(entry)) < firstEpoch;
+  }
+
+  private static void refuse(ByteBuf entry, WriteCallback callback, Object context) {
+    long ledger = BlobFiles.ledgerOf(entry);
+    long number = BlobFiles.numberOf(entry);
+    entry.release();
+    callback.writeComplete(BookieProtocol.EIO, ledger, number, null, context);
   }
 
   private ByteBuf stubOf(ByteBuf entry) throws IOException {

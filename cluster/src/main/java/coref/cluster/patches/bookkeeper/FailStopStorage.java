@@ -28,6 +28,8 @@ import org.slf4j.LoggerFactory;
 abstract class FailStopStorage extends DbLedgerStorage {
   private static final Logger LOG = LoggerFactory.getLogger(FailStopStorage.class);
 
+  private volatile long compactThrough = -1;
+
   @Override
   protected SingleDirectoryDbLedgerStorage newSingleDirectoryDbLedgerStorage(
       ServerConfiguration settings,
@@ -54,6 +56,14 @@ abstract class FailStopStorage extends DbLedgerStorage {
         readAheadBytes);
   }
 
+  /**
+   * Has the garbage collector compact the entry logs up to this one, however little garbage they
+   * hold. BookKeeper's thresholds are fixed at its start, so these logs report a usage of zero.
+   */
+  public void compactEntryLogsThrough(long log) {
+    compactThrough = log;
+  }
+
   /** Makes durable whatever else the entries need, before their journal may be deleted. */
   abstract void beforeFlush() throws IOException;
 
@@ -62,6 +72,15 @@ abstract class FailStopStorage extends DbLedgerStorage {
   public void checkpoint(Checkpoint checkpoint) {
     try {
       super.checkpoint(checkpoint);
+    } catch (IOException e) {
+      halt(e);
+    }
+  }
+
+  @Override
+  public void flush() {
+    try {
+      super.flush();
     } catch (IOException e) {
       halt(e);
     }
@@ -132,7 +151,15 @@ abstract class FailStopStorage extends DbLedgerStorage {
     @Override
     public EntryLogMetadata getEntryLogMetadata(long log, AbstractLogCompactor.Throttler throttler)
         throws IOException {
-      return logs.getEntryLogMetadata(log, throttler);
+      EntryLogMetadata metadata =
+          new EntryLogMetadata(log) {
+            @Override
+            public double getUsage() {
+              return log <= compactThrough ? 0 : super.getUsage();
+            }
+          };
+      logs.getEntryLogMetadata(log, throttler).getLedgersMap().forEach(metadata::addLedgerSize);
+      return metadata;
     }
 
     @Override

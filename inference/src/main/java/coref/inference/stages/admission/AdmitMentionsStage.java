@@ -12,6 +12,7 @@ import coref.inference.schema.MentionChange;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
@@ -26,6 +27,9 @@ import java.util.function.Predicate;
  * <p>The highest revision of an id is the one resolved. Among different bodies of one revision, the
  * one whose JSON sorts first, byte by byte, wins. Every other body is kept too, as superseded or as
  * a conflict. What is stored depends only on the set of bodies ever sent, not on their order.
+ *
+ * <p>A {@linkplain Mention#tombstone tombstone} marks its id as erased, and no later body of that
+ * id is stored. The mention itself is removed after the search of the same pass.
  */
 public record AdmitMentionsStage(int generation) implements Stage {
   /** A body with what ranks it. */
@@ -47,7 +51,33 @@ public record AdmitMentionsStage(int generation) implements Stage {
     exchange.forEachKey(
         MessageChannels.MENTIONS,
         ByteReader::bytes,
-        (key, group) -> admitAll(key, group, shard, lookup, counters));
+        (key, group) -> {
+          admitAll(key, withoutTombstones(group), shard, lookup, counters);
+          for (byte[] body : group) {
+            if (isTombstone(body)) {
+              recordErasure(ShardLookup.idOf(body), shard, lookup, counters);
+            }
+          }
+        });
+  }
+
+  private static boolean isTombstone(byte[] body) {
+    return Mention.isTombstone(new ByteReader(body));
+  }
+
+  private static List<byte[]> withoutTombstones(List<byte[]> bodies) {
+    return bodies.size() == 1 && !isTombstone(bodies.get(0))
+        ? bodies
+        : bodies.stream().filter(body -> !isTombstone(body)).toList();
+  }
+
+  private static void recordErasure(String id, Shard shard, ShardLookup lookup, Counters counters) {
+    long handle = lookup.handleOf(id);
+    if (!lookup.isErased(handle)) {
+      shard.put(InferenceTables.ERASED, handle, new ByteWriter().string(id).toBytes());
+      shard.put(InferenceTables.ERASING, handle, new byte[0]);
+      counters.add(CounterNames.ERASED, 1);
+    }
   }
 
   /**
@@ -56,6 +86,9 @@ public record AdmitMentionsStage(int generation) implements Stage {
    */
   public static void admitAll(
       long key, List<byte[]> bodies, Shard shard, ShardLookup lookup, Counters counters) {
+    if (bodies.isEmpty()) {
+      return;
+    }
     if (bodies.size() == 1
         || bodies.stream().allMatch(body -> Arrays.equals(body, bodies.get(0)))) {
       admit(key, bodies.get(0), shard, lookup, counters);
@@ -67,6 +100,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
         bodies.stream().map(RankedBody::of).sorted(RankedBody.WINNER_FIRST).toList()) {
       if (better == null || !sent.id.equals(better.id)) {
         handle = admit(key, sent.body, shard, lookup, counters);
+      } else if (lookup.isErased(handle)) {
+        continue;
       } else if (sent.revision != better.revision) {
         keepSuperseded(handle, sent.body, shard, counters);
       } else if (!Arrays.equals(sent.body, better.body)) {
@@ -81,8 +116,14 @@ public record AdmitMentionsStage(int generation) implements Stage {
       long key, byte[] body, Shard shard, ShardLookup lookup, Counters counters) {
     long handle = key;
     byte[] stored = shard.get(InferenceTables.MENTIONS, key);
-    if (stored != null && !ShardLookup.idOf(stored).equals(ShardLookup.idOf(body))) {
+    if (stored == null
+        ? lookup.isErased(key)
+        : !ShardLookup.idOf(stored).equals(ShardLookup.idOf(body))) {
       handle = lookup.handleOf(ShardLookup.idOf(body));
+      if (lookup.isErased(handle)) {
+        counters.add(CounterNames.RESENT_ERASED, 1);
+        return handle;
+      }
       stored = shard.get(InferenceTables.MENTIONS, handle);
     }
     if (stored == null) {

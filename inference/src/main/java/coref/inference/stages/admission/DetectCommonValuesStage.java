@@ -46,7 +46,7 @@ import java.util.stream.Stream;
  */
 public record DetectCommonValuesStage(long before, long mentions, double growth) implements Stage {
   /** Value to its {@link History}. No score depends on it, so it may be lost or cleared. */
-  private static final Table SKETCHES = new Table(14, "bearers", Table.Kind.PACKED);
+  public static final Table SKETCHES = new Table(14, "bearers", Table.Kind.PACKED);
 
   /** One mention in this many is sampled. A value is found at about 64 mentions. */
   private static final int SAMPLING_INTERVAL = 4;

@@ -38,6 +38,7 @@ public record ReadMentionsStage(
     Sharding sharding = shard.sharding();
     ByteWriter body = new ByteWriter();
     long[] read = {0};
+    boolean quarantines = input.recovery() != null && input.recovery().quarantines();
     DetectCommonValuesStage.OccurrenceSender uses =
         modelToCheck == null ? null : modelToCheck.sender();
     input.read(
@@ -48,14 +49,21 @@ public record ReadMentionsStage(
           mention.writeTo(body.clear());
           exchange.send(MessageChannels.MENTIONS, key).bytes(body);
           read[0]++;
-          if (uses != null) {
+          if (mention.isTombstone()) {
+            if (quarantines) {
+              UpdateQuarantineStage.sendSuspect(mention.id(), exchange);
+            }
+          } else if (uses != null) {
             uses.offer(key, mention);
           }
         },
         event -> {
           SendDecisionsStage.keep(event, shard, counters);
-          if (input.recovery() != null && input.recovery().quarantines()) {
-            UpdateQuarantineStage.sendMentionsOf(event, exchange);
+          if (quarantines) {
+            event
+                .decision()
+                .mentions()
+                .forEach(id -> UpdateQuarantineStage.sendSuspect(id, exchange));
           }
         });
     if (uses != null) {

@@ -14,7 +14,6 @@ import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.QuarantineCounts;
 import coref.inference.schema.ShardLookup;
-import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.Model;
 import coref.model.features.Features;
@@ -41,12 +40,11 @@ public record UpdateQuarantineStage(
   public static final String PENDING = "quarantine_pending";
 
   /**
-   * A decision event is quarantined by way of its mentions: decisions on those are not enforced.
+   * A decision or an erasure that fails has its mentions quarantined. Such a decision is not
+   * enforced, and such an erasure finds its mention alone.
    */
-  static void sendMentionsOf(DecisionEvent event, Exchange exchange) {
-    for (String id : event.decision().mentions()) {
-      exchange.send(MessageChannels.SUSPECTS, ShardLookup.keyOf(id)).string(id);
-    }
+  static void sendSuspect(String id, Exchange exchange) {
+    exchange.send(MessageChannels.SUSPECTS, ShardLookup.keyOf(id)).string(id);
   }
 
   /** The counts after a pass with these counters. */
@@ -186,20 +184,26 @@ public record UpdateQuarantineStage(
     private void put(long handle, QuarantineEntry entry) {
       remove(handle);
       shard.put(InferenceTables.QUARANTINE, handle, entry.toRow());
-      count(entry, 1);
+      count(entry, 1, requests, counters);
     }
 
     private void remove(long handle) {
-      byte[] row = shard.get(InferenceTables.QUARANTINE, handle);
-      if (row != null) {
-        shard.delete(InferenceTables.QUARANTINE, handle);
-        count(QuarantineEntry.fromRow(row), -1);
-      }
+      UpdateQuarantineStage.remove(handle, requests, shard, counters);
     }
+  }
 
-    private void count(QuarantineEntry entry, int sign) {
-      counters.add(MENTIONS, sign);
-      counters.add(PENDING, entry.isPending(requests) ? sign : 0);
+  /** Deletes the mention's entry, if it has one. */
+  public static void remove(long handle, long retryRequests, Shard shard, Counters counters) {
+    byte[] row = shard.get(InferenceTables.QUARANTINE, handle);
+    if (row != null) {
+      shard.delete(InferenceTables.QUARANTINE, handle);
+      count(QuarantineEntry.fromRow(row), -1, retryRequests, counters);
     }
+  }
+
+  private static void count(
+      QuarantineEntry entry, int sign, long retryRequests, Counters counters) {
+    counters.add(MENTIONS, sign);
+    counters.add(PENDING, entry.isPending(retryRequests) ? sign : 0);
   }
 }

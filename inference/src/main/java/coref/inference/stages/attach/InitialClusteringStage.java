@@ -108,7 +108,7 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
   }
 
   /** A revised mention starts alone, since it may have become someone else's. */
-  private static void revise(
+  public static void revise(
       StoredEntity entity, List<SummaryRevision> all, SuperEntityWorker worker, Exchange exchange) {
     worker.subtractScore(entity);
     List<MoveUnit> remaining = SummaryRevision.remaining(entity, all, worker.model(), exchange);
@@ -120,10 +120,9 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
     placed.forEach(unit -> start.add(UnpackedEntity.of(unit)));
     SuperEntity group =
         new SuperEntity(entity.id(), List.of(entity), start, true, SuperEntityWorker.ALL_KEYS);
-    if (placed.stream().anyMatch(unit -> unit.summary().isPlaceholder())) {
-      worker.storeUnchanged(
-          group); // A mention enters the quarantine. Sampling this entity may be what failed, so it
-      // is skipped.
+    // A mention may be entering the quarantine because sampling this entity fails.
+    if (start.isEmpty() || placed.stream().anyMatch(unit -> unit.summary().isPlaceholder())) {
+      worker.storeUnchanged(group);
     } else {
       worker.sample(group, Sampler::enqueueAll);
     }

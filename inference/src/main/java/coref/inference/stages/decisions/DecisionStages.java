@@ -37,6 +37,7 @@ public final class DecisionStages {
   static final int ENTITY_REQUESTS = 21;
   static final int QUARANTINED = 25;
   static final int MISSING = 26;
+  static final int ERASED = 28;
   static final int CONSTRAINTS = 31;
 
   private DecisionStages() {}

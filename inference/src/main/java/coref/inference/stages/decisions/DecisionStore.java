@@ -6,6 +6,8 @@ import coref.inference.dataflow.Table;
 import coref.inference.dataflow.Table.Kind;
 import coref.model.codec.ByteReader;
 import coref.model.codec.Hashes;
+import java.util.LinkedHashMap;
+import java.util.Map;
 
 /**
  * Reads the decisions. People make them, so they are few, and one shard has them all: a chain of
@@ -45,6 +47,18 @@ public record DecisionStore(RowReader rows) {
 
   public DecisionState state(long key) {
     return DecisionState.fromRow(rows.get(STATES, key));
+  }
+
+  /** All decisions on the mention, also the revoked ones, by their keys. */
+  Map<Long, DecisionState> statesOn(String mention) {
+    Map<Long, DecisionState> states = new LinkedHashMap<>();
+    for (long key : keysOn(mention)) {
+      DecisionState state = state(key);
+      if (state.decision().mentions().contains(mention)) {
+        states.put(key, state);
+      }
+    }
+    return states;
   }
 
   /** The keys of all decision states on the mention, and perhaps of others, ascending. */

@@ -66,6 +66,21 @@ final class DecisionStoreWriter {
     count(key, before, after);
   }
 
+  /** Deletes every decision on an erased mention, since its note may describe the mention. */
+  void deleteAllOn(String mention) {
+    store
+        .statesOn(mention)
+        .forEach(
+            (key, state) -> {
+              shard.delete(DecisionStore.STATES, key);
+              shard.delete(DecisionStore.STALE, key);
+              count(key, state, DecisionState.none(state.decision()));
+              state.decision().mentions().forEach(id -> listOf(id).remove((long) key));
+            });
+    finish();
+    lists.clear();
+  }
+
   private void count(long key, DecisionState before, DecisionState after) {
     counters.add(DecisionStages.ACTIVE, Boolean.compare(after.isActive(), before.isActive()));
     int contradicted =

@@ -35,7 +35,9 @@ record LocateMentionsStage(int generation) implements Stage {
   private static void locate(String id, ShardLookup lookup, Shard shard, Exchange exchange) {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
-    if (lookup.isQuarantined(handle)) {
+    if (lookup.isErased(handle)) {
+      exchange.send(DecisionStages.ERASED, DecisionStore.FIRST_KEY).string(id);
+    } else if (lookup.isQuarantined(handle)) {
       // It stays alone. The row of constraints has its decisions judged again when it is released.
       MentionConstraints.replace(shard, handle, new long[0]);
       exchange.send(DecisionStages.QUARANTINED, DecisionStore.FIRST_KEY).string(id);

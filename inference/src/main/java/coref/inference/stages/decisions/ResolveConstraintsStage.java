@@ -31,6 +31,7 @@ record ResolveConstraintsStage() implements Stage {
   public void run(Shard shard, Exchange exchange, Counters counters) {
     List<LocatedMention> mentions = LocatedMention.receive(exchange);
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
+    exchange.forEach(DecisionStages.ERASED, (docket, in) -> writer.deleteAllOn(in.string()));
     exchange.forEach(DecisionStages.MISSING, (docket, in) -> revokeAllOn(in.string(), writer));
     List<String> ids = new ArrayList<>(mentions.stream().map(LocatedMention::id).toList());
     exchange.forEach(DecisionStages.QUARANTINED, (docket, in) -> ids.add(in.string()));
@@ -71,12 +72,15 @@ record ResolveConstraintsStage() implements Stage {
   private static List<ActiveDecision> activeOn(List<String> mentions, DecisionStore store) {
     Map<Long, ActiveDecision> found = new LinkedHashMap<>();
     for (String mention : mentions) {
-      for (long key : store.keysOn(mention)) {
-        DecisionState state = store.state(key);
-        if (state.isActive() && state.decision().mentions().contains(mention)) {
-          found.putIfAbsent(key, new ActiveDecision(key, state.made().ticket(), state.decision()));
-        }
-      }
+      store
+          .statesOn(mention)
+          .forEach(
+              (key, state) -> {
+                if (state.isActive()) {
+                  found.putIfAbsent(
+                      key, new ActiveDecision(key, state.made().ticket(), state.decision()));
+                }
+              });
     }
     List<ActiveDecision> standing = new ArrayList<>(found.values());
     standing.sort(Comparator.comparingLong(ActiveDecision::ticket));

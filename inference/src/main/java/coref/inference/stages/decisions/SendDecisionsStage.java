@@ -11,7 +11,7 @@ import coref.model.codec.ByteWriter;
 
 /**
  * Sends the decision store the epoch's decision events, and the ids of the decided mentions that it
- * revised.
+ * revised, and of all that it erased.
  */
 public record SendDecisionsStage() implements Stage {
   private static final Table WAITING = new Table(13, "rulings", Table.Kind.SCRATCH);
@@ -36,11 +36,13 @@ public record SendDecisionsStage() implements Stage {
               .raw(row, 0, row.length);
           return true;
         });
+    ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
     shard.scan(
         MentionConstraints.PREVIOUS_CONSTRAINTS,
         (handle, row) -> {
-          String id = ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle));
-          exchange.send(DecisionStages.MENTIONS_TO_RECHECK, DecisionStore.FIRST_KEY).string(id);
+          int channel =
+              lookup.isErased(handle) ? DecisionStages.ERASED : DecisionStages.MENTIONS_TO_RECHECK;
+          exchange.send(channel, DecisionStore.FIRST_KEY).string(lookup.idAt(handle));
           return true;
         });
   }

@@ -26,6 +26,13 @@ record StoreDecisionsStage() implements Stage {
     MustLinkComponents components = new MustLinkComponents(writer.store());
     exchange.forEach(
         DecisionStages.MENTIONS_TO_RECHECK, (docket, in) -> addIfFits(in.string(), components));
+    exchange.forEach(
+        DecisionStages.ERASED,
+        (docket, in) -> {
+          for (DecisionState state : writer.store().statesOn(in.string()).values()) {
+            state.decision().mentions().forEach(id -> addIfFits(id, components));
+          }
+        });
     List<DecisionEvent> rulings = new ArrayList<>();
     exchange.forEach(
         DecisionStages.EVENTS_TO_STORE, (docket, in) -> rulings.add(DecisionEvent.readFrom(in)));

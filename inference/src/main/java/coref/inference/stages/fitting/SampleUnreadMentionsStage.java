@@ -61,7 +61,7 @@ record SampleUnreadMentionsStage(MentionInput unread, byte[] sources, long[] cla
         shard.index(),
         shard.sharding().shards(),
         mention -> {
-          if (!take(mention, sample, words)) {
+          if (!mention.isTombstone() && !take(mention, sample, words)) {
             mention.writeTo(body.clear());
             exchange.send(MessageChannels.MENTIONS, ShardLookup.keyOf(mention.id())).bytes(body);
           }

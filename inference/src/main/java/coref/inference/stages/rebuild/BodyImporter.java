@@ -18,9 +18,10 @@ import coref.inference.stages.admission.ReadMentionsStage;
  * conflicts and superseded revisions.
  */
 public record BodyImporter(Workers workers, InferenceSettings settings) {
-  public void mentions(MentionInput input) {
+  /** Also takes the tombstones of erased ids, which have to come first. */
+  public Counters mentions(MentionInput input) {
     send(input);
-    workers.run(new AdmitMentionsStage(0));
+    return workers.run(new AdmitMentionsStage(0));
   }
 
   public void conflicts(MentionInput input) {

@@ -102,6 +102,9 @@ public final class DerivedTableRebuild {
   /** Null until it has been chosen. */
   private ModelRef fitted;
 
+  /** The model whose common values a new one takes over, or null. */
+  private ModelRef predecessor;
+
   private long mentions;
 
   public DerivedTableRebuild(ModelStore models, InferenceSettings settings, PassExecutor passes) {
@@ -137,6 +140,15 @@ public final class DerivedTableRebuild {
         }
       }
     }
+  }
+
+  /**
+   * The same under a model that is fitted anew. It takes over only the old one's common values,
+   * each of which many entities have: without those, a placeholder would count as evidence again.
+   */
+  public ResolutionState refit(ResolutionState previous) {
+    predecessor = previous.model();
+    return run(previous, null);
   }
 
   /** Reading every mention an extra time is expensive, so it is done only after a failure. */
@@ -196,6 +208,9 @@ public final class DerivedTableRebuild {
     }
     Model model =
         given == null ? ModelFitter.fit(ModelFitter.collectSample(workers, new Counters())) : given;
+    if (predecessor != null) {
+      model = model.with(models.load(predecessor.address()).commonValues());
+    }
     return new ModelRef(
         model.version(),
         models.save(model),

@@ -203,6 +203,9 @@ public final class RefitController {
       ModelState state,
       CorpusSize size,
       boolean requested) {
+    if (!state.isFitting()) {
+      fitting = null; // A purge has ended the refit, whose sample may hold erased mentions.
+    }
     long added = size.mentions - previous.mentions();
     if (requested && !state.is(RefitPhase.RESCORING)) {
       state = state.with(FITTING);
@@ -324,7 +327,7 @@ public final class RefitController {
       sampledBytes = survey.get(CollectTrainingSampleStage.BYTES);
       fitting = CompletableFuture.supplyAsync(() -> RefitTrial.of(old, sample));
     }
-    return added == 0 || fitting.isDone();
+    return added <= 0 || fitting.isDone();
   }
 
   /** Forgets the fit even if it has failed, so that the next attempt makes another. */

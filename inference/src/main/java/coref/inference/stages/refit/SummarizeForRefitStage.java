@@ -40,6 +40,7 @@ record SummarizeForRefitStage(
     ShardLookup live = new ShardLookup(shard, InferenceTables.of(1 - context.generation()));
     ShardLookup mirror = new ShardLookup(shard, context.tables());
     SummaryCombiner combiner = new SummaryCombiner(context, shard, exchange);
+    removeErased(model, mirror, shard, exchange);
     long first = slice.first(Long.MAX_VALUE);
     long last = advancing ? slice.last(Long.MAX_VALUE) : first - 1;
     shard.scan(
@@ -75,6 +76,24 @@ record SummarizeForRefitStage(
           return true;
         });
     combiner.flush();
+  }
+
+  private static void removeErased(
+      Model model, ShardLookup mirror, Shard shard, Exchange exchange) {
+    shard.scan(
+        InferenceTables.ERASING,
+        (handle, row) -> {
+          Assignment mirrored = mirror.assignment(handle);
+          if (mirrored != null) {
+            Mention old =
+                MentionChange.fromRow(shard.get(InferenceTables.CHANGES, handle)).replaced();
+            Summary summary =
+                model.summarize(old).withConstraints(MentionConstraints.previous(shard, handle));
+            SummaryRevision.sendRemoval(mirrored, handle, summary, exchange);
+            shard.delete(mirror.tables().assignments(), handle);
+          }
+          return true;
+        });
   }
 
   private static long turn(Assignment assignment) {

@@ -9,7 +9,6 @@ import coref.inference.dataflow.Stage;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.attach.InitialClusteringStage;
 import coref.inference.stages.attach.RouteMentionsStage;
-import coref.inference.stages.decisions.RegroupConstrainedStage;
 import coref.inference.superentities.FormSuperEntitiesStage;
 import coref.inference.superentities.RandomPlacementStage;
 import java.util.ArrayList;
@@ -48,13 +47,12 @@ public final class Rounds {
   }
 
   /**
-   * Samples what {@link coref.inference.stages.decisions.ExtractConstrainedStage} has sent, and
-   * runs one round for the resulting entities.
+   * Runs a stage that samples some entities again, and then one round for the resulting entities.
    */
-  public static List<Counters> regroup(FusingWorkers workers, RoundContext context) {
+  public static List<Counters> resample(FusingWorkers workers, RoundContext context, Stage first) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Counters());
-    search.run(new RegroupConstrainedStage(context));
+    search.run(first);
     search.followEdges(StoppingRule.ONE_ROUND);
     return search.rounds;
   }

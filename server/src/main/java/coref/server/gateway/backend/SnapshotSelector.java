@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
+import coref.query.results.MentionErasedException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
@@ -22,7 +23,7 @@ import java.util.function.Function;
 
 /** Chooses the one snapshot that a request is answered from, and names it in the reply. */
 public final class SnapshotSelector implements AutoCloseable {
-  private static final String HEADER = "Coref-Epoch";
+  public static final String HEADER = "Coref-Epoch";
   private static final int TIMEOUT_SECONDS = 3;
   private static final Manifest NONE = Manifest.empty(1, 0);
 
@@ -115,6 +116,15 @@ public final class SnapshotSelector implements AutoCloseable {
 
   private CompletableFuture<ApiResponse> read(Manifest snapshot, SnapshotHandler reading) {
     return failIfPartitioned(reading.apply(snapshot))
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof MentionErasedException erased
+                    ? completedFuture(
+                        new ProblemException(410, erased.getMessage())
+                            .member("epoch", snapshot.epoch())
+                            .member("erased", true)
+                            .toReply())
+                    : failedFuture(failure))
         .thenApply(reply -> reply.withHeader(HEADER, Long.toString(snapshot.epoch())));
   }
 

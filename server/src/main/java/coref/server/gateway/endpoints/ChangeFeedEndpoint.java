@@ -22,7 +22,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The feed of entities that were created, merged and split. */
+/** The feed of entities that were created, merged, split and erased. */
 public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries) {
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
     int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
@@ -79,7 +79,9 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
       }
     }
     throw new BadInputException(
-        "\"kind\" has \"" + label + "\"; expected \"created\", \"merged\" or \"split\"");
+        "\"kind\" has \""
+            + label
+            + "\"; expected \"created\", \"merged\", \"split\" or \"erased\"");
   }
 
   private static void write(ChangeFeed feed, ResultPage<EntityChange> page, JsonGenerator json)

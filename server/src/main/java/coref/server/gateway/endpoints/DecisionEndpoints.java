@@ -100,7 +100,7 @@ public final class DecisionEndpoints implements AutoCloseable {
     return user == null ? claimed : user;
   }
 
-  /** Mentions are never deleted, so those that this snapshot has will be in all that follow. */
+  /** If a mention that this snapshot has is erased meanwhile, the epoch drops the decision. */
   private CompletableFuture<ApiResponse> submit(ApiRequest request, DecisionDraft draft) {
     return epochs
         .readLatest(

@@ -143,8 +143,13 @@ public final class IngestEndpoint implements AutoCloseable {
     return body;
   }
 
-  /** Stores an analyst's ruling, and then gives the reply. A backlog of mentions leaves it room. */
+  /** Stores a decision, and then gives the reply. A backlog of mentions leaves it room. */
   CompletableFuture<ApiResponse> storeDecision(LogEntry batch, ApiResponse reply) {
+    return storeOne(batch, reply).whenComplete((stored, failure) -> deployment.wake());
+  }
+
+  /** The same, but the caller has to wake the epochs. */
+  CompletableFuture<ApiResponse> storeOne(LogEntry batch, ApiResponse reply) {
     return admit(
             ValidatedMentions.of(batch), backlogLimit() + backlog.bulkWeight() + DECISION_HEADROOM)
         .thenApply(stored -> reply.withHeader(GATEWAY, gateway));
@@ -182,11 +187,11 @@ public final class IngestEndpoint implements AutoCloseable {
       LOG.warn("Could not append {} mentions: {}", body.mentions(), failure.toString());
       throw unknownOutcome();
     }
-    deployment.wake();
     return body.mentions();
   }
 
   private ApiResponse acknowledgement(long mentions) {
+    deployment.wake();
     metrics.acknowledged(mentions);
     return ApiResponse.object(json -> json.writeNumberField("acknowledged", mentions))
         .withHeader(GATEWAY, gateway);

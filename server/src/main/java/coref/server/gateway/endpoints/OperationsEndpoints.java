@@ -16,6 +16,7 @@ import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Map;
@@ -120,6 +121,10 @@ public final class OperationsEndpoints {
         .handle((done, failure) -> metrics.scrape());
   }
 
+  private PurgeTracker.Pending pendingErasures(Manifest snapshot) throws IOException {
+    return deployment.storage().pointer().purges().pending(snapshot.erasures());
+  }
+
   private EpochHealth epochHealth(Manifest snapshot) throws IOException {
     return EpochHealth.of(deployment.storage().pointer().attempts(), snapshot);
   }
@@ -129,6 +134,7 @@ public final class OperationsEndpoints {
     EpochHealth health = epochHealth(snapshot);
     var lost = SalvageEndpoints.describe(deployment.storage().pointer(), snapshot);
     IdleSearchProgress idle = deployment.storage().pointer().idleProgress();
+    PurgeTracker.Pending pending = pendingErasures(snapshot);
     return ApiResponse.object(
         json -> {
           json.writeObjectFieldStart("snapshot");
@@ -145,6 +151,8 @@ public final class OperationsEndpoints {
           json.writeNumberField("epochs", idle.epochs());
           json.writeEndObject();
           json.writeNumberField("waiting", ingest.waiting(snapshot));
+          json.writeNumberField("erasures_pending", pending.erasures());
+          json.writeObjectField("purge_waiting_for", pending.waitingFor());
           json.writeStringField("format", snapshot.provenance().format().label());
           json.writeBooleanField("upgrading", snapshot.needsUpgrade());
           ApiJson.writeAll(description, json);

@@ -1,0 +1,73 @@
+package coref.cli.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.cli.options.ClientOptions;
+import coref.server.client.CorefClient;
+import coref.server.client.EpochFailureMonitor;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
+@Command(name = "purge", description = "Removes the bytes of erased mentions from every disk now.")
+public final class PurgeCommand implements Callable<Integer> {
+  private static final Duration TIMEOUT = Duration.ofMinutes(10);
+  private static final long POLL_MILLIS = 1000;
+
+  @Spec CommandSpec spec;
+  @Mixin ClientOptions service;
+
+  @Option(names = "--wait", description = "Returns once no erasure is pending on any disk.")
+  boolean wait;
+
+  @Option(
+      names = "--gone",
+      paramLabel = "NODE",
+      description = "Stops waiting for this node. Say so only if its disk is wiped or destroyed.")
+  String gone;
+
+  @Override
+  public Integer call() throws IOException, InterruptedException {
+    CorefClient client = service.client(TIMEOUT);
+    client.post(gone == null ? "/v1/purge" : "/v1/purge?gone=" + CorefClient.encode(gone), "");
+    if (wait) {
+      awaitPurge(client);
+    }
+    spec.commandLine()
+        .getOut()
+        .println(
+            wait
+                ? "No disk holds bytes of an erased mention."
+                : "A purge is requested. `coref status` shows the erasures that are still pending.");
+    return 0;
+  }
+
+  private void awaitPurge(CorefClient client) throws IOException, InterruptedException {
+    for (String said = ""; ; Thread.sleep(POLL_MILLIS)) {
+      JsonNode status = client.get("/v1/status");
+      if (status.path("erasures_pending").asLong() == 0) {
+        return;
+      }
+      String failure = EpochFailureMonitor.describe(status.path("epochs"));
+      String progress = failure == null ? "Erasures: " + describe(status) : failure;
+      if (!progress.equals(said)) {
+        spec.commandLine().getErr().println(progress);
+        said = progress;
+      }
+    }
+  }
+
+  /** The pending erasures of a status, in one line. */
+  static String describe(JsonNode status) {
+    List<String> nodes =
+        status.path("purge_waiting_for").valueStream().map(JsonNode::asText).toList();
+    return status.path("erasures_pending")
+        + " may still have bytes on a disk"
+        + (nodes.isEmpty() ? "" : "; the purge waits for " + String.join(", ", nodes));
+  }
+}

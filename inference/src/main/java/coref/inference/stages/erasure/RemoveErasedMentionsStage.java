@@ -1,0 +1,92 @@
+package coref.inference.stages.erasure;
+
+import coref.inference.context.CounterNames;
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.UpdateQuarantineStage;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.updates.SubEntityExpander;
+import coref.inference.updates.SummaryRevision;
+import coref.model.Summary;
+import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+
+/**
+ * Deletes every row of the mentions that this pass erases, and tells their entities to take them
+ * out. It runs after the search, so no stage before it has to know of erasures.
+ *
+ * @param retryRequests as the quarantine counts them
+ */
+public record RemoveErasedMentionsStage(RoundContext context, long retryRequests) implements Stage {
+  /** The mentions that were stored, and are no longer. */
+  public static final String REMOVED = "removed";
+
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    ShardLookup lookup = new ShardLookup(shard, context.tables());
+    shard.scan(
+        InferenceTables.ERASING,
+        (handle, row) -> {
+          // A salvage may have given the mention up since its erasure was acknowledged.
+          if (lookup.assignment(handle) != null) {
+            removeFromEntity(handle, lookup, shard, exchange);
+            deleteRows(handle, lookup, shard, counters);
+          }
+          return true;
+        });
+  }
+
+  private void removeFromEntity(long handle, ShardLookup lookup, Shard shard, Exchange exchange) {
+    Mention mention = lookup.effectiveMention(handle);
+    Assignment assignment = lookup.assignment(handle);
+    long[] constraints = MentionConstraints.replace(shard, handle, new long[0]);
+    Summary summary = context.model().summarize(mention).withConstraints(constraints);
+    SummaryRevision.sendRemoval(assignment, handle, summary, exchange);
+
+    byte[] row = shard.get(InferenceTables.CHANGES, handle);
+    MentionChange change =
+        row == null ? new MentionChange(assignment, null) : MentionChange.fromRow(row);
+    if (change.before() == null) {
+      shard.delete(InferenceTables.CHANGES, handle); // It is new, so no index has it yet.
+    } else if (change.replaced() == null) {
+      shard.put(
+          InferenceTables.CHANGES, handle, new MentionChange(change.before(), mention).toRow());
+    }
+  }
+
+  private void deleteRows(long handle, ShardLookup lookup, Shard shard, Counters counters) {
+    Mention mention = lookup.mention(handle);
+    counters.add(REMOVED, 1);
+    counters.add(CounterNames.COMPANIES, mention.type() == Mention.Type.COMPANY ? -1 : 0);
+    counters.add(
+        CounterNames.CONFLICTS,
+        -deleteBodies(InferenceTables.CONFLICTS, handle, mention.id(), shard));
+    deleteBodies(InferenceTables.SUPERSEDED, handle, mention.id(), shard);
+    UpdateQuarantineStage.remove(handle, retryRequests, shard, counters);
+    SubEntityExpander.unmark(handle, shard);
+    shard.delete(context.tables().assignments(), handle);
+    shard.delete(InferenceTables.MENTIONS, handle);
+  }
+
+  /** An id's other bodies lie in the bucket of its handle. Returns how many there were. */
+  private static int deleteBodies(Table table, long handle, String id, Shard shard) {
+    LongList keys = new LongArrayList();
+    shard.scan(
+        table,
+        Sharding.colocatedKey(handle, 0),
+        Sharding.colocatedKey(handle, -1),
+        (key, body) -> !ShardLookup.idOf(body).equals(id) || keys.add(key));
+    keys.forEach(key -> shard.delete(table, key));
+    return keys.size();
+  }
+}

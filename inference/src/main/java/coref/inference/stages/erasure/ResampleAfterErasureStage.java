@@ -1,0 +1,25 @@
+package coref.inference.stages.erasure;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.MessageChannels;
+import coref.inference.stages.attach.InitialClusteringStage;
+import coref.inference.superentities.SuperEntityWorker;
+import coref.inference.updates.SummaryRevision;
+
+/** Samples each entity that has lost a mention again, since that may have held it together. */
+public record ResampleAfterErasureStage(RoundContext context) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
+    exchange.forEachKey(
+        MessageChannels.REVISIONS,
+        SummaryRevision::read,
+        (entity, removals) ->
+            InitialClusteringStage.revise(worker.load(entity), removals, worker, exchange));
+    worker.report(counters);
+  }
+}
