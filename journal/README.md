@@ -5,11 +5,28 @@ we chose, and what we got wrong. An entry's figures are those of the commit that
 entry has overtaken it, its first lines say so. "The starting design" and "the early trials" are a sketch
 and some throwaway prototypes from before this repository.
 
-**The three failures** of distributed search. Begin here.
+Older entries use the names of their time; [the glossary](../docs/glossary.md#former-names) translates them.
+
+## Ten decisions that shape today's design
+
+1. [The model](the-model.md) is a few factors for each entity, fitted without labels. [A generative model](a-generative-model.md) lost to it on real records.
+2. [Entities move only along edges that were scored first](moves-and-placement.md), and not at random as in the paper.
+3. [An epoch is pure stages over sharded tables](stages-over-tables.md), so the same code runs on threads and on Spark, and any task can be run again.
+4. [A large entity is collapsed into a few sub-entities](sealed-sub-entities.md), so that no change costs its size.
+5. [A new mention is attached first](attach-first.md), and becomes an entity only if it joins none.
+6. [Compound blocking keys](keys-that-survive-crowding.md) keep recall up at a hundred million mentions, and [an idle search](idle-search.md) looks where a day cannot.
+7. [Epochs run on a stock Spark](stock-spark.md), at 1.5 to 1.9 times the time of our own scheduler.
+8. [State lives in immutable segments of our own format](segment-format.md), and [all but the record can be rebuilt](one-rebuild.md).
+9. [The log is cut](cutting-the-log.md), and [the newest epoch is read](reading-the-newest-epoch.md), without trusting a clock or a stale read.
+10. [A voter that may have an old disk waits](voters-with-old-disks.md), by a rule that is checked exhaustively.
+
+## All entries
+
+**The three failures** of distributed search
 
 - Skew: [one name on a quarter of the mentions, and one entity](skew.md)
 - Reshuffling: [what the search proposes, and who owns what](moves-and-placement.md), with the paper's baselines
-- Waste: [where the search's time went](search-cost.md), [placing before sampling](placing-before-sampling.md), and [what a day's mention costs it](newcomers.md)
+- Waste: [where the search's time went](search-cost.md), [placing before sampling](placing-before-sampling.md), and [what a day's mention costs it](newcomers.md) *(partly overtaken)*
 
 **The model and the data**
 
@@ -20,7 +37,7 @@ and some throwaway prototypes from before this repository.
 - [A generative model, against the patched one](a-generative-model.md)
 - [Mixed sources: weights for each](mixed-sources.md)
 - [Namesakes with serial numbers](serial-numbers.md)
-- [Recall in a vast corpus](recall-in-a-vast-corpus.md)
+- [Recall in a vast corpus](recall-in-a-vast-corpus.md) *(partly overtaken)*
 - [Keys that survive crowding](keys-that-survive-crowding.md)
 - [One fact in two forms](one-fact-in-two-forms.md)
 - [Names on real records: long company names, short common names, aliases and dates](names-on-real-records.md)
@@ -33,14 +50,14 @@ and some throwaway prototypes from before this repository.
 
 **The search**
 
-- [Attach first: a day in 14 stages](attach-first.md)
+- [Attach first](attach-first.md)
 - [Rejecting candidates without reading them](fewer-offers.md)
 - [Searching while nothing arrives, and where Metropolis-Hastings beats greedy search](idle-search.md)
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)
 - [Sealing a large entity into a few summaries](sealed-sub-entities.md)
 - [Taking a sealed entity apart](taking-entities-apart.md)
 - [Refitting without stopping](refit-beside-the-epochs.md), and [the model that a load ends with](loading-a-base.md)
-- [Epochs that cannot succeed](epochs-that-cannot-succeed.md)
+- [Epochs that cannot succeed](epochs-that-cannot-succeed.md) *(partly overtaken)*
 - [A failed epoch was repeated unchanged for ever: memory budgets and the quarantine](quarantine.md)
 - [An id that was lost within one epoch](ids-within-an-epoch.md)
 
@@ -70,7 +87,7 @@ and some throwaway prototypes from before this repository.
 - [Patches: write what changed in a row](patches.md)
 - [Fewer bytes a day, and no cache](fewer-bytes-a-day.md), and why there are still three copies
 - [Searching by name without asking every shard](name-search.md)
-- [A search in one step](search-in-one-step.md)
+- [A search in one step](search-in-one-step.md) *(overtaken)*
 - [A lighter directory, and exact names first](a-lighter-directory.md)
 
 **The promises**
@@ -89,13 +106,13 @@ and some throwaway prototypes from before this repository.
 - [The service on a stock Spark, and what that costs](stock-spark.md)
 - [What a Spark stage costs, and light mail through the driver](cheaper-stages.md)
 - [The batch job on the user's Spark](batch-on-spark.md)
-- [Spark without a master](spark-without-a-master.md)
-- [The cost of a stage](the-cost-of-a-stage.md)
-- [One exchange, from three nodes to a thousand](one-exchange.md)
-- [Shifts: a stage is no longer a Spark job](shifts.md)
-- [Slow nodes get fewer shards](slow-nodes.md)
-- [Free cores take over shards](taking-over-shards.md)
-- [Losing a node at peak load](losing-a-node-at-peak.md)
+- [Spark without a master](spark-without-a-master.md) *(overtaken)*
+- [The cost of a stage](the-cost-of-a-stage.md) *(overtaken)*
+- [One exchange, from three nodes to a thousand](one-exchange.md) *(overtaken)*
+- [Shifts: a stage is no longer a Spark job](shifts.md) *(overtaken)*
+- [Slow nodes get fewer shards](slow-nodes.md) *(overtaken)*
+- [Free cores take over shards](taking-over-shards.md) *(overtaken)*
+- [Losing a node at peak load](losing-a-node-at-peak.md) *(overtaken)*
 - [Removing the squares, without cells](squares-without-cells.md)
 - [What ZooKeeper is asked](what-zookeeper-is-asked.md)
 - [One protocol between nodes](one-protocol.md)
@@ -106,8 +123,8 @@ and some throwaway prototypes from before this repository.
 - [The cost of a score](the-cost-of-a-score.md)
 - [The cost of a query](the-cost-of-a-query.md)
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)
-- [What a query costs on small virtual machines: packets](packets-for-each-query.md)
-- [Queries and epochs on one core](sharing-a-core.md)
+- [What a query costs on small virtual machines: packets](packets-for-each-query.md) *(partly overtaken)*
+- [Queries and epochs on one core](sharing-a-core.md) *(partly overtaken)*
 - [The tuning for queries, at ten a second for each node](queries-at-the-real-rate.md)
 - [Refusing in time](refusing-in-time.md)
 - [Memory for the shards](memory-for-the-shards.md)
