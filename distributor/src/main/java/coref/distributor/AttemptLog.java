@@ -45,7 +45,10 @@ final class AttemptLog {
     return attempts;
   }
 
-  /** An attempt is under way. If it fails now the share is blamed, unless that is null. */
+  /**
+   * Records that an attempt is under way. If it fails now, the failure is attributed to this scope,
+   * unless that is null.
+   */
   void running(PassScope onTrial) {
     lastFailure = null; // The JVM throws the same OutOfMemoryError again and again.
     EpochAttempts next = attempts.running(onTrial);
@@ -67,7 +70,10 @@ final class AttemptLog {
     store(attempts.failed(cause, error, System.currentTimeMillis()));
   }
 
-  /** No attempt is made, for this reason. It counts as one failure, however long it lasts. */
+  /**
+   * Records that no attempt can be made, and why. That counts as one failure, however long it
+   * lasts.
+   */
   void blocked(String cause, String reason) {
     if (!reason.equals(attempts.error())) {
       failed(cause, reason);

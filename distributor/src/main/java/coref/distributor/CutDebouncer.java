@@ -10,9 +10,9 @@ import java.io.IOException;
 import java.time.Duration;
 
 /**
- * Lets a burst of mentions arrive before the log is cut. An epoch that began with a day's first
- * request, or without its last, would cost seconds however little it held. A burst that fills an
- * epoch is not waited for any longer: the rest of it arrives while that epoch runs.
+ * Debounces the cut: lets a burst of mentions finish arriving before the log is cut. An epoch that
+ * began with a day's first request, or without its last, would cost seconds however little it held.
+ * The wait ends once a burst fills an epoch, and the rest arrives while that epoch runs.
  */
 final class CutDebouncer {
   /** More than this in one window is a burst. A steady feed stays below. */
@@ -32,7 +32,7 @@ final class CutDebouncer {
   /** A request that a busy gateway holds can be this far behind the others. */
   private static final int QUIET_WINDOWS = 4;
 
-  /** After a few mentions out of the blue, to see whether they begin a burst. */
+  /** The wait after a few mentions arrive at an idle service, to see whether they begin a burst. */
   private static final int FIRST_WINDOWS = 2;
 
   static final int MAX_WINDOWS = 40;
@@ -63,7 +63,8 @@ final class CutDebouncer {
   private long retryMillis;
 
   /**
-   * How long the log has grown unwatched during the last epoch; zero once the loop has been idle.
+   * How long the log has grown without being polled, during the last epoch; zero once the loop has
+   * been idle.
    */
   private Duration unwatchedFor = Duration.ZERO;
 
@@ -74,8 +75,9 @@ final class CutDebouncer {
   }
 
   /**
-   * After a burst's epoch, the next waits for the feeds that it kept out, which try again every
-   * second or so. The longer it took, the likelier there are some, and the less a wait matters.
+   * After a burst's epoch, the next one waits for the clients that were refused meanwhile, which
+   * retry every second or so. The longer the epoch took, the likelier there are some, and the less
+   * a wait matters.
    */
   void published(Duration epoch) {
     unwatchedFor = epoch;
@@ -134,10 +136,10 @@ final class CutDebouncer {
   }
 
   /**
-   * Only in a bulk load can a cut be larger than two epochs. What it leaves to the next cut costs a
-   * third more, so it waits for as long as the feeds are fast. The gateways' limit ends that. A
-   * smaller cut waits too if the corpus is nearly empty, since only then is a model fitted to the
-   * whole load.
+   * Waits for a bulk load to arrive. Mentions that are left to the next cut cost a third more, so
+   * it waits for as long as the feeds are fast, which the gateways' limit ends. Only in a bulk load
+   * can a cut be larger than two epochs. A smaller cut waits too if the corpus is nearly empty,
+   * since only then is a model fitted to the whole load.
    */
   private Cut awaitBulk(Cut published, long held, Cut cut, int shards)
       throws IOException, InterruptedException {

@@ -50,9 +50,7 @@ final class DataLossMonitor implements AutoCloseable {
     thread.start();
   }
 
-  /**
-   * Takes note of the newest snapshot, and returns the damage that its successor has to deal with.
-   */
+  /** Records the newest snapshot, and returns the loss that its successor has to deal with. */
   DataLoss onPublished(Manifest published) {
     newest = published;
     DataLoss last = found;
@@ -64,7 +62,8 @@ final class DataLossMonitor implements AutoCloseable {
     if (last.ledgers().isEmpty() || last.epoch() == published.epoch()) {
       return last;
     }
-    // Epochs can succeed for a while beside a lost segment. The log has been read, since they did.
+    // Epochs can succeed for a while although a segment is lost. Their success shows that the log
+    // was readable.
     Map<Long, DataLoss.LostLedger> needed = blobsOf(published);
     return new DataLoss(
         published.epoch(),

@@ -108,7 +108,10 @@ final class EpochBuilder {
     this.epochStages = epochStages.apply(models);
   }
 
-  /** Inference, and then the directory. One distributor serves all epochs: it fits beside them. */
+  /**
+   * Inference, and then the query index. One resolver serves all epochs, since it fits models in
+   * the background.
+   */
   static EpochStages inference(ModelStore models, InferenceSettings search) {
     EpochResolver resolver = new EpochResolver(models, search, null);
     return (workers, epoch, pass, previous, input, refit) -> {
@@ -143,7 +146,7 @@ final class EpochBuilder {
   /** The last argument is for {@link MentionInput#expectedCorpus}. */
   Manifest build(Manifest base, Cut cut, long refitRequests, long expectedCorpus)
       throws IOException {
-    // Attempts are counted from the published epoch, also if a restore passes over numbers.
+    // Attempts are counted from the published epoch, even if a restore skips epoch numbers.
     attempts.startEpoch(base.provenance().epochBefore(base.epoch() + 1) + 1);
     try {
       BuildAttempt attempt = new BuildAttempt(base, cut, refitRequests, expectedCorpus);
@@ -239,7 +242,7 @@ final class EpochBuilder {
         }
         QueryIndex.update(
             pipeline, outcome.resolution(), base.epoch() + 1, PassPosition.of(true, true));
-        // A task that was given up could still be storing blobs under the next epoch's number.
+        // A cancelled task could still be storing blobs under the next epoch's number.
         writing.set(true);
         commit(outcome, pipeline, workers, true);
       }
@@ -280,7 +283,7 @@ final class EpochBuilder {
       } else if (expectedCorpus > 0 && first) {
         taken = taken.beginningLoad(expectedCorpus);
       }
-      // The pass of last resort has nothing left that it could leave out.
+      // The last-resort pass has no work left that it could omit, so it gets no limit.
       long taskBytes = action == RecoveryAction.ABANDON_REFIT ? Long.MAX_VALUE : search.taskBytes();
       boolean refit = last && refitRequests > base.refitRequests();
       try (EpochWorkers workers = factory.begin(built, mentions)) {
@@ -360,7 +363,10 @@ final class EpochBuilder {
       return pipeline;
     }
 
-    /** The pass's. It is drawn when first needed, so that measuring takes no stage of its own. */
+    /**
+     * The pass's disk allowance. It is computed when first needed, so that measuring takes no stage
+     * of its own.
+     */
     DiskBudget.Allowance allowance() {
       if (allowance == null) {
         allowance = diskBudget.allocate(freeBytes.getAsLong(), built, mentions);

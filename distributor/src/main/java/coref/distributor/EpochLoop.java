@@ -289,8 +289,8 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   /**
-   * Whether a predecessor was lost in an epoch of many passes, whose segments the disks cannot hold
-   * twice. What it leaves of a short epoch is not worth delaying the takeover for.
+   * Whether the previous distributor died in an epoch of many passes, whose segments the disks
+   * cannot hold twice. What it leaves of a short epoch is not worth delaying the takeover for.
    */
   private boolean inheritsLongAttempt(Manifest published, Cut cut) {
     long waiting = cut.mentionsSince(published.cut());
@@ -319,8 +319,9 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   /**
-   * A publish whose outcome is unknown may still take effect later. So the same snapshot is offered
-   * until the outcome is known: another one could lose to it, and that would look like a rival's.
+   * A publish whose outcome is unknown may still take effect later. So the same snapshot is retried
+   * until the outcome is known: a different one could lose to it, and that would look as if another
+   * distributor had published.
    */
   private void publish(Manifest next) throws DeposedException, InterruptedException {
     for (boolean unknown = false; ; unknown = true) {

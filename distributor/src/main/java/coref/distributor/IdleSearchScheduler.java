@@ -26,7 +26,7 @@ import org.slf4j.LoggerFactory;
 final class IdleSearchScheduler {
   private static final Logger LOG = LoggerFactory.getLogger(IdleSearchScheduler.class);
 
-  /** A pass sends about so many times the bytes of the stored entities and their indexes. */
+  /** A pass sends about this many times the bytes of the stored entities and their indexes. */
   private static final int EXPANSION = 4;
 
   /** What a task may hold for a mention of a refit's slice, and so what all shards can at once. */
@@ -42,7 +42,7 @@ final class IdleSearchScheduler {
     void publish(Manifest next) throws IOException, DeposedException, InterruptedException;
   }
 
-  /** The disks have no room for a slice. */
+  /** The disks have no space for a slice. */
   static final class NoDiskSpaceException extends IOException {
     private static final long serialVersionUID = 1L;
   }

@@ -21,11 +21,11 @@ import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
-/** The mentions between two cuts of the ingest log, shared out by entries. */
+/** The mentions between two cuts of the ingest log, divided by entries. */
 record LogMentionInput(List<StreamRange> stretches) implements MentionInput.WithDecisions {
   /** A stream's entries from first up to end, and how many mentions they hold. */
   record StreamRange(long stream, long first, long end, long mentions) implements Serializable {
-    /** Where to divide it so that about this many of its mentions come before. */
+    /** The entry at which to divide it, so that about this many of its mentions come before. */
     long entryAfter(long count) {
       if (count >= mentions) {
         return end;
@@ -91,8 +91,9 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
   }
 
   /**
-   * One of so many sources that together hold what this one does. The partitions are laid end to
-   * end, and it has an equal part of that line. It reads only the entries that overlap the part.
+   * One of several inputs that together hold what this one does, divided by name. The partitions
+   * are concatenated, and each input takes an equal range. It reads only the entries that overlap
+   * its range.
    */
   MentionInput byName(int index, int of) {
     return byName(index, index + 1, of);

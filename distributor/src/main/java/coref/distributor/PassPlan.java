@@ -17,7 +17,10 @@ import coref.store.snapshot.PassScope;
 record PassPlan(LogMentionInput cut, int passes, boolean sampleFirst) {
   private static final int MIN_PASSES_BY_NAME = 4;
 
-  /** An epoch that doubles the corpus does not attach, and sends so much less for a mention. */
+  /**
+   * An epoch that doubles the corpus does not attach first, and sends less for each mention, by
+   * this factor.
+   */
   private static final double UNATTACHED_PASS = 1.6;
 
   /**
@@ -58,8 +61,8 @@ record PassPlan(LogMentionInput cut, int passes, boolean sampleFirst) {
   }
 
   /**
-   * What the first share leaves to the later passes, for a fit to the whole cut; null if the passes
-   * do not go by name. After a halved share it errs on the side of no name being left out.
+   * What the first pass leaves to the later ones, for a fit to the whole cut; null if the passes do
+   * not go by name. After a pass was halved it may include too much, so that no name is left out.
    */
   MentionInput unreadAfter(PassScope first) {
     if (!isPlanned(first)) {

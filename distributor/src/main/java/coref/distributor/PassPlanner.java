@@ -30,10 +30,10 @@ import org.slf4j.LoggerFactory;
 final class PassPlanner {
   private static final Logger LOG = LoggerFactory.getLogger(PassPlanner.class);
 
-  /** So many failures are simply repeated, since most are a node that died. */
+  /** This many failures are simply retried, since most are caused by a node that died. */
   private static final int PLAIN_RETRIES = 2;
 
-  /** After so many passes, one that fails is repeated alone, and not with the whole attempt. */
+  /** After this many passes, one that fails is retried alone, and not with the whole attempt. */
   private static final int PASSES_WORTH_KEEPING = 3;
 
   /** For the cut, and as many for the quarantine. */
@@ -44,7 +44,7 @@ final class PassPlanner {
 
   /** Runs passes, each on what the successful ones before it have built. */
   interface PassRunner {
-    /** Only the last pass takes up a request for a refit, and lists the epoch's changes. */
+    /** Only the last pass processes a request for a refit, and lists the epoch's changes. */
     void run(PassScope scope, String error, boolean last) throws IOException;
 
     /** Throws unless the infrastructure works. It keeps nothing. */
@@ -69,7 +69,7 @@ final class PassPlanner {
     this.log = log;
   }
 
-  /** Takes the cut in at least so many passes, after any pending mentions of the quarantine. */
+  /** Takes the cut in at least this many passes, after any pending mentions of the quarantine. */
   void run(int passes, boolean anyPending) throws IOException {
     this.passes = passes;
     if (anyPending) {
@@ -177,7 +177,9 @@ final class PassPlanner {
     return scope.kind() == Kind.RETRIED ? bisect(scope.within(census.keys())) : scope.halves();
   }
 
-  /** Deals with a share that has failed, or of which a part has. Returns as {@link #attempt}. */
+  /**
+   * Partitions with a share that has failed, or of which a part has. Returns as {@link #attempt}.
+   */
   private boolean narrow(PassScope scope) throws IOException {
     List<BlamedScope> blames = blamesOn(scope);
     String error = blames.get(blames.size() - 1).error();
@@ -195,7 +197,8 @@ final class PassPlanner {
       quarantine(scope.as(retried ? Kind.CONFIRMED : Kind.QUARANTINED), error);
       quarantineShrank |= retried;
     } else if (retried) {
-      // Depth first, and at least until one mention is no longer pending: each epoch gets on.
+      // Depth first, and at least until one mention is no longer pending, so that each epoch makes
+      // progress.
       if (!isOutOfBlames(scope.kind()) || !quarantineShrank) {
         bisect(scope).forEach(queue::push);
       }
@@ -203,7 +206,7 @@ final class PassPlanner {
         && blames.stream().allMatch(blame -> blame.share().keys().equals(scope.keys()))) {
       quarantine(scope.as(Kind.SUSPECTED), error);
     } else {
-      // Breadth first, so that few innocent mentions are left in failing shares at the limit.
+      // Breadth first, so that few harmless mentions are left in failing shares at the limit.
       queue.addAll(bisect(scope));
     }
     return false;

@@ -16,7 +16,7 @@ import java.util.concurrent.Semaphore;
 import java.util.concurrent.TimeoutException;
 
 /**
- * Workers that give a stage up as soon as more urgent work comes. The stage is driven from another
+ * Workers that abandon a stage as soon as more urgent work comes. The stage is driven from another
  * thread, so that the interrupt which cancels its tasks cannot reach the log or the epoch pointer.
  */
 record PreemptibleWorkers(Workers workers, PreemptionSignal signal) implements Workers {

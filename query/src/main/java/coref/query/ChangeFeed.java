@@ -104,7 +104,10 @@ public final class ChangeFeed {
       this.shards = client.sharding().shards();
     }
 
-    /** Most lists are short or empty, so it asks for more and more at once until one is long. */
+    /**
+     * Most lists are short or empty, so it fetches exponentially more of them at once, until one is
+     * long.
+     */
     CompletableFuture<ResultPage<EntityChange>> from(FeedPosition position, int lists) {
       long end = (to - from) * wanted.size() * shards;
       if (position.list >= end) {

@@ -87,7 +87,10 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
         .thenCompose(this::complete);
   }
 
-  /** Ends the page where its bytes run out, and fetches those on it that exceeded an even share. */
+  /**
+   * Ends the page at its limit in bytes, and fetches the mentions on it that were too large for the
+   * first request.
+   */
   private CompletableFuture<List<Mention>> complete(List<MentionByHandleQuery.Answer> answers) {
     List<Mention> mentions = new ArrayList<>();
     List<MentionByHandleQuery> lengthy = new ArrayList<>();

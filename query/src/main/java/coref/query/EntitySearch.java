@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One search. The shard of the name lists its entities, and their homes describe them: two steps.
- * Only if that finds nobody, or similar names were asked for and the page has room, is the {@link
+ * Only if that finds nobody, or similar names were asked for and the page has space, is the {@link
  * coref.query.index.FuzzyNameIndex} asked for more names, whose lists are then read in the same
  * way.
  *
@@ -36,7 +36,7 @@ final class EntitySearch {
 
   private static final int CHECK_BATCH_SIZE = 2 * NamePostingList.MAX_UNINDEXED;
 
-  /** After so many entities that lack the attributes, similar names are given up. */
+  /** After this many entities that lack the attributes, the search of similar names stops. */
   private static final int MAX_REJECTIONS = 2048;
 
   /** The list of a name that matches so well, from a position on. */
@@ -112,7 +112,7 @@ final class EntitySearch {
   }
 
   /**
-   * Reads from the sources, the best first, for as long as the page has room for their entities.
+   * Reads from the sources, the best first, for as long as the page has space for their entities.
    */
   private CompletableFuture<Void> read(List<ListCursor> sources) {
     List<ListCursor> open = sources.stream().filter(this::isWorthReading).toList();

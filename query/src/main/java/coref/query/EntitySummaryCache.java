@@ -23,9 +23,9 @@ import java.util.function.Supplier;
 /**
  * Fetches and unpacks entities' summaries, for one gateway, in bounded memory. A summary grows with
  * its entity's distinct values. So the long ones are fetched and used one at a time, and the last
- * few are kept: a giant costs its size once an epoch, and after that a question costs only its own
- * mention. One of over {@link #MAX_BYTES} is never fetched, and the summary of a sample of the
- * entity's mentions stands in for it. Thread-safe.
+ * few are kept: a very large entity costs its size once an epoch, and after that a question costs
+ * only its own mention. One of over {@link #MAX_BYTES} is never fetched, and the summary of a
+ * sample of the entity's mentions stands in for it. Thread-safe.
  */
 public final class EntitySummaryCache {
   /** Packed. A summary takes several times as much once it is unpacked. */
@@ -47,8 +47,9 @@ public final class EntitySummaryCache {
   private final Executor executor;
   private final int maxBytes;
 
-  // Not Caffeine: it prefers what was asked often, and so keeps a giant's summary of a past epoch
-  // and refuses this epoch's. Also, room must be made before a summary is unpacked, not after.
+  // Not Caffeine: it prefers what was asked often, and so keeps a large entity's summary of a past
+  // epoch and refuses this epoch's. Also, space must be freed before a summary is unpacked, not
+  // after.
   private final Map<Key, CachedSummary> cached =
       new LinkedHashMap<>(16, 0.75f, /* accessOrder= */ true);
   private CompletableFuture<?> fetching = completedFuture(null);

@@ -22,9 +22,9 @@ import java.util.concurrent.Executor;
 import java.util.stream.Stream;
 
 /**
- * Scores a mention against a snapshot's entities, from the summaries and the key index that the
- * search itself uses. So the figures are exact, and no other mention is read, unless an entity's
- * summary is too large for {@link EntitySummaryCache}.
+ * Scores a mention against a snapshot's entities, from the summaries and the blocking index that
+ * the search itself uses. So the figures are exact, and no other mention is read, unless an
+ * entity's summary is too large for {@link EntitySummaryCache}.
  */
 public final class MentionScorer {
   private static final int CANDIDATES = 10;
@@ -108,7 +108,7 @@ public final class MentionScorer {
         .thenApply(named -> new EntityScore(named, entityScore.terms(), entityScore.estimated()));
   }
 
-  /** As in the search, every shared key is a vote, and a rare key a strong one. */
+  /** As in inference, every shared blocking key adds weight, and a rare key more. */
   private CompletableFuture<List<String>> nearest(Summary lone) {
     long[] keys = MoveUnit.newMention(0, lone).keys();
     return client

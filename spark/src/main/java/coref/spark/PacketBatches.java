@@ -45,7 +45,7 @@ final class PacketBatches {
     };
   }
 
-  /** The same packets in batches for other partitions. It reads about so many bytes ahead. */
+  /** The same packets in batches for other partitions. It reads about this many bytes ahead. */
   static Iterator<Tuple2<Integer, byte[]>> regroup(
       Iterator<Tuple2<Integer, byte[]>> batches, ToIntFunction<Packet> partition, int partBytes) {
     return new Iterator<>() {

@@ -8,10 +8,10 @@ import java.util.List;
 import java.util.stream.IntStream;
 
 /**
- * The relays of mail that takes two hops: a row for each group of senders, and a column for each
- * group of recipients. The shards of an executor are in one group, and a relay always runs on the
- * same executor of its row. So an executor fetches from about 2√executors others, and always the
- * same ones. Each further one would cost a connection and a key exchange.
+ * The relays for messages that take two hops: a row for each group of senders, and a column for
+ * each group of recipients. The shards of an executor are in one group, and a relay always runs on
+ * the same executor of its row. So an executor fetches from about 2√executors others, and always
+ * the same ones. Each further one would cost a connection and a key exchange.
  */
 final class RelayGrid implements Serializable {
   private static final long serialVersionUID = 1L;
@@ -27,7 +27,8 @@ final class RelayGrid implements Serializable {
 
   /**
    * @param executors by shard, any name for where it runs. If all are the same, that is unknown
-   * @param shardsPerRelay a relay carries so many shards' mail, or less if cores would be idle
+   * @param shardsPerRelay a relay carries this many shards' messages, or less if cores would be
+   *     idle
    */
   RelayGrid(List<String> executors, int cores, int shardsPerRelay) {
     int shards = executors.size();

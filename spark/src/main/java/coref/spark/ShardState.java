@@ -22,7 +22,7 @@ public final class ShardState {
     this.startNanos = startNanos;
   }
 
-  /** Runs a stage on the shard as it is now. The mail is released afterwards. */
+  /** Runs a stage on the shard as it is now. The messages are released afterwards. */
   public ShardRunner.Result run(Stage stage) throws IOException {
     List<Packet> mail = received;
     received = List.of();

@@ -18,8 +18,8 @@ import scala.collection.immutable.Seq;
 import scala.reflect.ClassTag$;
 
 /**
- * The shards between two stages, each with its writes so far and its mail. It is like zipping those
- * inputs, but asks Spark only for the writes that are not in the {@link WriteCache}.
+ * The shards between two stages, each with its writes so far and its messages. It is like zipping
+ * those inputs, but asks Spark only for the writes that are not in the {@link WriteCache}.
  */
 final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDependencies {
   private static final long serialVersionUID = 1L;
@@ -45,7 +45,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
       implements Partition {}
 
   /**
-   * @param piggyback a shard's batch of the mail that travels with its task
+   * @param piggyback a shard's batch of the messages that travel with its task
    */
   ShardStatesRdd(
       RDD<ShardRunner> runners,
@@ -126,8 +126,8 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
 
   /**
    * Call it once no job needs this RDD. Spark cleans up a shuffle's ancestors once for every path
-   * to them, and the paths double with each stage. It stops at an RDD that says it is stored. To
-   * persist it in earnest would later cost a message to every executor.
+   * to them, and the paths double with each stage. It stops at an RDD that says it is persisted, so
+   * this one then says so. Really persisting it would later cost a message to every executor.
    */
   void retire() {
     retired = true;

@@ -6,32 +6,37 @@ import java.util.List;
 import org.apache.spark.SparkConf;
 
 /**
- * The partitions of a stage's shuffle: one for each shard's direct mail, one for each shard's
+ * The partitions of a stage's shuffle: one for each shard's direct messages, one for each shard's
  * writes, and one for each relay.
  *
  * <p>All-to-all between N shards is N² blocks, and a small block costs as much as a large one. So
- * with many shards they form groups, and light mail goes through a relay task for each pair of
+ * with many shards they form groups, and a small shuffle goes through a relay task for each pair of
  * groups. A shard then fetches one block for each group: Spark skips the empty ones. A few KB of
- * mail cost less still if they return with the task's result, and leave with the next tasks.
+ * messages cost less still if they are piggybacked on the task's result, and on the next tasks.
  *
  * @param maxPiggybackBytes a shard that sends no more in all sends it through the driver
- * @param minDirectBytes one that sends at least so much does without relays
+ * @param minDirectBytes one that sends at least this much uses no relays
  */
 record ShuffleLayout(int shards, RelayGrid grid, long maxPiggybackBytes, long minDirectBytes)
     implements Serializable {
-  /** How much of a shard's mail may pass through the driver. */
+  /** How much of a shard's messages may pass through the driver. */
   static final String MAX_PIGGYBACK = "spark.coref.maxPiggyback";
 
   /** And how much of all shards' in one stage, since the driver holds it until the epoch ends. */
   private static final long MAX_PIGGYBACK_TOTAL = 4 << 20;
 
-  /** With more shards than this, light mail takes two hops. */
+  /** With more shards than this, light messages takes two hops. */
   static final String TWO_HOPS_ABOVE = "spark.coref.twoHopsAbove";
 
-  /** Mail is light if its mean block, from one shard to another, would be smaller than this. */
+  /**
+   * A shuffle uses relays if its mean block, from one shard to another, would be smaller than this.
+   */
   static final String MIN_DIRECT_BLOCK = "spark.coref.minDirectBlock";
 
-  /** A relay holds so many shards' mail, or less if that would leave some of the cores without. */
+  /**
+   * A relay holds this many shards' messages, or less if that would leave some of the cores
+   * without.
+   */
   static final String SHARDS_PER_RELAY = "spark.coref.shardsPerRelay";
 
   enum Delivery {

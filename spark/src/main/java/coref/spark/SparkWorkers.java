@@ -36,9 +36,9 @@ import scala.Function1;
 import scala.Tuple2;
 
 /**
- * Runs each stage as one Spark job, with a task for each shard. A stage's mail and its writes both
- * go into one shuffle, so all state is in Spark's lineage: scheduling, retries, speculation and the
- * recomputation of lost output are Spark's. Tallies return by accumulator.
+ * Runs each stage as one Spark job, with a task for each shard. A stage's messages and its writes
+ * both go into one shuffle, so all state is in Spark's lineage: scheduling, retries, speculation
+ * and the recomputation of lost output are Spark's. Counters return by accumulator.
  */
 public final class SparkWorkers implements Workers, AutoCloseable {
   /**
@@ -68,7 +68,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   /** By stage. Spark holds them weakly, and a task of any earlier stage may have to run again. */
   private final List<TaskReportAccumulator> reports = new ArrayList<>();
 
-  /** The shards with those writes, and the last stage's mail. */
+  /** The shards with those writes, and the last stage's messages. */
   private JavaRDD<ShardState> delivered;
 
   private long writeCacheLeft;
@@ -242,7 +242,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     return PartitionPruningRDD.create(all, new InRange(range));
   }
 
-  /** It carries several shards' mail, so it hands that on in parts, which Spark can spill. */
+  /** It carries several shards' messages, so it hands that on in parts, which Spark can spill. */
   private record RelayFunction()
       implements PairFlatMapFunction<Iterator<Tuple2<Integer, byte[]>>, Integer, byte[]> {
     private static final int PART_BYTES = 16 << 20;

@@ -22,8 +22,8 @@ final class TaskFailureListener extends SparkListener {
       Pattern.compile("OutOfMemoryError|OOMKilled|(?:code|status):? (?:52|3)\\b");
 
   /**
-   * A lack of memory, or a bug, is believed once so many executors have met it. Spark would go on:
-   * recompute all that each dead executor held, or wait for a node that has to fetch the shard.
+   * A lack of memory, or a bug, ends the stage once this many executors have met it. Spark would go
+   * on: recompute all that each dead executor held, or wait for a node that has to fetch the shard.
    */
   private static final int MAX_FAILED_EXECUTORS = 2;
 

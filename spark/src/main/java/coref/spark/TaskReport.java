@@ -9,7 +9,7 @@ import java.io.Serializable;
  * @param executor Spark's id of the executor that ran it
  * @param stageNanos the stage's own work
  * @param exchangeNanos the rest of the task: fetching its inputs and writing its shuffle file
- * @param piggyback a batch with the mail that goes through the driver
+ * @param piggyback a batch with the messages that go through the driver
  */
 public record TaskReport(
     int shard,

@@ -9,8 +9,9 @@ import java.util.Arrays;
 import java.util.Objects;
 
 /**
- * Keeps files that can be made again from taking the last of a disk. An epoch fills every node's at
- * the same moment, and ZooKeeper, which stops when it cannot write, would take the queries with it.
+ * Reserves the last of a disk, so that files that can be made again never take it. An epoch fills
+ * every node's disk at the same moment, and ZooKeeper stops when it cannot write, which would stop
+ * queries too.
  */
 public final class DiskReserve {
   private static final long BYTES = 128 << 20;
@@ -19,7 +20,10 @@ public final class DiskReserve {
   /** A bookie stops taking entries before the reserve is reached, and goes on at this. */
   private static final long BOOKIE_BYTES = 384 << 20;
 
-  /** Mentions leave this much to compaction, so that a full disk can be rid of its garbage. */
+  /**
+   * Mentions leave this much to compaction, so that the garbage on a full disk can still be
+   * collected.
+   */
   private static final long COMPACTION_BYTES = 128 << 20;
 
   /** What a mention takes until its epoch is old, with its share of the compaction. */
@@ -46,13 +50,13 @@ public final class DiskReserve {
     return Math.max(0, room - COMPACTION_BYTES) / BYTES_PER_MENTION;
   }
 
-  /** The same for a bulk load, if so many mentions for each node fill an epoch. */
+  /** The same for a bulk load, if this many mentions for each node fill an epoch. */
   public static long bulkMentionsThatFit(long room, long fullMentions) {
     long spare = room - COMPACTION_BYTES - fullMentions * PASS_BYTES_PER_MENTION;
     return Math.max(0, spare) / BULK_BYTES_PER_MENTION;
   }
 
-  /** Fails unless so many bytes can be written to the folder and leave the reserve. */
+  /** Fails unless this many bytes can be written to the folder and leave the reserve. */
   public static void require(Path folder, long bytes) throws IOException {
     long free = folder.toFile().getUsableSpace();
     if (free - bytes < BYTES) {
@@ -63,8 +67,8 @@ public final class DiskReserve {
   }
 
   /**
-   * Fails unless a copy of so many bytes may be fetched into the folder. A few files always may.
-   * But the shards of a lost node must leave the room that epochs need, and wait for more.
+   * Fails unless a copy of this many bytes may be fetched into the folder. A few files always may.
+   * But the shards of a lost node must leave the space that epochs need, and wait for more.
    */
   public static void requireForCopy(Path folder, long bytes) throws IOException {
     require(folder, bytes);

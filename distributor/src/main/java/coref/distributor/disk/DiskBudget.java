@@ -19,36 +19,36 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Shares out the room on the disks, so that epochs keep coming however little there is.
+ * Allocates the free disk space, so that epochs keep coming however little there is.
  *
  * <p>Acknowledged mentions come first, and gateways acknowledge only {@linkplain
  * DiskReserve#mentionsThatFit as many as fit}. A refit may take half of what is left, since the
- * other half is for the mentions that arrive meanwhile. Compaction gets the rest, and gives it
- * back. The sizes are estimates, so each failed attempt halves its share, and the next leaves the
- * refit out.
+ * other half is for the mentions that arrive meanwhile. Compaction gets the rest, and frees it
+ * again. The sizes are estimates, so each failed attempt halves the allowance, and the next one
+ * leaves the refit out.
  */
 public final class DiskBudget {
   private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
 
-  /** From a publication until the disks are rid of what it replaced. */
+  /** The time from a publication until what it replaced has been deleted from the disks. */
   public static final Duration GC_DELAY = GarbageCollector.FULL_RETENTION.plusSeconds(20);
 
-  /** A refit that has had no room for so long is given up, which frees its tables. */
+  /** A refit that has had no space for so long is given up, which frees its tables. */
   public static final Duration REFIT_SPACE_TIMEOUT = Duration.ofMinutes(3);
 
   /** So is one whose slice has failed so often, for whatever reason. */
   private static final int MAX_FAILED_SLICES = 5;
 
   /**
-   * A mention's mail, and three copies of what it writes. Gateways allow for more, so that
-   * compaction has room under the heaviest ingest.
+   * A mention's messages, and three copies of what it writes. Gateways allow for more, so that
+   * compaction has space under the heaviest ingest.
    */
   private static final long BYTES_PER_MENTION = 7 << 10;
 
-  /** For each mention of a refit's slice: its mail, and the copies of its new rows. */
+  /** For each mention of a refit's slice: its messages, and the copies of its new rows. */
   private static final long SLICE_BYTES_PER_MENTION = 2 << 10;
 
-  /** A node that has room for fewer may be refusing every request. */
+  /** A node that has space for fewer may be refusing every request. */
   private static final long FEW_MENTIONS = 50_000;
 
   /** For each byte of the generation in use, before a refit may begin. */
@@ -58,7 +58,7 @@ public final class DiskBudget {
    * What an epoch may do besides taking its mentions in.
    *
    * @param mergedBytes how much compaction may write for each shard, in one copy
-   * @param freeRatio the room on the disks, as a share of what the snapshot takes; 0 while a refit
+   * @param freeRatio the space on the disks, as a share of what the snapshot takes; 0 while a refit
    *     waits for more
    */
   public record Allowance(RefitDiskSpace refit, long mergedBytes, double freeRatio) {}
@@ -103,7 +103,7 @@ public final class DiskBudget {
     refitFits = wanted <= spare;
     RefitDiskSpace verdict = decideRefit(refit, wanted <= room);
     long left = spare - (verdict == RefitDiskSpace.ENOUGH ? slice : 0);
-    // Garbage that was borne while the disks had room must not cost a refit its own.
+    // Garbage that was tolerated while the disks had space must not keep a refit from running.
     boolean refitWaits = verdict == RefitDiskSpace.NOT_YET && noSpaceSince != null;
     return new Allowance(
         verdict,
@@ -148,7 +148,7 @@ public final class DiskBudget {
     }
   }
 
-  /** Of all copies of the first shard, which is like any other. */
+  /** Estimated from all replicas of the first shard, which is like any other. */
   private double onDisk(Manifest snapshot, Predicate<TableFamily> families) {
     List<Segment> stack = snapshot.segments().get(0);
     return (double) replicationFactor

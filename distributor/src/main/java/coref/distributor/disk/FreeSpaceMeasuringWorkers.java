@@ -13,8 +13,9 @@ import java.util.List;
 import java.util.UUID;
 
 /**
- * Workers whose first stage also finds out how much room their disks have. That is no function of
- * the rows, and need not be: it writes and sends nothing, and is taken out of the stage's tally.
+ * Workers whose first stage also measures the free space on their disks. That is not a pure
+ * function of the rows, which is harmless: the measurement is neither written nor sent, and is
+ * removed from the stage's counters.
  */
 public final class FreeSpaceMeasuringWorkers implements Workers {
   private static final String THIS_PROCESS = UUID.randomUUID().toString();
@@ -58,8 +59,8 @@ public final class FreeSpaceMeasuringWorkers implements Workers {
   }
 
   /**
-   * A shard's part of the room, if all nodes had what three quarters of them have. The others do
-   * not count, since bookies and tasks pass over a node that is full.
+   * A shard's part of the free space, if all nodes had what three quarters of them have. The others
+   * do not count, since bookies and tasks skip a node that is full.
    *
    * @param outer workers that pass their stages on to these. If they have run none, they run one
    */

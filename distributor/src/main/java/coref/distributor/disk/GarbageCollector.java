@@ -32,7 +32,7 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Most of what an epoch replaces is summaries and indexes, and ten minutes of those would fill
  * the disks. So a retained snapshot always keeps its {@link TableFamily#RECORD}, but the rest only
- * while that takes little room.
+ * while that takes little space.
  */
 public final class GarbageCollector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -210,7 +210,8 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   private void index(Manifest latest) throws IOException {
-    // A rival may have retired even `latest`, whose blobs live on in snapshots not seen here.
+    // Another distributor may have retired even `latest`, whose blobs live on in snapshots not seen
+    // here.
     long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
     for (long epoch = Math.max(oldest, indexed + 1); epoch <= latest.epoch(); epoch++) {
       Manifest manifest =

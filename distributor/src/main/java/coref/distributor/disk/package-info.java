@@ -1,5 +1,5 @@
 /**
- * Keeps the disks from filling up. {@link DiskBudget} shares out the free space between new
+ * Keeps the disks from filling up. {@link DiskBudget} allocates the free space between new
  * mentions, compaction and refits, and {@link GarbageCollector} deletes what no retained snapshot
  * needs.
  */

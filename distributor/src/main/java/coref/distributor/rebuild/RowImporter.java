@@ -57,7 +57,7 @@ final class RowImporter {
     }
   }
 
-  /** Each note is the highest ticket of a shard's verdicts. */
+  /** Each note is the highest ticket of a shard's decision states. */
   record StoreRowsStage() implements Stage {
     private record ImportedAssignment(String mention, long entity) {}
 

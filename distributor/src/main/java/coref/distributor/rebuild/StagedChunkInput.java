@@ -10,7 +10,7 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.function.Consumer;
 
-/** Uploaded chunks of one kind, dealt out to the shards. As a source, they hold mentions. */
+/** Uploaded chunks of one kind, divided among the shards. As a source, they hold mentions. */
 record StagedChunkInput(List<StagedChunk> chunks) implements MentionInput {
   @Override
   public void read(int part, int parts, Consumer<Mention> consumer) {

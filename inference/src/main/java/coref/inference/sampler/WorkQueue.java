@@ -32,7 +32,10 @@ final class WorkQueue {
     this.newlyPlaced = new boolean[entities.units()];
   }
 
-  /** Queues a unit that has just joined an entity, and that entity. */
+  /**
+   * Most lists are short or empty, so it fetches exponentially more of them at once, until one is
+   * long.
+   */
   void onAdded(int part) {
     newlyPlaced[part] = true;
     add(part);

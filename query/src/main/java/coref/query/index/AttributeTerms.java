@@ -11,7 +11,7 @@ import java.util.Map;
  * A term stands for one value of one attribute: a hash of the canonical key and the value's words,
  * or of the date that it gives. Each part of a list such as {@code associates} is a value.
  *
- * <p>Keys and dates are read as the model reads them, so a directory has to be rebuilt when the
+ * <p>Keys and dates are read as the model reads them, so a query index has to be rebuilt when the
  * model's format changes.
  */
 public final class AttributeTerms {

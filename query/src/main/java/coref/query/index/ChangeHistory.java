@@ -23,8 +23,9 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * Writes down the entities that an epoch created, merged, split and erased, at their home shard. It
- * rides on the directory's stages, and takes about seven bytes an entity, so it is kept for good.
+ * Records the entities that an epoch created, merged, split and erased, at their home shard. It is
+ * written by the query index's stages, and takes about seven bytes an entity, so it is kept for
+ * good.
  *
  * <p>A row is a run of {@link EntityChange}s of one kind. Its key is the shard's first, plus the
  * epoch, the kind and the row's number.

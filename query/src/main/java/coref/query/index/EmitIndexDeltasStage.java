@@ -19,8 +19,8 @@ import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
- * The directory's first stage. Each changed mention is reported to the entity that it left and the
- * one that it joined, and to the shard of its name. A new text is also sent to the {@link
+ * The query index's first stage. Each changed mention is reported to the entity that it left and
+ * the one that it joined, and to the shard of its name. A new text is also sent to the {@link
  * FuzzyNameIndex}.
  */
 record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) implements Stage {

@@ -36,7 +36,7 @@ public record EntityChange(
     }
   }
 
-  /** So many mentions, which went to this entity. */
+  /** This many mentions, which went to this entity. */
   public record Destination(long entity, long mentions) {}
 
   /** In the order in which an epoch's changes are listed. */

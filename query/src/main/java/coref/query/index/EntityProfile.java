@@ -12,7 +12,7 @@ import java.util.List;
 import java.util.Map;
 
 /**
- * What the directory knows of an entity, in one short row at its home: what a list of results
+ * What the query index knows of an entity, in one short row at its home: what a list of results
  * shows, and the {@link TermCounts} by which a search is narrowed.
  *
  * <p>Spellings and values are counted by their hashes, and only those that are shown are kept as

@@ -18,9 +18,9 @@ import java.util.Set;
  * Every name that a mention has had, under each of its {@link NameIndexKey}s, for finding similar
  * names. A row is the name's other words.
  *
- * <p>It is append-only, and written without being read: writing a known name again costs less than
- * looking for it, and compaction drops the repeats. A name that no mention has any more leads to an
- * empty {@link NamePostingList}.
+ * <p>It is append-only, with blind writes: writing a known name again costs less than looking for
+ * it, and compaction drops the repeats. A name that no mention has any more leads to an empty
+ * {@link NamePostingList}.
  */
 public final class FuzzyNameIndex {
   static final Table TABLE = new Table(35, "lexicon", Table.Kind.GROUPED_TEXT);

@@ -10,18 +10,19 @@ import java.util.Set;
 import java.util.TreeSet;
 
 /**
- * A word under which names are filed in the {@link FuzzyNameIndex}. It chooses the shard, so a
- * search for similar names asks one shard for each of its words. One of them has no typo.
+ * An <i>anchor</i>: a word under which names are indexed in the {@link FuzzyNameIndex}. It chooses
+ * the shard, so a search for similar names asks one shard for each of its words, on the assumption
+ * that one of them has no typo.
  *
- * <p>Under an anchor a name's <i>place</i> is the first four letters of a partner, which is another
- * of its words. A name of one word is also anchored at each of its ends, of which a typo harms only
- * one, and its partners are its initials.
+ * <p>Under an anchor, names are sorted by their <i>place</i>: the first four letters of a
+ * <i>partner</i>, which is another of the name's words. A name of one word is also anchored at each
+ * of its ends, of which a typo changes only one, and its partners are its initials.
  *
  * <p>A key is, from the top: 25 bits of the anchor; 20 for the place; and 18 bits of the name, with
  * its type. Of two names with the same key, one replaces the other.
  *
  * <p>One name in a hundred may have a word such as "services", which is more than one shard of a
- * large cluster can hold. There an anchor has several parts, and a search asks them all.
+ * large cluster can hold. There an anchor is salted into several parts, and a search asks them all.
  *
  * @param text a word, or an end of one with "…" for the remainder
  * @param part chosen by the whole name

@@ -171,7 +171,7 @@ public final class NamePostingList {
     return false;
   }
 
-  /** Returns the one for which there is no room, or null. Among equals the one in it stays. */
+  /** Returns the one for which there is no space, or null. Among equals the one in it stays. */
   private NamePosting offerToHead(NamePosting posting) {
     if (head.size() < HEAD_SIZE) {
       head.add(posting);

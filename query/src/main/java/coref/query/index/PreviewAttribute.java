@@ -18,7 +18,7 @@ record PreviewAttribute(int rank, String key, String value) {
 
   private static final int MAX_LENGTH = 120;
 
-  /** The keys that tell people most, in that order. Rows hold positions in this list. */
+  /** The keys that are most useful to a reader, in that order. Rows hold positions in this list. */
   private static final List<String> PREFERRED_KEYS =
       List.of(
           "birth_date",

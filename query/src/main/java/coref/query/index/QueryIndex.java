@@ -15,7 +15,7 @@ public final class QueryIndex {
   private QueryIndex() {}
 
   /**
-   * Takes up the epoch's changes, and adds them to the {@link ChangeHistory}. Call it after the
+   * Processes the epoch's changes, and adds them to the {@link ChangeHistory}. Call it after the
    * search, with the resolution that it gave. The last stage is left deferred.
    */
   public static void update(
@@ -39,7 +39,7 @@ public final class QueryIndex {
   }
 
   /**
-   * Copies the {@link ChangeHistory} out of the directory's files, where {@link
+   * Copies the {@link ChangeHistory} out of the query index's files, where {@link
    * FormatVersions#FIRST} has it.
    */
   public static Stage moveHistoryToRecord() {

@@ -24,7 +24,7 @@ public final class SearchName {
   private static final int TYPO_COST = 12;
   private static final int INITIAL_COST = 20;
 
-  /** Legal forms, titles and joining words, which people leave out as they please. */
+  /** Legal forms, titles and joining words, which people often leave out. */
   private static final Set<String> MINOR =
       Set.of(
           """

@@ -11,8 +11,8 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 
 /**
- * Splits text into words without case, accents or script. The directory's rows depend on it, so it
- * stays apart from the model's normalisation, which may change with any model.
+ * Splits text into words without case, accents or script. The query index's rows depend on it, so
+ * it stays apart from the model's normalisation, which may change with any model.
  *
  * <p>It asks ICU about characters, never the JVM, whose Unicode grows with each release. A mention
  * that is filed on one JVM has to be found under the same words when it is taken out on another.
@@ -182,7 +182,7 @@ public final class SearchTokenizer {
     return false;
   }
 
-  /** Whether one wrong, missing or extra letter, or one swap of neighbours, parts two words. */
+  /** Whether two words differ by one wrong, missing or extra letter, or one swap of neighbours. */
   static boolean oneTypoApart(String a, String b) {
     if (a.length() < b.length()) {
       return oneTypoApart(b, a);

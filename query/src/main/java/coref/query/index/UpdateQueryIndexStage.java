@@ -6,7 +6,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 
 /**
- * The directory's second stage: applies what {@link EmitIndexDeltasStage} sent. It sends nothing.
+ * The query index's second stage: applies what {@link EmitIndexDeltasStage} sent. It sends nothing.
  */
 record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
   @Override

@@ -5,7 +5,7 @@ import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 
-/** The entities that the search's key index lists under a key. */
+/** The entities that the search's blocking index lists under a key. */
 public record BlockMembersQuery(long key) implements ShardQuery<BlockMembers> {
   @Override
   public Kind kind() {

@@ -15,7 +15,10 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 
-/** Up to {@code limit} of the verdicts that are wanted, among the next few thousand from a key. */
+/**
+ * Up to {@code limit} of the decision states that are wanted, among the next few thousand from a
+ * key.
+ */
 public record DecisionsQuery(long key, DecisionFilter filter, int limit)
     implements ShardQuery<DecisionsQuery.Answer> {
   private static final int MAX_READ = 2048;
@@ -24,7 +27,7 @@ public record DecisionsQuery(long key, DecisionFilter filter, int limit)
   public record Answer(List<DecisionState> states, long next) {}
 
   /**
-   * Which verdicts.
+   * Which decision states.
    *
    * @param mentions each has to be one of the decision's
    * @param status or null for any

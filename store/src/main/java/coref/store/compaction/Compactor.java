@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  *       small epoch writes exactly one file.
  *   <li>Segments whose tables the epoch has all cleared are dropped, at no cost.
  *   <li>The <i>old</i> ones are merged a slice of the keys at a time, within a budget that follows
- *       the delta's size. So no epoch rewrites the whole shard, or needs the room to.
+ *       the delta's size. So no epoch rewrites the whole shard, or needs the space to.
  *   <li>A large epoch's writes go straight into those merges, and its delta has only the other
  *       slices. So they are written once, and what they replace is gone at once.
  *   <li>Slices are merged in full at a pace that rises with the garbage. So all shards have about
@@ -38,10 +38,12 @@ import java.util.stream.Stream;
  * </ul>
  */
 public final class Compactor {
-  /** Disks are cramped if their room is less than this share of what the snapshot takes. */
+  /**
+   * Disks are low on space if their free space is less than this share of what the snapshot takes.
+   */
   public static final double LOW_SPACE_RATIO = 0.15;
 
-  /** From this share on, more room is no reason to bear more garbage. */
+  /** From this share on, more free space is no reason to tolerate more garbage. */
   private static final double AMPLE_SPACE_RATIO = 2.0 / 3;
 
   private static final int SLICES = 16;
@@ -49,15 +51,15 @@ public final class Compactor {
   private static final int IDLE_BUDGET_FILES = 3;
 
   /**
-   * A file keeps its room until the last of its slices is merged, and slices are merged in turn. So
-   * a large delta of rows that get replaced is written in files of about this share of it.
+   * A file keeps its space until the last of its slices is merged, and slices are merged in turn.
+   * So a large delta of rows that get replaced is written in files of about this share of it.
    */
   private static final double DELTA_FILE_SHARE = 1.0 / 3;
 
   /** Young segments are merged more eagerly than old ones, since that costs little. */
   private static final double YOUNG_RATIO = 2.5;
 
-  /** With so many layers more than a tier has, one merge is made whatever the budget. */
+  /** With this many layers more than a tier has, one merge is made whatever the budget. */
   private static final int OVERDUE = 5;
 
   /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
@@ -69,11 +71,12 @@ public final class Compactor {
   /**
    * @param youngBytes the size from which a segment is old
    * @param fileBytes the size beyond which a segment is divided, if it spans several slices
-   * @param ratio a layer is merged once those above it are so many, and so many times its size
+   * @param ratio a layer is merged once those above it are so many, and this many times its size
    * @param maxGarbage the share of the old segments' bytes that is of no use when full merges get
    *     half of their budget. They begin at half of that
    * @param freeBytes the most that merges may write, on average
-   * @param minBudget the budget of merges however small the delta. On cramped disks, all the room
+   * @param minBudget the budget of merges however small the delta. On nearly full disks, all the
+   *     space
    */
   public record CompactionLimits(
       long youngBytes,
@@ -91,9 +94,9 @@ public final class Compactor {
     }
 
     /**
-     * The fuller the disks, the less garbage is borne, down to a quarter of the usual.
+     * The fuller the disks, the less garbage is tolerated, down to a quarter of the usual.
      *
-     * @param slack the room on the disks, as a share of what the snapshot takes
+     * @param slack the free space on the disks, as a share of what the snapshot takes
      */
     public CompactionLimits within(long room, double slack) {
       double garbage = maxGarbage * Math.max(0.25, Math.min(1, slack / AMPLE_SPACE_RATIO));
@@ -112,7 +115,7 @@ public final class Compactor {
       return new CompactionLimits(youngBytes, fileBytes, ratio, maxGarbage, freeBytes, budget);
     }
 
-    /** For a writer that has not measured the disks: half of the usual garbage is borne. */
+    /** For a writer that has not measured the disks: half of the usual garbage is tolerated. */
     public CompactionLimits withUnknownFreeSpace() {
       return within(Long.MAX_VALUE, AMPLE_SPACE_RATIO / 2);
     }
@@ -215,7 +218,7 @@ public final class Compactor {
     }
     List<Layer> beneath = layers.subList(0, kept);
     for (KeySlice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
-      // One file trains, and the last, since the newest lender is the one that counts.
+      // Only the last file trains a dictionary, since later files reuse that of the newest.
       boolean trains = seededRandom < NEW_DICTIONARY && slice.last() == whole.last();
       List<Layer> lenders = trains ? List.of() : layers;
       files.add(() -> write(delta, slice, beneath, lenders));
@@ -291,7 +294,10 @@ public final class Compactor {
     return merges;
   }
 
-  /** All slices fill their tier at once. Their merges begin slowly, so no one day bears them. */
+  /**
+   * All slices fill their tier at once. Their merges are staggered, so that no single day pays for
+   * them.
+   */
   private long stagger(MergePlan deepest, long budget) {
     double lateness = Math.max(1, deepest.inputs().size() - ratio + 1) / OVERDUE;
     return lateness > 1 ? Math.max(budget, deepest.bytes()) : (long) (lateness * budget);

@@ -69,7 +69,8 @@ final class GarbageEstimator {
         sampled == 0
             ? 1
             : (double) weigh(stack.cursor(table, slice.first(), last, false)) / sampled;
-    // One busy row can spoil a sample. The floor keeps it from having the slice merged for ever.
+    // One frequently written row can distort a sample. The floor keeps it from having the slice
+    // merged for ever.
     return Math.max(oldest, (long) (stored * kept));
   }
 

@@ -53,7 +53,7 @@ final class MergeQueue {
     return ordered;
   }
 
-  /** The disk that it gives up, over about the least that it can write. */
+  /** The disk space that it frees, over about the least that it can write. */
   private double reclaimRatio(MergePlan merge) {
     double held = 0;
     for (int input : merge.inputs()) {

@@ -31,7 +31,7 @@ final class AssignmentCheck {
   }
 
   /**
-   * Gives each mention with its entity and its ties, on several threads.
+   * Gives each mention with its entity and its constraints, on several threads.
    *
    * @return whether the lines have the digest that the exporter recorded
    */

@@ -36,7 +36,7 @@ public record ExportFolder(Path folder) {
   /** Escapes can make a mention's line longer than the one that it came in. */
   private static final int MAX_LINE_BYTES = 8 * LineReader.MAX_LINE_BYTES;
 
-  /** Raise it when an older build would lose something by passing over what is new. */
+  /** Raise it when an older build would lose something by skipping what is new. */
   private static final int FORMAT = 3;
 
   /**

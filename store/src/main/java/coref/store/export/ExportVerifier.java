@@ -63,7 +63,7 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
           edited = exports.get(i);
         }
       }
-      // The digest is told last, since it cannot say what is wrong.
+      // A wrong digest is reported last, since it cannot say what is wrong.
       VerifiedTotals totals = scoreCheck.finish();
       (scored ? totals : new VerifiedTotals(totals.mentions(), totals.entities(), claim.score()))
           .require(claim);
@@ -96,7 +96,9 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
     }
   }
 
-  /** Checks the mentions of one slice, and deals them by entity into the folders out/share-N. */
+  /**
+   * Checks the mentions of one slice, and partitions them by entity into the folders out/share-N.
+   */
   public void split(Path folder, Path out) throws IOException {
     ExportFolder export = new ExportFolder(folder);
     ExportFolder.Header header = export.header();

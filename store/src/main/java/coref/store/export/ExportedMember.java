@@ -4,7 +4,10 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 
-/** A mention of an export, with its entity's id and the ties of the decisions that stand on it. */
+/**
+ * A mention of an export, with its entity's id and the constraints of the decisions that stand on
+ * it.
+ */
 record ExportedMember(String entity, Mention mention, long[] constraints) {
   void writeTo(ByteWriter out) {
     mention.writeTo(out.string(entity));

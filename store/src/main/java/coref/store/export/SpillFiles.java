@@ -17,7 +17,9 @@ import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.zip.CRC32C;
 
-/** Records dealt into files by a key, so that those with the same key can be read together. */
+/**
+ * Records partitioned into files by a key, so that those with the same key can be read together.
+ */
 final class SpillFiles {
   private static final int BUFFERED_BYTES = 8 << 20;
 

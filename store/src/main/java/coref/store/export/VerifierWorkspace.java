@@ -32,7 +32,7 @@ final class VerifierWorkspace implements AutoCloseable {
     this.bucketBytes = Math.max(1, Math.min(8 << 20, memoryBytes / threads / EXPANSION));
   }
 
-  /** Into how many buckets to deal these files, so that each thread can hold one. */
+  /** Into how many buckets to partition these files, so that each thread can hold one. */
   int buckets(List<Path> files) throws IOException {
     long bytes = 0;
     for (Path file : files) {

@@ -13,7 +13,7 @@ import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Blobs as files called id-epoch.blob. They are hard links where possible, so that a segment and
- * its serving copy take the room of one. A blob that a crash cut short was never named by a
+ * its serving copy take the space of one. A blob that a crash cut short was never named by a
  * snapshot.
  */
 final class LocalBlobStore implements BlobStore {

@@ -45,8 +45,8 @@ public interface IngestLog {
   }
 
   /**
-   * Reads a range, but passes over the entries that no running node has. It fails if a node that is
-   * down may have such an entry, unless that is one of {@code goneNodes}.
+   * Reads a range, but skips the entries that no running node has. It fails if a node that is down
+   * may have such an entry, unless that is one of {@code goneNodes}.
    */
   default void readSurvivors(
       long stream, long first, long end, List<String> goneNodes, Consumer<LogEntry> consumer)

@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 
 /**
  * One entry of the ingest log: checked mentions in their binary form, back to back. Or else one
- * ruling, after a zero byte, with which no mention begins. The log counts it as a mention.
+ * decision event, after a zero byte, with which no mention begins. The log counts it as a mention.
  */
 public record LogEntry(int mentions, byte[] bytes) {
   private static final int TARGET_BYTES = 256 << 10;

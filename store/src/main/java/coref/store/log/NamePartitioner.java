@@ -11,8 +11,8 @@ import java.util.List;
 
 /**
  * Sorts mentions by a hash of their names, and divides them into {@value #PARTITIONS} entries of
- * the log. An entry's number tells its partition, so a pass of an epoch can read all mentions of
- * some names and few others. That only saves work: any entry may hold any mentions.
+ * the log. An entry's number gives its partition, so a pass of an epoch can read all mentions of
+ * some names and few others. That is only an optimization: any entry may hold any mentions.
  */
 public final class NamePartitioner {
   public static final int PARTITIONS = 16;

@@ -51,7 +51,7 @@ public final class LayerStack implements RowReader {
     tables = tablesOf(layers);
   }
 
-  /** A newer build may have changed a table's kind, so the newest layer's word counts. */
+  /** A newer build may have changed a table's kind, so the newest layer decides. */
   private static List<Table> tablesOf(List<Layer> layers) {
     Table[] byId = new Table[Table.MAX_TABLES];
     for (Layer layer : layers) {

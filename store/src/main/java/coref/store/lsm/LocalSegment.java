@@ -56,7 +56,7 @@ final class LocalSegment implements SegmentBytes {
     return blobs.folderOnThisNode().map(folder -> folder.resolve(Long.toString(segment.blob())));
   }
 
-  /** Takes a file of the right length on trust, since every read checks what it reads. */
+  /** Accepts any file of the right length, since every read checks what it reads. */
   void open() throws IOException {
     if (reader == null) {
       synchronized (this) {

@@ -217,7 +217,7 @@ public final class SegmentCache implements AutoCloseable {
     }
   }
 
-  /** A deleted file keeps its room on the disk for as long as it is open. */
+  /** A deleted file keeps its space on the disk for as long as it is open. */
   private void closeIdle(int sweeps) {
     uses.entrySet()
         .removeIf(

@@ -131,8 +131,8 @@ public final class RestoreStaging {
   }
 
   /**
-   * Passes over a note that is incomplete, since its client will retry. One that cannot be read is
-   * a failure: without it, an epoch could be published that ends a restore which was confirmed.
+   * Skips a note that is incomplete, since its client will retry. One that cannot be read is a
+   * failure: without it, an epoch could be published that ends a restore which was confirmed.
    */
   private Map<Long, StagedNote> notes(List<BlobStore.ListedBlob> listed) throws IOException {
     Map<Long, StagedNote> found = new TreeMap<>();

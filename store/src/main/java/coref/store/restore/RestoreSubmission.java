@@ -7,7 +7,7 @@ import coref.store.export.SnapshotClaim;
 import java.util.List;
 
 /**
- * A client's word that one slice of an export has been uploaded in full.
+ * A client's statement that one slice of an export has been uploaded in full.
  *
  * @param snapshot what the whole export claims
  * @param above the restored epoch is higher than this, and than the export's

@@ -8,8 +8,8 @@ import java.nio.ByteOrder;
 import java.util.Arrays;
 
 /**
- * A row, told as its difference from the row that it replaces. A day adds a mention to many an
- * entity, and would otherwise write all of each again and leave as much garbage.
+ * A row, delta-encoded against the row that it replaces. A day adds a mention to many entities, and
+ * would otherwise write each of them again in full and leave as much garbage.
  *
  * <pre>
  * patch = step+

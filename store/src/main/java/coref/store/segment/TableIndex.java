@@ -60,9 +60,8 @@ final class TableIndex {
   }
 
   /**
-   * The block that would hold a key of the table's range. Keys are mostly uniform, so a guess in
-   * proportion lands near it; doubling steps from there keep the cost logarithmic where they are
-   * not.
+   * The block that would hold a key of the table's range. Keys are mostly uniform, so interpolation
+   * lands near it; galloping from there keeps the cost logarithmic where they are not.
    */
   int find(long key) {
     int blocks = lastKeys.length - 1;

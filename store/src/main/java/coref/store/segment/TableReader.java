@@ -18,7 +18,7 @@ final class TableReader {
 
   private static final int GROWTH = 4;
 
-  /** Copying so many bytes costs as much as a read, even of a file that is cached. */
+  /** Copying this many bytes costs as much as a read, even of a file that is cached. */
   private static final int NEARBY_BYTES = 8 << 10;
 
   private final SegmentBytes bytes;

@@ -17,8 +17,8 @@ import java.util.concurrent.ConcurrentLinkedQueue;
  *
  * <p>Keys are hashes, so a table's first rows are a random sample of it. A large table trains its
  * dictionary on them. In a small one, where training would take longer than all the rest, they are
- * the dictionary: that costs little room, since those rows then compress to nothing. Training takes
- * as long as compressing 10 MB, so a table borrows an earlier one's dictionary if it can.
+ * the dictionary: that costs little space, since those rows then compress to nothing. Training
+ * takes as long as compressing 10 MB, so a table borrows an earlier one's dictionary if it can.
  */
 final class TextCodec {
   /** A table is large from this many bytes on. */

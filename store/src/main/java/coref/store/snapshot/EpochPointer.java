@@ -21,7 +21,7 @@ public interface EpochPointer {
 
   /**
    * Publishes the snapshot, if the newest is still its {@link Manifest#previousEpoch} and the
-   * caller still leads. If it passes over numbers, the snapshots before it are retired.
+   * caller still leads. If it skips numbers, the snapshots before it are retired.
    *
    * @throws DeposedException if it was certainly not published
    * @throws IOException if the outcome is unknown: nothing may be cleaned up
@@ -74,18 +74,18 @@ public interface EpochPointer {
   /** Asks for a refit, durably. Any node may. */
   void requestRefit() throws IOException;
 
-  /** How many refits were ever asked for. A manifest says how many of them it has taken up. */
+  /** How many refits were ever asked for. A manifest says how many of them it has processed. */
   long refitRequests() throws IOException;
 
   /** Asks, durably, that all quarantined mentions are tried again. Any node may. */
   void requestRetry() throws IOException;
 
-  /** How many such retries were ever asked for. A resolution says how many it has taken up. */
+  /** How many such retries were ever asked for. A resolution says how many it has processed. */
   long retryRequests() throws IOException;
 
   /**
    * A number from 1 on that is higher than any returned before this call began, at any node. It
-   * puts the analysts' rulings in order, which the streams of the log do not.
+   * puts the analysts' decisions and revocations in order, which the streams of the log do not.
    */
   long nextTicket() throws IOException;
 

@@ -45,7 +45,7 @@ public record EpochReport(
    * waiting at the barrier.
    *
    * @param taskMillis the stage's own work, summed over the shards
-   * @param exchangeMillis fetching mail, relaying it and writing it, summed over the cores
+   * @param exchangeMillis fetching messages, relaying it and writing it, summed over the cores
    * @param slowestMillis the work on the slowest shard
    * @param slowestNode the one whose task ended last; null on one machine
    */

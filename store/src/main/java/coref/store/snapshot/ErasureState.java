@@ -5,7 +5,7 @@ package coref.store.snapshot;
  * a purge is known by the number of erasures that it covers. See docs/erasure.md.
  *
  * @param requests how many {@link PurgeTracker#erasureRequests} the cut is known to hold
- * @param purgeRequests how many {@link PurgeTracker#purgeRequests} have been taken up
+ * @param purgeRequests how many {@link PurgeTracker#purgeRequests} have been processed
  * @param applied how many erasures have taken effect. A body that is sent again under an erased id
  *     counts as one more, since its bytes are in the log
  * @param rewritten how many of those have left no byte in this snapshot's segments and model
@@ -30,7 +30,7 @@ public record ErasureState(
   }
 
   /**
-   * The state after an epoch that has applied so many more erasures.
+   * The state after an epoch that has applied this many more erasures.
    *
    * @param requestsBeforeCut the tracker's count, read before the epoch's cut was taken
    * @param purgeRequestsBeforeCut the same for purges

@@ -12,7 +12,7 @@ import java.io.Serializable;
  *     are never derived again, so a build has to read every older version of them
  * @param tables of the layout and meaning of the derived tables
  * @param model of the model's bytes, features, summaries and keys
- * @param words a fingerprint of the normal form under which the directory files names and values
+ * @param words a fingerprint of the normal form under which the query index files names and values
  */
 public record FormatVersions(int record, int tables, int model, long words)
     implements Serializable {

@@ -9,7 +9,7 @@ import java.io.IOException;
  * How far the idle search has come. The distributor stores this beside the epoch pointer, since a
  * slice that gains too little publishes nothing. Losing it only costs repeating a pass.
  *
- * @param pass how many passes over the corpus have begun
+ * @param pass how many skips the corpus have begun
  * @param slice how many slices of the last one are done
  * @param slices how many it has
  * @param mentions how many there were when it began

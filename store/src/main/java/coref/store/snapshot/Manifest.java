@@ -28,7 +28,7 @@ import java.util.zip.GZIPOutputStream;
  * One snapshot: the cut that it covers and the segments that hold it.
  *
  * @param publishedAt milliseconds since 1970, for people to read. It decides nothing
- * @param refitRequests how many {@link EpochPointer#refitRequests} have been taken up
+ * @param refitRequests how many {@link EpochPointer#refitRequests} have been processed
  * @param report how the epoch went, for operators and benchmarks
  */
 public record Manifest(
@@ -118,7 +118,7 @@ public record Manifest(
     return resolution.mentions() > 0 && !provenance.format().equals(FormatVersions.CURRENT);
   }
 
-  /** The epoch that this one replaces as the newest. Only a restore passes over numbers. */
+  /** The epoch that this one replaces as the newest. Only a restore skips numbers. */
   public long previousEpoch() {
     return provenance.epochBefore(epoch);
   }

@@ -24,7 +24,8 @@ public record Provenance(
    *
    * @param epoch the first without them
    * @param listBlob the {@link coref.inference.schema.LossList}
-   * @param unpublishedMentions acknowledged mentions and rulings that were in no snapshot yet
+   * @param unpublishedMentions acknowledged mentions and decision events that were in no snapshot
+   *     yet
    * @param mentions how many fewer than the snapshot before it has, new ones apart
    * @param decisions the same for decisions that stand
    */

@@ -14,13 +14,13 @@ public enum TableFamily {
    * The other families are derived from it, and an export reads nothing else.
    */
   RECORD,
-  /** The summaries and the key index under one model. A refit fills the other generation. */
+  /** The summaries and the blocking index under one model. A refit fills the other generation. */
   GENERATION_0,
   GENERATION_1,
   /** What finds and describes entities for analysts. */
   DIRECTORY;
 
-  /** The id of the one table that the directory writes and that belongs to the record. */
+  /** The id of the one table that the query index writes and that belongs to the record. */
   public static final int HISTORY_TABLE = 40;
 
   private static final int FIRST_OF_DIRECTORY = 32;

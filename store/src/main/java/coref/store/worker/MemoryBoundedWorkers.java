@@ -51,11 +51,12 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes) implements W
         stage.run(shard, exchange, counters);
         exchange.flush();
       } catch (MemoryBudget.BudgetExceededException e) {
-        // Not thrown on, since the engine would only run the task again.
+        // Not rethrown, since the engine would only run the task again.
         counters.add(STOPPED, 1);
       }
       exchange.budget().limit(Long.MAX_VALUE);
-      // Tallying every pair of shards would be all-to-all. Together the allowances are half a task.
+      // Counting the bytes between every pair of shards would be all-to-all, so only those above an
+      // allowance are reported. Together the allowances are half a task's budget.
       int shards = shard.sharding().shards();
       long allowance = taskBytes / 2 / shards;
       for (int to = 0; to < shards; to++) {

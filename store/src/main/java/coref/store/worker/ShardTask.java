@@ -56,7 +56,7 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
     return new Result(rows.pack(), sent, counters, System.nanoTime() - start);
   }
 
-  /** The mail's buffers are garbage by the time that the rows are packed. */
+  /** The messages' buffers can be collected before the rows are packed. */
   private List<Packet> exchange(
       EpochShard rows, List<Packet> received, MemoryBudget budget, Counters counters) {
     Exchange exchange = new Exchange(shard, sharding, received, budget);

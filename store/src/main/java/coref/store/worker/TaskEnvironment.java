@@ -5,8 +5,8 @@ import coref.store.lsm.SegmentCache;
 import java.util.function.Supplier;
 
 /**
- * What a stage finds where it runs, and cannot carry with it: the way to the log and the blobs, and
- * the node's segment files. Whoever makes a site closes its parts.
+ * What a stage finds where it runs, and cannot carry with it: access to the log and the blobs, and
+ * the node's segment files. Whoever creates an environment closes its parts.
  */
 public record TaskEnvironment(Storage storage, SegmentCache segments) {
   /** By thread and not by process, since one JVM may run several services. */
