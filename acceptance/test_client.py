@@ -5,12 +5,13 @@ import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
 from http.server import BaseHTTPRequestHandler, ThreadingHTTPServer
+from pathlib import Path
 from urllib.parse import urlsplit
 
 import pandas as pd
 import pytest
 from coref import BadInput, Client, Erased, Mention, NotFound, Refused, Unavailable, frames
-from running import Service, eventually, unreachable_url
+from running import Service, eventually, started, unreachable_url
 
 
 @contextmanager
@@ -106,21 +107,23 @@ def test_a_decision_splits_an_entity_and_shows_in_the_changes(client: Client) ->
     eventually(lambda: client.mention("py-a").entity == client.mention("py-b").entity)
 
 
-def test_an_erased_mention_is_gone_and_a_purge_ends(service: Service, client: Client) -> None:
-    client.ingest([Mention(id, "person", "Ottoline Vasquez-Brandt") for id in ("py-gone", "py/gone.2")], wait=True)
-    before = client.snapshot().mentions
+def test_an_erased_mention_is_gone_and_a_purge_ends(tmp_path: Path) -> None:
+    """On a service of its own, since a purge retires the epochs that other tests read."""
+    with started(tmp_path) as service:
+        client = Client(service.url, service.token, retry_for=300)
+        client.ingest([Mention(id, "person", "Ottoline Brandt") for id in ("gone", "gone/.2", "kept")], wait=True)
 
-    client.erase("py-gone")
-    service.run("erase", "py/gone.2", "--wait")
-    assert client.erasures_pending() > 0
-    eventually(lambda: client.snapshot().mentions == before - 2)
-    with pytest.raises(Erased):
-        client.mention("py-gone")
-    with pytest.raises(NotFound):
-        client.erase("py-never-sent")
+        client.erase("gone", reference="2027/17")
+        service.run("erase", "gone/.2", "--wait")
+        assert client.erasures_pending() > 0
+        assert client.snapshot().mentions == 1
+        with pytest.raises(Erased):
+            client.mention("gone")
+        with pytest.raises(NotFound):
+            client.erase("never-sent")
 
-    client.purge()
-    eventually(lambda: client.erasures_pending() == 0)
+        client.purge()
+        eventually(lambda: client.erasures_pending() == 0)
 
 
 def test_every_fault_is_outlasted_and_nothing_is_lost_or_doubled(service: Service, client: Client) -> None:
