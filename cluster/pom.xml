@@ -24,6 +24,19 @@
       <groupId>org.apache.bookkeeper</groupId>
       <artifactId>bookkeeper-server</artifactId>
       <version>4.18.2</version>
+      <exclusions>
+        <!-- It has the same packages as bcpkix, and serves only a class that BookieSecurity replaces. -->
+        <exclusion>
+          <groupId>org.bouncycastle</groupId>
+          <artifactId>bc-fips</artifactId>
+        </exclusion>
+      </exclusions>
+    </dependency>
+    <!-- Java has no API that makes a certificate. -->
+    <dependency>
+      <groupId>org.bouncycastle</groupId>
+      <artifactId>bcpkix-jdk18on</artifactId>
+      <version>1.84</version>
     </dependency>
     <dependency>
       <groupId>org.apache.zookeeper</groupId>
@@ -68,6 +81,10 @@
         <configuration>
           <!-- One cluster at a time: another could take the ports of a node that a test has killed. -->
           <forkCount>1</forkCount>
+          <systemPropertyVariables>
+            <!-- As in a node's processes: see NodeTls. -->
+            <io.netty.handler.ssl.defaultEndpointVerificationAlgorithm>NONE</io.netty.handler.ssl.defaultEndpointVerificationAlgorithm>
+          </systemPropertyVariables>
         </configuration>
       </plugin>
     </plugins>

@@ -116,6 +116,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Removing the squares, without cells](squares-without-cells.md)
 - [What ZooKeeper is asked](what-zookeeper-is-asked.md)
 - [One protocol between nodes](one-protocol.md)
+- [TLS between nodes, from the secret](tls-between-nodes.md)
 - [Climbing the ladder](climbing-the-ladder.md)
 
 **Speed**

@@ -17,7 +17,7 @@ delays no later question. An unused connection closes after five seconds, since 
 
 ## What it costs
 
-All on one 32-core AMD EPYC VM that other work kept at a load of 60 to 120, so only large differences mean anything. "Before" is the parent of the commit that added this entry.
+All on one 32-core AMD EPYC VM that other work kept at a load of 60 to 120, so only large differences mean anything. "Before" is `cffe9b89` with the renames that followed it. "After" adds this change and [TLS](tls-between-nodes.md), switched off.
 
     ./coref bench --nodes 4 --mentions 400000 --day-mentions 60000 --days 4 --queries 40 --seed 1811 --no-verify    # and 1812
 

@@ -39,7 +39,7 @@ export async function operations({ epoch }) {
 }
 
 /** What an operator should know first. docs/runbook.md says what to do about each. */
-function findings({ snapshot, epochs, lost, nodes, storage, distributor, purge_waiting_for: unpurged }) {
+function findings({ snapshot, epochs, lost, nodes, storage, distributor, warnings, purge_waiting_for: unpurged }) {
   const found = [];
   const note = (applies, tone, words) => applies && found.push([tone, words]);
   note(lost.advice, "danger", lost.advice);
@@ -68,6 +68,7 @@ function findings({ snapshot, epochs, lost, nodes, storage, distributor, purge_w
     );
     note(unpurged.length, "warning", `A purge waits for: ${unpurged.join(", ")}.`);
     note(storage.refilling.length, "warning", `Refilling: ${storage.refilling.join(", ")}.`);
+    for (const warning of warnings) note(true, "warning", warning);
     note(
       storage.voters.length < Math.min(5, nodes.length),
       "warning",

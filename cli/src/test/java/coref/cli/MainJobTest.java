@@ -1,14 +1,19 @@
 package coref.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.util.stream.Collectors.groupingBy;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
+import coref.cli.LoopbackCapture.Payload;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
+import coref.cluster.node.FreePorts;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.NodeEntry;
 import coref.model.factors.ConstraintFactor;
@@ -18,6 +23,7 @@ import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.SyntheticCorpus;
 import coref.tools.evaluation.DayEvaluation;
 import coref.tools.evaluation.EvaluationSlice;
+import java.io.File;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.net.InetSocketAddress;
@@ -25,15 +31,18 @@ import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -57,6 +66,8 @@ class MainJobTest {
   private static final int BASE = 6_000;
   private static final int DAY = 600;
   private static final int QUESTIONS = 40;
+  private static final String TLS_HANDSHAKE = "\u0016\u0003";
+  private static final List<String> askedNames = new ArrayList<>();
 
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path dir;
@@ -64,6 +75,8 @@ class MainJobTest {
   private static RunningCluster cluster;
   private static SyntheticCorpus corpus;
   private static Random random;
+  private static int firstPort;
+  private static Optional<LoopbackCapture> capture;
 
   /** Two mentions that an analyst calls the same, whatever the evidence says. */
   private static List<String> decided;
@@ -79,7 +92,7 @@ class MainJobTest {
         "--mentions",
         BASE,
         "--days",
-        4,
+        5,
         "--day-mentions",
         DAY,
         "--seed",
@@ -87,7 +100,10 @@ class MainJobTest {
         "--out",
         dir.resolve("corpus"));
     corpus = CorpusFolder.read(dir.resolve("corpus"));
-    cluster.up("--nodes", 5, "--shards", 10, "--set", "spark.ui.enabled=true");
+    firstPort = FreePorts.blocks(5, Optional.empty(), List.of()).get(0).basePort();
+    capture =
+        LoopbackCapture.start(port -> port >= firstPort && port < firstPort + 5 * NodePort.BLOCK);
+    cluster.up("--nodes", 5, "--shards", 10, "--port", firstPort, "--set", "spark.ui.enabled=true");
   }
 
   @AfterAll
@@ -118,12 +134,52 @@ class MainJobTest {
 
   @Test
   @Order(2)
+  void everyConnectionBetweenNodesIsTlsAndNoMentionCrossesOneInTheClear() throws Exception {
+    assumeTrue(capture.isPresent(), "Capturing packets needs Linux, and root");
+    Map<NodePort, List<Payload>> traffic =
+        capture.get().stop().stream()
+            .collect(groupingBy(it -> NodePort.values()[(it.port() - firstPort) % NodePort.BLOCK]));
+    // Those that were asked for, and so were read from other nodes, and some that were only stored.
+    List<String> texts = new ArrayList<>(askedNames);
+    IntStream.range(0, 20).forEach(i -> texts.add(corpus.mention(1, i).mention().name()));
+    texts.removeIf(text -> text.length() < 8);
+    Predicate<Payload> readable = payload -> texts.stream().anyMatch(payload.bytes()::contains);
+
+    assertThat(traffic.remove(NodePort.HTTP)).as("clients speak plain HTTP").anyMatch(readable);
+    // Only the supervisor beside a master requests its pages.
+    assertThat(traffic.remove(NodePort.MASTER_PAGES)).noneMatch(readable);
+    assertThat(traffic)
+        .containsKeys(
+            NodePort.SHARD_SERVER,
+            NodePort.VOTER_CLIENT,
+            NodePort.VOTER_QUORUM,
+            NodePort.VOTER_ELECTION,
+            NodePort.BOOKIE,
+            NodePort.SPARK_DRIVER,
+            NodePort.EXECUTOR_BLOCKS,
+            NodePort.SUPERVISOR);
+    traffic.forEach(
+        (port, payloads) -> {
+          assertThat(payloads.stream().filter(readable).count()).as("%s", port).isZero();
+          // A bookie's client first asks for TLS, in a few bytes.
+          Predicate<String> tls =
+              port == NodePort.BOOKIE ? it -> it.length() < 24 : it -> it.startsWith(TLS_HANDSHAKE);
+          assertThat(payloads.stream().filter(Payload::opening).map(Payload::bytes))
+              .as("%s", port)
+              .isNotEmpty()
+              .allMatch(tls);
+        });
+  }
+
+  @Test
+  @Order(3)
   @EnabledOnOs(OS.LINUX)
   void everyPortIsOnLoopbackAndRefusesAStranger() throws Throwable {
     Map<InetSocketAddress, NodePort> known = new HashMap<>();
     for (NodeConfig node : new LocalCluster(dir.resolve("cluster")).nodes()) {
       Stream.of(NodePort.values()).forEach(port -> known.put(node.address().socket(port), port));
     }
+
     Set<NodePort> attacked = EnumSet.noneOf(NodePort.class);
     for (InetSocketAddress address : ListeningSockets.of(cluster.processes())) {
       assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
@@ -131,24 +187,26 @@ class MainJobTest {
       new UnauthenticatedClient(address).attack(known.get(address));
       attacked.add(known.get(address));
     }
+
     assertThat(attacked).containsExactly(NodePort.values());
   }
 
   @Test
-  @Order(2)
+  @Order(3)
   void sparksPagesOpenWithTheAdminToken() throws Exception {
     NodeConfig node = new LocalCluster(dir.resolve("cluster")).nodes().get(0);
     URLConnection page =
         URI.create("http://" + node.address().hostAndPort(NodePort.MASTER_PAGES))
             .toURL()
             .openConnection();
+
     byte[] login = ("coref:" + cluster.token()).getBytes(ISO_8859_1);
     page.setRequestProperty("Authorization", "Basic " + Base64.getEncoder().encodeToString(login));
     assertThat(page.getInputStream()).asString(ISO_8859_1).contains("Spark Master at");
   }
 
   @Test
-  @Order(2)
+  @Order(3)
   void aNewTokenWorksAtEveryNodeAndOnceRevokedAtNoneNotEvenOneThatWasPaused() throws Exception {
     List<NodeEntry> nodes = cluster.nodes();
     CorefClient admin = cluster.client(nodes.get(0));
@@ -173,7 +231,7 @@ class MainJobTest {
   }
 
   @Test
-  @Order(3)
+  @Order(4)
   void aDayIsCaughtUpAlthoughTheDistributorsNodeDiesInTheMiddleOfIt() throws Exception {
     CorefClient client = cluster.client(cluster.nodes().get(0));
     FutureTask<String> ingest = new FutureTask<>(() -> ingest("day3"));
@@ -196,7 +254,7 @@ class MainJobTest {
   }
 
   @Test
-  @Order(4)
+  @Order(5)
   void noSecretIsOnACommandLineOrInALog() throws Exception {
     Path file = dir.resolve("cluster/secret");
     ClusterSecret secret = ClusterSecret.read(file);
@@ -218,8 +276,9 @@ class MainJobTest {
   }
 
   @Test
-  @Order(5)
-  void downLeavesNoProcessAndUpBringsEverythingBack() throws Exception {
+  @Order(6)
+  void downLeavesNoProcessAndUpBringsEverythingBackUnderTheOperatorsCertificates()
+      throws Exception {
     Map<String, String> before = exportAndVerify("before");
     String trail = Files.readString(dir.resolve("export-before/audit.ndjson"));
     assertThat(trail).containsSubsequence("decide", "set_rights", "create_token", "revoke_token");
@@ -228,10 +287,28 @@ class MainJobTest {
     // One that has ended, and that nobody has reaped yet, has no command.
     assertThat(processes).isNotEmpty().noneMatch(process -> process.info().command().isPresent());
 
+    TestAuthority authority = new TestAuthority(dir.resolve("authority"));
+    ObjectMapper json = new ObjectMapper();
+    for (NodeEntry node : cluster.nodes()) {
+      File file = dir.resolve("cluster/" + node.id() + ".json").toFile();
+      JsonNode config = json.readTree(file);
+      authority
+          .issue(node.id(), Duration.ofDays(1))
+          .forEach(config.withObjectProperty("settings")::put);
+      json.writeValue(file, config);
+    }
     cluster.up();
     assertThat(exportAndVerify("after")).isEqualTo(before);
     assertThat(dir.resolve("export-after/audit.ndjson")).hasContent(trail);
     assertAnswersAgree(before, 4, cluster.nodes());
+    ingest("day5");
+    assertThat(
+            cluster
+                .client(cluster.nodes().get(0))
+                .get("/v1/status")
+                .findPath("warnings")
+                .toString())
+        .contains("certificate for other nodes expires at");
   }
 
   @Test
@@ -311,6 +388,7 @@ class MainJobTest {
           .anyMatch(term -> term.path("score").asLong() == ConstraintFactor.WEIGHT);
       for (int i = 0; i < QUESTIONS; i++) {
         Mention asked = corpus.mention(random.nextInt(day + 1), random.nextInt(DAY)).mention();
+        askedNames.add(asked.name());
         String entity = entityOf.get(asked.id());
         JsonNode mention = client.get("/v1/mentions/" + CorefClient.encode(asked.id()));
         assertThat(mention.at("/mention/name").asText()).isEqualTo(asked.name());

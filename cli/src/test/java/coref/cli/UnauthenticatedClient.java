@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cluster.config.NodePort;
+import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
@@ -18,8 +19,15 @@ import java.net.SocketException;
 import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.GeneralSecurityException;
 import java.util.List;
+import java.util.function.Supplier;
+import javax.net.SocketFactory;
+import javax.net.ssl.SSLContext;
+import javax.net.ssl.SSLException;
+import javax.net.ssl.SSLSocket;
 import org.apache.bookkeeper.proto.BookieProtocol;
+import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.client.ZKClientConfig;
@@ -29,16 +37,34 @@ import org.junit.jupiter.api.function.Executable;
  * Someone who knows every protocol and not the secret. Each method makes a request that an open
  * port would serve, and fails unless it is refused.
  */
-record UnauthenticatedClient(InetSocketAddress address) {
+record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
   private static final int TIMEOUT_MILLIS = 60_000;
+  private static final int TLS_ALERT_BYTES = 7;
   private static final String GUESS = "0".repeat(64);
 
   private interface Attack {
     void writeTo(DataOutputStream out) throws IOException;
   }
 
-  /** A new kind of port does not compile until it has an attack. */
+  UnauthenticatedClient(InetSocketAddress address) {
+    this(address, false);
+  }
+
+  /** Where the port speaks TLS, it tries that too: the handshake needs no secret. */
   void attack(NodePort port) throws Throwable {
+    switch (port) {
+      case HTTP, BOOKIE, MASTER_PAGES, WORKER_PAGES, DRIVER_PAGES -> speakItsProtocol(port);
+      default -> {
+        assertThat(untilHungUp(out -> out.writeBytes("GET / HTTP/1.1\r\n\r\n")))
+            .as("%s without TLS", port)
+            .hasSizeLessThanOrEqualTo(TLS_ALERT_BYTES);
+        new UnauthenticatedClient(address, true).speakItsProtocol(port);
+      }
+    }
+  }
+
+  /** A new kind of port does not compile until it has an attack. */
+  private void speakItsProtocol(NodePort port) throws Throwable {
     Executable attack =
         switch (port) {
           case HTTP -> this::readASnapshot;
@@ -72,6 +98,11 @@ record UnauthenticatedClient(InetSocketAddress address) {
   private void listZnodes() throws IOException, InterruptedException {
     ZKClientConfig config = new ZKClientConfig();
     config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+    config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+    config.setProperty(
+        ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
+    config.setProperty("zookeeper.ssl.context.supplier.class", TrustingContext.class.getName());
+    config.setProperty("zookeeper.ssl.hostnameVerification", "false");
     String server = address.getHostString() + ":" + address.getPort();
     try (ZooKeeper client = new ZooKeeper(server, TIMEOUT_MILLIS, event -> {}, config)) {
       assertThatThrownBy(() -> client.getChildren("/", false)).isInstanceOf(KeeperException.class);
@@ -226,7 +257,7 @@ record UnauthenticatedClient(InetSocketAddress address) {
     try (Socket socket = send(request)) {
       try {
         socket.getInputStream().transferTo(reply);
-      } catch (SocketException reset) {
+      } catch (SocketException | SSLException reset) {
         // It hung up without reading to the end.
       }
     }
@@ -236,10 +267,29 @@ record UnauthenticatedClient(InetSocketAddress address) {
   private Socket send(Attack request) throws IOException {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream();
     request.writeTo(new DataOutputStream(bytes));
-    Socket socket = new Socket(address.getAddress(), address.getPort());
+    SocketFactory sockets =
+        tls ? new TrustingContext().get().getSocketFactory() : SocketFactory.getDefault();
+    Socket socket = sockets.createSocket(address.getAddress(), address.getPort());
     socket.setSoTimeout(TIMEOUT_MILLIS);
+    if (socket instanceof SSLSocket secure) {
+      secure.startHandshake();
+    }
     bytes.writeTo(socket.getOutputStream());
     return socket;
+  }
+
+  /** Accepts any certificate. */
+  public static final class TrustingContext implements Supplier<SSLContext> {
+    @Override
+    public SSLContext get() {
+      try {
+        SSLContext context = SSLContext.getInstance("TLS");
+        context.init(null, InsecureTrustManagerFactory.INSTANCE.getTrustManagers(), null);
+        return context;
+      } catch (GeneralSecurityException e) {
+        throw new IllegalStateException(e);
+      }
+    }
   }
 
   private static String text(byte[] bytes) {

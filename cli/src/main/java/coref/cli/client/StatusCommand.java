@@ -95,6 +95,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (failure == null && distributor.hasNonNull("last_error")) {
       row(out, "PROBLEM", distributor.path("last_error").asText());
     }
+    status.path("warnings").forEach(warning -> row(out, "WARNING", warning.asText()));
     if (status.has("nodes")) {
       out.printf("%n%-12s %-22s %-9s %6s  %s%n", "node", "address", "state", "shards", "roles");
       status.path("nodes").forEach(node -> printNode(node, distributor, storage, out));

@@ -11,6 +11,7 @@ import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.zookeeper.ZooKeeperClients;
@@ -40,7 +41,6 @@ import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
-import org.apache.bookkeeper.sasl.SASLClientProviderFactory;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -86,6 +86,8 @@ public final class LedgerClient implements AutoCloseable {
 
   /** With requests to ZooKeeper repeated for this long. */
   public static LedgerClient connect(NodeConfig node, Duration timeout) throws IOException {
+    ClientConfiguration settings = settings();
+    BookieSecurity.configure(settings, node);
     RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, timeout);
     try {
       return ZooKeeperClients.call(
@@ -107,7 +109,7 @@ public final class LedgerClient implements AutoCloseable {
             }
             createIfAbsent(zooKeeper, ROOT + "/LAYOUT", LedgerFolders.layout());
             return new LedgerClient(
-                zooKeeper, BookKeeper.forConfig(settings()).zk(zooKeeper).build());
+                zooKeeper, BookKeeper.forConfig(settings).zk(zooKeeper).build());
           });
     } catch (IOException | RuntimeException e) {
       closeQuietly(zooKeeper);
@@ -129,7 +131,7 @@ public final class LedgerClient implements AutoCloseable {
   public static ClientConfiguration settings() {
     ClientConfiguration settings = new ClientConfiguration();
     settings.setMetadataServiceUri(METADATA_URI);
-    settings.setClientAuthProviderFactoryClass(SASLClientProviderFactory.class.getName());
+
     settings.setEnableBookieAddressTracking(false).setBookieAddressResolverEnabled(false);
     settings.setEnsemblePlacementPolicy(ShardAwareEnsemblePolicy.class);
     settings.setNumIOThreads(1).setNumWorkerThreads(1);

@@ -10,6 +10,7 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.rpc.StatusClient;
+import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.model.mentions.BadInputException;
@@ -117,6 +118,10 @@ public final class LocalCluster {
     List<NodeEntry> entries = new ArrayList<>();
     for (NodeConfig node : nodes()) {
       Optional<ProcessHandle> running = supervisor(node);
+      if (running.isEmpty()) {
+        // The supervisor does so too, but this process must not go by an earlier certificate.
+        NodeTls.renew(node);
+      }
       long pid = running.isPresent() ? running.get().pid() : start(node, main).pid();
       entries.add(new NodeEntry(node.id(), pid, node.url(), node.dir(), command(node, main)));
     }

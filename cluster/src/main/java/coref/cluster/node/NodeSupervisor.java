@@ -2,6 +2,7 @@ package coref.cluster.node;
 
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
+import static java.util.concurrent.TimeUnit.HOURS;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.fasterxml.jackson.core.JacksonException;
@@ -17,6 +18,8 @@ import coref.cluster.process.ChildProcess;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.rpc.StatusServer;
+import coref.cluster.spark.SparkPages;
+import coref.cluster.tls.NodeTls;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.NodeRegistration;
 import coref.cluster.zookeeper.NodeStatus;
@@ -26,12 +29,16 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
+import java.util.concurrent.Executors;
 import java.util.function.Function;
+import org.apache.curator.utils.ThreadUtils;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -65,6 +72,7 @@ public final class NodeSupervisor {
   public static void run(NodeConfig config, Function<NodeConfig, List<ChildSpec>> roles)
       throws IOException, InterruptedException {
     var unusedSecret = config.secret(); // A bad one is refused before anything is written.
+    Optional<NodeTls> tls = NodeTls.check(config);
     Files.createDirectories(Path.of(config.dir()));
     try (FileChannel lock = FileChannel.open(config.path("lock"), CREATE, WRITE)) {
       if (lock.tryLock() == null) {
@@ -76,8 +84,13 @@ public final class NodeSupervisor {
       claimFormat(config.path("format"));
       leadProcessGroup();
       config.save();
+      if (tls.isPresent()) {
+        tls.get().save();
+        warnHourlyOfExpiry(tls.get());
+      }
       NodeSupervisor node = new NodeSupervisor(config, roles.apply(config));
-      try (StatusServer unused = new StatusServer(config, NodePort.SUPERVISOR, node::status)) {
+      try (StatusServer unused =
+          new StatusServer(config, NodePort.SUPERVISOR, node::status, SparkPages.relay(config))) {
         node.supervise();
       }
     }
@@ -97,6 +110,16 @@ public final class NodeSupervisor {
       }
     }
     DurableFiles.replace(file, json.writeValueAsBytes(FormatVersions.CURRENT));
+  }
+
+  private static void warnHourlyOfExpiry(NodeTls tls) {
+    Runnable check =
+        () ->
+            tls.expiryWarning(Instant.now())
+                .ifPresent(LoggerFactory.getLogger(NodeSupervisor.class)::warn);
+    var unused =
+        Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("expiry"))
+            .scheduleWithFixedDelay(check, 0, 1, HOURS);
   }
 
   /** So that one signal reaches the whole node. It fails, harmlessly, if a shell saw to that. */

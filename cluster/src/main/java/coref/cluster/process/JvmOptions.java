@@ -3,6 +3,7 @@ package coref.cluster.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.config.NodeConfig;
+import coref.cluster.tls.NodeTls;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -58,6 +59,7 @@ public final class JvmOptions {
     options.add("--enable-native-access=ALL-UNNAMED");
     ADD_OPENS.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
     options.add("-Dio.netty.tryReflectionSetAccessible=true");
+    options.add("-D" + NodeTls.HOST_NAME_CHECK_PROPERTY + "=NONE");
     options.add("-Djava.net.preferIPv4Stack=true");
     options.add("-Djava.io.tmpdir=" + scratch(node, name));
     logging(node, name).forEach((key, value) -> options.add("-D" + key + "=" + value));

@@ -2,24 +2,34 @@ package coref.cluster.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.base.Throwables;
+import com.google.common.util.concurrent.RateLimiter;
 import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.rpc.RpcConnection.Frame;
+import coref.cluster.tls.NodeTls;
 import io.vertx.core.net.NetClient;
 import io.vertx.core.net.NetClientOptions;
 import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.TrustOptions;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import javax.net.ssl.SSLHandshakeException;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Calls other nodes. A call may take as long as it needs, but fails soon after its peer falls
  * silent. The next call connects anew.
  */
 public final class RpcClient {
+  private static final Logger LOG = LoggerFactory.getLogger(RpcClient.class);
   private static final Duration TICK = Duration.ofMillis(250);
   private static final int PING_AT_TICK = 4;
   private static final int CONNECT_MILLIS = 2000;
@@ -31,18 +41,26 @@ public final class RpcClient {
   private final ClusterSecret secret;
   private final NetClient client;
   private final long maxSilentTicks;
+  private final RateLimiter warnings = RateLimiter.create(1 / 60.0);
   private final Map<PeerAddress, PeerSession> connections = new HashMap<>();
 
   /**
    * @param maxSilence how long a peer may leave calls and a ping unanswered
    * @param maxIdle when an unused connection is closed; zero to keep it
    */
-  public RpcClient(EventLoop loop, ClusterSecret secret, Duration maxSilence, Duration maxIdle) {
+  public RpcClient(EventLoop loop, NodeConfig node, Duration maxSilence, Duration maxIdle)
+      throws IOException {
     this.loop = loop;
-    this.secret = secret;
+    this.secret = node.secret();
     maxSilentTicks = maxSilence.dividedBy(TICK);
     NetClientOptions options = new NetClientOptions().setConnectTimeout(CONNECT_MILLIS);
     options.setIdleTimeout((int) maxIdle.toSeconds());
+    Optional<NodeTls> tls = NodeTls.of(node);
+    if (tls.isPresent()) {
+      options.setSsl(true).setHostnameVerificationAlgorithm("");
+      options.setSslEngineOptions(RpcConnection.tlsEngine());
+      options.setTrustOptions(TrustOptions.wrap(tls.get().trustManagers()));
+    }
     client = loop.vertx().createNetClient(options);
   }
 
@@ -79,10 +97,28 @@ public final class RpcClient {
     void open() {
       if (!opened) {
         opened = true;
-        client
-            .connect(peer.port, peer.host)
-            .onComplete(this::greet, failure -> fail("cannot be reached"));
+        client.connect(peer.port, peer.host).onComplete(this::greet, this::failToConnect);
       }
+    }
+
+    private void failToConnect(Throwable failure) {
+      fail(
+          failure instanceof SSLHandshakeException
+              ? refused(Throwables.getRootCause(failure).toString())
+              : "cannot be reached");
+    }
+
+    /** Logged here, since a caller takes it for one more node that is down. */
+    private String refused(String reason) {
+      if (equals(connections.get(peer)) && warnings.tryAcquire()) {
+        LOG.warn(
+            "The handshake with {}:{} failed: {}. If that goes on, check that both nodes have the"
+                + " same secret and node-tls settings, and that no certificate has expired",
+            peer.host,
+            peer.port,
+            reason);
+      }
+      return "failed the handshake: " + reason;
     }
 
     private void greet(NetSocket connected) {
@@ -92,7 +128,7 @@ public final class RpcClient {
       }
       silence = 0;
       socket = connected;
-      socket.closeHandler(closed -> fail("hung up"));
+      socket.closeHandler(closed -> fail(trusted == null ? refused("it hung up") : "hung up"));
       RpcConnection rpcConnection = new RpcConnection(loop, socket, secret);
       rpcConnection.handshakeAsClient(
           () -> {

@@ -3,9 +3,13 @@ package coref.cluster.rpc;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
 import coref.cluster.config.ClusterSecret;
+import coref.cluster.tls.NodeTls;
 import io.vertx.core.Handler;
 import io.vertx.core.buffer.Buffer;
+import io.vertx.core.net.JdkSSLEngineOptions;
 import io.vertx.core.net.NetSocket;
+import io.vertx.core.net.OpenSSLEngineOptions;
+import io.vertx.core.net.SSLEngineOptions;
 import io.vertx.core.parsetools.RecordParser;
 import java.security.MessageDigest;
 import java.security.SecureRandom;
@@ -14,7 +18,8 @@ import java.util.function.Consumer;
 
 /**
  * One end of a connection between peers. Each end first proves that it knows the secret, by signing
- * both ends' random challenges; the secret itself is never sent. Frames follow.
+ * both ends' random challenges; the secret itself is never sent. Frames follow. All of it runs
+ * inside TLS, unless that is switched off.
  *
  * <pre>
  * caller: "coref/1 " challenge      called: challenge
@@ -49,6 +54,10 @@ final class RpcConnection {
     this.secret = secret;
     socket.handler(parser);
     socket.exceptionHandler(failure -> socket.close());
+  }
+
+  static SSLEngineOptions tlsEngine() {
+    return NodeTls.hasNativeEngine() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions();
   }
 
   /** The caller's side of the handshake. */

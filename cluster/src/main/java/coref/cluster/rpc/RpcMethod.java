@@ -7,8 +7,10 @@ public enum RpcMethod {
   READ(1),
   LOAD(2),
   BACKLOG(3),
-  /** The one call that a supervisor or a voter answers: see {@link StatusServer}. */
-  STATUS(4);
+  /** To a supervisor or a voter: see {@link StatusServer}. */
+  STATUS(4),
+  /** To a supervisor, for a web page of the Spark master beside it. */
+  SPARK_PAGE(5);
 
   /** What stands for it on the wire. */
   final int code;

@@ -1,13 +1,19 @@
 package coref.cluster.rpc;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.rpc.RpcConnection.Frame;
+import coref.cluster.tls.NodeTls;
+import io.vertx.core.net.KeyCertOptions;
 import io.vertx.core.net.NetServerOptions;
 import io.vertx.core.net.NetSocket;
 import java.io.IOException;
 import java.net.InetSocketAddress;
+import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.CompletionException;
 
@@ -26,11 +32,19 @@ public final class RpcServer {
   private final EventLoop loop;
   private final ClusterSecret secret;
   private final RpcHandler service;
+  private final NetServerOptions options = new NetServerOptions().setIdleTimeout(IDLE_SECONDS);
 
-  public RpcServer(EventLoop loop, ClusterSecret secret, RpcHandler service) {
+  public RpcServer(EventLoop loop, NodeConfig node, RpcHandler service) throws IOException {
     this.loop = loop;
-    this.secret = secret;
+    this.secret = node.secret();
     this.service = service;
+    Optional<NodeTls> tls = NodeTls.of(node);
+    if (tls.isPresent()) {
+      options.setSsl(true).setSslEngineOptions(RpcConnection.tlsEngine());
+      options.setEnabledSecureTransportProtocols(Set.of("TLSv1.3"));
+      options.setKeyCertOptions(KeyCertOptions.wrap(tls.get().keyManagers()));
+      options.setSslHandshakeTimeout(HANDSHAKE_MILLIS).setSslHandshakeTimeoutUnit(MILLISECONDS);
+    }
   }
 
   /** Serves until the loop is closed, and returns the port. */
@@ -39,7 +53,8 @@ public final class RpcServer {
             address.toString(),
             vertx ->
                 vertx
-                    .createNetServer(new NetServerOptions().setIdleTimeout(IDLE_SECONDS))
+                    .createNetServer(options)
+                    .exceptionHandler(failedHandshake -> {}) // The caller logs it.
                     .connectHandler(this::accept)
                     .listen(address.getPort(), address.getHostString()))
         .actualPort();

@@ -28,7 +28,7 @@ public final class StatusClient {
   private final RpcClient client;
 
   private StatusClient(NodeConfig node) throws IOException {
-    client = new RpcClient(LOOP, node.secret(), MAX_SILENCE, MAX_IDLE);
+    client = new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE);
   }
 
   /** The one that all parts of this process share, when they ask on behalf of this node. */

@@ -19,8 +19,23 @@ public final class StatusServer implements AutoCloseable {
 
   /** The status is made anew for each call, so it is never older than the question. */
   public StatusServer(NodeConfig node, NodePort port, Supplier<?> status) throws IOException {
+    this(
+        node,
+        port,
+        status,
+        (call, payload) -> failedFuture(new IOException(call + " is not for this port")));
+  }
+
+  /** The same, with a handler for other calls. */
+  public StatusServer(
+      NodeConfig node, NodePort port, Supplier<?> status, RpcServer.RpcHandler others)
+      throws IOException {
     try {
-      new RpcServer(loop, node.secret(), (call, payload) -> toJson(status.get()))
+      new RpcServer(
+              loop,
+              node,
+              (call, payload) ->
+                  call == RpcMethod.STATUS ? toJson(status.get()) : others.answer(call, payload))
           .listen(node.address().socket(port));
     } catch (IOException e) {
       loop.close();

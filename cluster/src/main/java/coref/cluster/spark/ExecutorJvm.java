@@ -62,6 +62,10 @@ final class ExecutorJvm {
     // Less inlining halves the compiler's work, which shares the core, and the code is no slower.
     options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
     options.add("-Dspark.blockManager.port=" + SparkSettings.port(node, NodePort.EXECUTOR_BLOCKS));
+    // The driver's settings name the files on its own node.
+    SparkSettings.encryption(node).entrySet().stream()
+        .filter(setting -> setting.getKey().startsWith("spark.ssl."))
+        .forEach(setting -> options.add("-D" + setting.getKey() + "=" + setting.getValue()));
     options.addAll(JvmOptions.optionsOfOperator(node, NAME));
     Files.createDirectories(JvmOptions.scratch(node, NAME));
     Files.write(

@@ -4,8 +4,8 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.ChildMain;
-import coref.cluster.zookeeper.SaslConfiguration;
 import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -35,7 +35,7 @@ final class SparkMasterMain {
 
   public static void main(String[] args) throws IOException {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
-    SaslConfiguration.install(node.secret());
+    ZooKeeperSecurity.installForClients(node);
     List<String> voters =
         VoterEnsemble.known(node).voters().stream()
             .map(voter -> voter.hostAndPort(NodePort.VOTER_CLIENT))

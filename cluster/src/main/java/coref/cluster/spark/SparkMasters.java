@@ -9,9 +9,7 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.zookeeper.VoterEnsemble;
 import java.io.IOException;
-import java.io.InputStream;
 import java.net.HttpURLConnection;
-import java.net.Proxy;
 import java.net.URI;
 import java.net.URLEncoder;
 import java.util.ArrayList;
@@ -30,16 +28,14 @@ import java.util.stream.Stream;
  * which one is active, or to end another driver's application.
  *
  * @param url for {@code spark.master}
- * @param authorization a header for the pages, or null
  */
-record SparkMasters(String url, List<URI> pages, String authorization) {
+record SparkMasters(String url, List<URI> pages, SparkPages.Client client) {
   /** The pages of an operator's masters, with commas, unless they are on Spark's default port. */
   static final String PAGES = "spark.coref.masterPages";
 
   /** So many of the voters' nodes run a master. As with the data, two of them may be lost. */
   private static final int COUNT = 3;
 
-  private static final int TIMEOUT_MILLIS = 5_000;
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Pattern VERSION = Pattern.compile("class=\"version[^>]*>\\s*(\\d[^<\\s]*)");
   private static final Pattern CSRF_TOKEN =
@@ -57,7 +53,10 @@ record SparkMasters(String url, List<URI> pages, String authorization) {
       String usual =
           url.substring("spark://".length()).replaceAll("([^,:]+):\\d+", "http://$1:8080");
       String pages = node.setting(PAGES).orElse(usual);
-      return new SparkMasters(url, Stream.of(pages.split(",")).map(URI::create).toList(), null);
+      return new SparkMasters(
+          url,
+          Stream.of(pages.split(",")).map(URI::create).toList(),
+          SparkPages.ofExternalMasters());
     }
     List<NodeAddress> hosts = among(VoterEnsemble.known(node).voters());
     List<String> ports =
@@ -67,7 +66,7 @@ record SparkMasters(String url, List<URI> pages, String authorization) {
         hosts.stream()
             .map(at -> URI.create("http://" + at.hostAndPort(NodePort.MASTER_PAGES)))
             .toList(),
-        SparkUiAuthFilter.nodeAuthorization(node));
+        SparkPages.ofOwnMasters(node));
   }
 
   /**
@@ -103,7 +102,7 @@ record SparkMasters(String url, List<URI> pages, String authorization) {
 
   /** The whole state lists every worker, which is too much for each of them to ask for. */
   private JsonNode field(URI page, String name) throws IOException {
-    return JSON.readTree(read(open(page.resolve("/json/" + name)))).path(name);
+    return JSON.readTree(read(page.resolve("/json/" + name))).path(name);
   }
 
   private ActiveMaster ask(URI page) throws IOException {
@@ -127,47 +126,34 @@ record SparkMasters(String url, List<URI> pages, String authorization) {
     }
 
     Optional<String> version() throws IOException {
-      return find(VERSION, read(masters.open(page.resolve("/"))));
+      return find(VERSION, masters.read(page.resolve("/")));
     }
 
     /** Ends the running applications of this name, as the link "kill" on the page does. */
     void kill(String name) throws IOException {
       for (JsonNode application : masters.field(page, "activeapps")) {
         if (application.path("name").asText().equals(name)) {
-          String token = find(CSRF_TOKEN, read(masters.open(page.resolve("/")))).orElse("");
+          String token = find(CSRF_TOKEN, masters.read(page.resolve("/"))).orElse("");
           String form =
               "terminate=true&id=%s&csrfToken=%s"
                   .formatted(encode(application.path("id").asText()), encode(token));
-          HttpURLConnection post = masters.open(page.resolve("/app/kill/"));
-          post.setDoOutput(true);
-          post.getOutputStream().write(form.getBytes(UTF_8));
-          if (post.getResponseCode() >= HttpURLConnection.HTTP_BAD_REQUEST) {
+          int status = masters.client.send(page.resolve("/app/kill/"), form).status();
+          if (status >= HttpURLConnection.HTTP_BAD_REQUEST) {
             throw new IOException(
                 "%s refuses with %d to kill %s, which a former distributor left. Kill it there, and set spark.ui.killEnabled."
-                    .formatted(page, post.getResponseCode(), application.path("id").asText()));
+                    .formatted(page, status, application.path("id").asText()));
           }
-          post.disconnect();
         }
       }
     }
   }
 
-  private HttpURLConnection open(URI address) throws IOException {
-    HttpURLConnection connection =
-        (HttpURLConnection) address.toURL().openConnection(Proxy.NO_PROXY);
-    connection.setConnectTimeout(TIMEOUT_MILLIS);
-    connection.setReadTimeout(TIMEOUT_MILLIS);
-    connection.setInstanceFollowRedirects(false);
-    if (authorization != null) {
-      connection.setRequestProperty("Authorization", authorization);
+  private String read(URI page) throws IOException {
+    SparkPages.Response response = client.send(page, null);
+    if (response.status() >= HttpURLConnection.HTTP_BAD_REQUEST) {
+      throw new IOException(page + " answers with " + response.status());
     }
-    return connection;
-  }
-
-  private static String read(HttpURLConnection connection) throws IOException {
-    try (InputStream in = connection.getInputStream()) {
-      return new String(in.readAllBytes(), UTF_8);
-    }
+    return response.body();
   }
 
   private static Optional<String> find(Pattern pattern, String page) {

@@ -3,6 +3,7 @@ package coref.cluster.spark;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.tls.NodeTls;
 import coref.model.mentions.BadInputException;
 import coref.spark.SparkWorkers;
 import java.io.IOException;
@@ -100,12 +101,31 @@ final class SparkSettings {
     // An operator's Spark has its own secret and its own choice of encryption.
     if (externalMaster(node).isEmpty()) {
       settings.put(SECRET, node.secret().derive("spark"));
-      settings.put("spark.network.crypto.enabled", "true");
-      settings.put("spark.network.crypto.saslFallback", "false");
-      settings.put("spark.network.crypto.authEngineVersion", "2");
-      settings.put("spark.network.crypto.cipher", "AES/GCM/NoPadding");
+      settings.putAll(encryption(node));
     }
     return settings;
+  }
+
+  /** Without TLS, Spark's older encryption under the secret stays: its messages carry code. */
+  static Map<String, String> encryption(NodeConfig node) throws IOException {
+    return NodeTls.of(node)
+        .map(
+            tls ->
+                Map.of(
+                    "spark.ssl.rpc.enabled",
+                    "true",
+                    "spark.ssl.rpc.openSslEnabled",
+                    "true",
+                    "spark.ssl.rpc.privateKey",
+                    tls.pemFile(),
+                    "spark.ssl.rpc.certChain",
+                    tls.pemFile()))
+        .orElse(
+            Map.of(
+                "spark.network.crypto.enabled", "true",
+                "spark.network.crypto.saslFallback", "false",
+                "spark.network.crypto.authEngineVersion", "2",
+                "spark.network.crypto.cipher", "AES/GCM/NoPadding"));
   }
 
   private static Map<String, String> withOverrides(Map<String, String> settings, NodeConfig node)

@@ -12,9 +12,9 @@ import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.rpc.StatusServer;
-import coref.cluster.zookeeper.SaslConfiguration;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
 import java.net.SocketException;
 import java.nio.file.Path;
@@ -91,7 +91,7 @@ public final class VoterMain {
   public static void main(String[] args) throws Exception {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
     PROPERTIES.forEach((key, value) -> System.setProperty("zookeeper." + key, value));
-    SaslConfiguration.install(node.secret());
+    ZooKeeperSecurity.installForVoter(node);
     // The peer reads this when it is made, which is before the settings are.
     QuorumPeerConfig.setReconfigEnabled(true);
     FourLetterWords.disable();

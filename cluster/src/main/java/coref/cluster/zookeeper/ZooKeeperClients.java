@@ -79,7 +79,7 @@ public final class ZooKeeperClients {
   /** One session, which nothing renews. */
   public static ZooKeeper session(NodeConfig node, int millis, Watcher watcher, IntPredicate places)
       throws IOException {
-    SaslConfiguration.install(node.secret());
+    ZooKeeperSecurity.installForClients(node);
     return new ZooKeeper(
         UNUSED,
         millis,
@@ -90,10 +90,10 @@ public final class ZooKeeperClients {
 
   /**
    * The host and port of a voter, for a library that makes its own client. From this call on, every
-   * ZooKeeper client of this JVM presents the cluster's secret.
+   * ZooKeeper client of this JVM uses the cluster's secret and TLS.
    */
   public static String servingVoter(NodeConfig node) throws IOException {
-    SaslConfiguration.install(node.secret());
+    ZooKeeperSecurity.installForClients(node);
     InetSocketAddress voter = new ServingVoterProvider(node, any -> true).next(0);
     return voter.getHostString() + ":" + voter.getPort();
   }

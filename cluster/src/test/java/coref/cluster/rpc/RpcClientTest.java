@@ -7,15 +7,19 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.node.LocalCluster;
 import coref.cluster.rpc.RpcClient.PeerAddress;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
 import java.net.ServerSocket;
 import java.net.Socket;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
@@ -28,18 +32,20 @@ class RpcClientTest {
   private static final String HOST = LOOPBACK.getHostAddress();
   private static final byte[] HELLO = "hello".getBytes(UTF_8);
 
+  private static final int TLS_ALERT_BYTES = 7;
+
   @TempDir Path folder;
   private final EventLoop loop = new EventLoop();
   private final CompletableFuture<byte[]> slowLoad = new CompletableFuture<>();
   private final AtomicInteger served = new AtomicInteger();
-  private ClusterSecret secret;
+  private NodeConfig node;
   private RpcClient rpcClient;
   private PeerAddress peer;
 
   @BeforeEach
   void start() throws IOException {
-    secret = ClusterSecret.readOrCreate(folder.resolve("secret"));
-    rpcClient = client(secret);
+    node = nodeOfNewCluster("ours", "on");
+    rpcClient = client(node);
     peer = listen(loop, 0);
   }
 
@@ -48,7 +54,14 @@ class RpcClientTest {
     loop.close();
   }
 
-  private RpcClient client(ClusterSecret known) {
+  private NodeConfig nodeOfNewCluster(String name, String tls) throws IOException {
+    LocalCluster cluster = new LocalCluster(folder.resolve(name));
+    cluster.plan(
+        new LocalCluster.Settings(3, Optional.empty(), 2, 1, 1024, 600, Map.of("node-tls", tls)));
+    return cluster.nodes().get(0);
+  }
+
+  private RpcClient client(NodeConfig known) throws IOException {
     return new RpcClient(loop, known, Duration.ofSeconds(5), Duration.ZERO);
   }
 
@@ -63,7 +76,7 @@ class RpcClientTest {
           };
         };
     return new PeerAddress(
-        HOST, new RpcServer(on, secret, service).listen(new InetSocketAddress(LOOPBACK, port)));
+        HOST, new RpcServer(on, node, service).listen(new InetSocketAddress(LOOPBACK, port)));
   }
 
   private byte[] call(PeerAddress whom, RpcMethod call, byte[] payload) throws Exception {
@@ -104,19 +117,34 @@ class RpcClientTest {
 
   @Test
   void aCallerWithoutTheSecretIsNotServed() throws Exception {
-    RpcClient strangers = client(ClusterSecret.readOrCreate(folder.resolve("other")));
+    NodeConfig stranger = nodeOfNewCluster("theirs", "on");
+    // It accepts our certificate, and so gets past TLS.
+    Files.createDirectories(Path.of(stranger.dir()));
+    Files.copy(node.path("tls.pem"), stranger.path("tls.pem"));
+    RpcClient strangers = client(stranger);
     assertThatThrownBy(() -> strangers.call(peer, RpcMethod.READ, HELLO).get(1, MINUTES))
         .hasMessageContaining("hung up");
     try (Socket socket = new Socket(LOOPBACK, peer.port())) {
       socket.setSoTimeout(60_000);
       socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
-      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+      assertThat(socket.getInputStream().readAllBytes()).hasSizeLessThanOrEqualTo(TLS_ALERT_BYTES);
     }
     assertThat(served).hasValue(0);
   }
 
   @Test
-  void aServerWithoutTheSecretIsToldNothing() throws Exception {
+  void aServerWithAnotherClustersCertificateIsNotTrusted() throws Exception {
+    RpcClient others = client(nodeOfNewCluster("theirs", "on"));
+    assertThatThrownBy(() -> others.call(peer, RpcMethod.READ, HELLO).get(1, MINUTES))
+        .hasMessageContaining("failed the handshake")
+        .hasMessageNotContaining("hung up");
+  }
+
+  @Test
+  void withoutTlsCallsWorkAndAServerWithoutTheSecretIsToldNothing() throws Exception {
+    node = nodeOfNewCluster("plain", "off");
+    rpcClient = client(node);
+    assertThat(call(listen(loop, 0), RpcMethod.READ, HELLO)).isEqualTo(HELLO);
     try (ServerSocket impostor = new ServerSocket(0, 1, LOOPBACK)) {
       CompletableFuture<byte[]> reply =
           rpcClient.call(new PeerAddress(HOST, impostor.getLocalPort()), RpcMethod.READ, HELLO);

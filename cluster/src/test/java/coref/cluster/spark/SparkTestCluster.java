@@ -58,6 +58,8 @@ final class SparkTestCluster implements AutoCloseable {
     }
     Map<String, String> settings = new TreeMap<>(more);
     settings.put("spark.deploy.recoveryMode", "NONE");
+    // No supervisor runs here, so the master's pages are reached directly, as an operator's are.
+    settings.put("node-tls", "off");
     settings.put("spark.plugins", LocalFiles.class.getName());
     for (int i = 0; i < nodeCount; i++) {
       nodes.add(config(i, cores, shards, settings));

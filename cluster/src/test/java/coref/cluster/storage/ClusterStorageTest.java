@@ -15,6 +15,7 @@ import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
+import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
@@ -34,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
 import java.util.Set;
@@ -43,6 +45,7 @@ import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
+import javax.net.ssl.SSLContext;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.conf.ServerConfiguration;
@@ -405,7 +408,7 @@ class ClusterStorageTest extends StorageContract {
       long blob = storage.blobs().put(Files.writeString(dir.resolve("blob"), "confidential"), 1);
       assertThat(StockClientMain.attempts(fixture.node(0), blob, StockClientMain.Password.RIGHT))
           .containsExactly("zookeeper admits", "bookie admits");
-      for (var password : List.of(StockClientMain.Password.NONE, StockClientMain.Password.WRONG)) {
+      for (var password : EnumSet.complementOf(EnumSet.of(StockClientMain.Password.RIGHT))) {
         assertThat(StockClientMain.attempts(fixture.node(0), blob, password))
             .containsExactly("zookeeper refuses", "bookie refuses");
       }
@@ -414,9 +417,12 @@ class ClusterStorageTest extends StorageContract {
 
   @Test
   void statusPortsAndFourLetterWordsTellAStrangerNothing() throws Exception {
+    SSLContext tls = SSLContext.getInstance("TLS");
+    tls.init(
+        null, NodeTls.of(fixture.node(0)).orElseThrow().trustManagers().getTrustManagers(), null);
     for (NodePort port :
         List.of(NodePort.VOTER_CLIENT, NodePort.VOTER_STATUS, NodePort.SUPERVISOR)) {
-      try (Socket socket = new Socket()) {
+      try (Socket socket = tls.getSocketFactory().createSocket()) {
         socket.connect(fixture.node(0).address().socket(port));
         socket.getOutputStream().write("srvr".getBytes(US_ASCII));
         assertThat(socket.getInputStream().readAllBytes()).as("%s", port).isEmpty();

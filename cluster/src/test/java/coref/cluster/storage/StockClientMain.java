@@ -6,8 +6,10 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
+import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.zookeeper.SaslConfiguration;
+import coref.cluster.zookeeper.ZooKeeperSecurity;
 import io.netty.buffer.UnpooledByteBufAllocator;
 import io.netty.channel.MultiThreadIoEventLoopGroup;
 import io.netty.channel.nio.NioIoHandler;
@@ -26,12 +28,14 @@ import org.apache.bookkeeper.sasl.SASLClientProviderFactory;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
 
 /** The stock clients of ZooKeeper and BookKeeper, in a JVM of their own: logins are global. */
 final class StockClientMain {
   enum Password {
     NONE,
     WRONG,
+    RIGHT_WITHOUT_TLS,
     RIGHT
   }
 
@@ -61,12 +65,20 @@ final class StockClientMain {
       NodeConfig node = NodeConfig.load(Path.of(args[0]));
       ClientConfiguration settings = new ClientConfiguration();
       Password password = Password.valueOf(args[2]);
-      if (password != Password.NONE) {
-        SaslConfiguration.install(
-            password == Password.RIGHT
-                ? node.secret()
-                : ClusterSecret.readOrCreate(node.path("guess")));
-        settings.setClientAuthProviderFactoryClass(SASLClientProviderFactory.class.getName());
+      ZooKeeperSecurity.installForClients(node);
+      BookieSecurity.configure(settings, node);
+      switch (password) {
+        case NONE -> {
+          System.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
+          settings.setClientAuthProviderFactoryClass(null);
+        }
+        case WRONG -> SaslConfiguration.install(ClusterSecret.readOrCreate(node.path("guess")));
+        case RIGHT_WITHOUT_TLS -> {
+          System.setProperty(ZKClientConfig.SECURE_CLIENT, "false");
+          settings.setTLSProviderFactoryClass(null);
+          settings.setClientAuthProviderFactoryClass(SASLClientProviderFactory.class.getName());
+        }
+        case RIGHT -> {}
       }
       System.out.println("zookeeper " + (listsZnodes(node) ? "admits" : "refuses"));
       boolean reads = readsEntry(node, Long.parseLong(args[1]), settings);

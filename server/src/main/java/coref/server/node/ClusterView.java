@@ -5,14 +5,17 @@ import coref.cluster.election.DistributorStatus;
 import coref.cluster.placement.PlacementCache;
 import coref.cluster.placement.ShardPlacement;
 import coref.cluster.storage.StorageHealth;
+import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.MembershipCache;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
@@ -66,12 +69,15 @@ final class ClusterView {
         && placement.copies().stream().noneMatch(copies -> copies.holders().isEmpty());
   }
 
-  Map<String, Object> describe(StorageHealth storage) throws IOException {
+  Map<String, Object> describe(StorageHealth storage, Optional<NodeTls> tls) throws IOException {
     Map<String, Object> description = new LinkedHashMap<>();
     description.put("copies", NodeConfig.REPLICATION_FACTOR);
     description.put("storage", storage.plusUnderReplicated(underReplicatedShards()));
     description.put("nodes", members().all().stream().map(this::statusOf).toList());
     description.put("distributor", DistributorStatus.read(curator).orElse(null));
+    description.put("node_tls", tls.isPresent());
+    description.put(
+        "warnings", tls.flatMap(it -> it.expiryWarning(Instant.now())).stream().toList());
     return description;
   }
 

@@ -21,7 +21,6 @@ public final class DistributorMain {
   /** The one argument is the node's folder. */
   public static void main(String[] args) throws IOException {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
-    DistributorCandidate.run(
-        node, members -> new NodeClients(new EventLoop(), node.secret(), members::get));
+    DistributorCandidate.run(node, members -> new NodeClients(new EventLoop(), node, members::get));
   }
 }

@@ -2,7 +2,7 @@ package coref.server.node;
 
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
-import coref.cluster.config.ClusterSecret;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.placement.SegmentLoadClient;
 import coref.cluster.rpc.EventLoop;
@@ -29,8 +29,9 @@ public final class NodeClients implements SegmentLoadClient {
   private final RpcClient rpcClient;
   private final Supplier<ClusterMembers> members;
 
-  public NodeClients(EventLoop loop, ClusterSecret secret, Supplier<ClusterMembers> members) {
-    this.rpcClient = new RpcClient(loop, secret, MAX_SILENCE, Duration.ZERO);
+  public NodeClients(EventLoop loop, NodeConfig self, Supplier<ClusterMembers> members)
+      throws IOException {
+    this.rpcClient = new RpcClient(loop, self, MAX_SILENCE, Duration.ZERO);
     this.members = members;
   }
 

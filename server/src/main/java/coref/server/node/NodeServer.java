@@ -11,6 +11,7 @@ import coref.cluster.rpc.EventLoop;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.rpc.RpcServer;
 import coref.cluster.storage.ClusterStorage;
+import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
@@ -80,7 +81,7 @@ public final class NodeServer implements Deployment {
     cluster = new ClusterView(node.id(), curator);
     server = new ShardServer(new SegmentCache(node.segments(), storage.blobs()), storage.pointer());
     reads = new HedgedReads(loop, node.id(), SLOW_NODE_BACKOFF, System::nanoTime);
-    nodeClients = new NodeClients(loop, node.secret(), cluster::members);
+    nodeClients = new NodeClients(loop, node, cluster::members);
     backlog = new BacklogQuota(node.id(), this::backlogOf);
   }
 
@@ -141,7 +142,7 @@ public final class NodeServer implements Deployment {
     gateway = new Gateway(this, limits(node));
     preloader = new ShardPreloader(server, gateway::lastSeen, cluster::storedShards);
     // On a loop of its own, so that the gateway goes on if this node's disk stands still.
-    new RpcServer(new EventLoop(), node.secret(), this::answer)
+    new RpcServer(new EventLoop(), node, this::answer)
         .listen(node.address().socket(NodePort.SHARD_SERVER));
     AccessTokens tokens = new AccessTokens(node.secret().adminToken());
     URI url = gateway.listen(loop, listener(node), tokens);
@@ -163,7 +164,8 @@ public final class NodeServer implements Deployment {
 
   private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
     return switch (call) {
-      case PING, STATUS -> failedFuture(new IOException(call + " is not for a shard server"));
+      case PING, STATUS, SPARK_PAGE ->
+          failedFuture(new IOException(call + " is not for a shard server"));
       case READ -> server.answerInlineIfFast(ShardReadRequest.fromBytes(payload));
       case LOAD -> server.load(Segment.read(new ByteReader(payload))).thenApply(loaded -> NOTHING);
       case BACKLOG -> completedFuture(new ByteWriter().varint(gateway.backlog()).toBytes());
@@ -256,6 +258,6 @@ public final class NodeServer implements Deployment {
 
   @Override
   public Map<String, Object> describe() throws IOException {
-    return cluster.describe(storage.health());
+    return cluster.describe(storage.health(), NodeTls.of(node));
   }
 }

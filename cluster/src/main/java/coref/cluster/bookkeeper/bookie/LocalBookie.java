@@ -9,6 +9,7 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobBookie;
 import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.patches.bookkeeper.BookieStorage;
 import coref.cluster.patches.bookkeeper.FolderLedgerManager;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
@@ -24,7 +25,6 @@ import org.apache.bookkeeper.bookie.UncleanShutdownDetectionImpl;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.proto.BookieServer;
-import org.apache.bookkeeper.sasl.SASLBookieAuthProviderFactory;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.stats.StatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
@@ -95,7 +95,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     // Any name makes it bind the advertised address; without one it binds every interface.
     settings.setListeningInterface("default");
     settings.setBookiePort(node.address().port(NodePort.BOOKIE));
-    settings.setBookieAuthProviderFactoryClass(SASLBookieAuthProviderFactory.class.getName());
+    BookieSecurity.configure(settings, node);
     settings.setServerNumIOThreads(1).setNumAddWorkerThreads(0).setNumReadWorkerThreads(2);
     settings.setNumHighPriorityWorkerThreads(1);
 

@@ -28,6 +28,7 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
 import org.apache.zookeeper.server.admin.AdminServer.AdminServerException;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -107,6 +108,14 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
         return RecoveringQuorumPeer.this;
       }
     }.runFromConfig(config);
+  }
+
+  /** It takes the plain one's place, which a change of voters expects to be filled. */
+  @Override
+  public void setSecureCnxnFactory(ServerCnxnFactory secure) {
+    if (secure != null) {
+      setCnxnFactory(secure);
+    }
   }
 
   @Override

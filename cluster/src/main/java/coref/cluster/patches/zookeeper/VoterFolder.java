@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
@@ -32,6 +33,7 @@ public final class VoterFolder {
       initLimit=14
       connectToLearnerMasterLimit=5
       maxSessionTimeout=%d
+      sslQuorum=%b
       maxClientCnxns=0
       reconfigEnabled=true
       standaloneEnabled=false
@@ -44,12 +46,14 @@ public final class VoterFolder {
   private final Path dir;
   private final long id;
   private final int maxSessionMillis;
+  private final boolean tls;
 
   /** Opens the folder, and drops what the node kept when it voted under another id. */
   public VoterFolder(NodeConfig node, long id) throws IOException {
     this.dir = Files.createDirectories(node.path("voter").resolve(Long.toString(id)));
     this.id = id;
     this.maxSessionMillis = ZooKeeperClients.sessionMillis(node);
+    this.tls = NodeTls.isOn(node);
     try (Stream<Path> all = Files.list(dir.getParent())) {
       for (Path other : all.filter(folder -> !folder.equals(dir)).toList()) {
         DurableFiles.deleteTree(other);
@@ -71,7 +75,7 @@ public final class VoterFolder {
       Files.deleteIfExists(dir.resolve("zoo.cfg.dynamic.next"));
     }
     String settings =
-        SETTINGS.formatted(maxSessionMillis)
+        SETTINGS.formatted(maxSessionMillis, tls)
             + "dataDir="
             + dir
             + "\ndynamicConfigFile="
@@ -81,7 +85,7 @@ public final class VoterFolder {
     return parse(file);
   }
 
-  private static long savedVersion(Path file) {
+  private long savedVersion(Path file) {
     try {
       return parse(file).getQuorumVerifier().getVersion();
     } catch (IOException noneYetOrDamaged) {
@@ -89,9 +93,9 @@ public final class VoterFolder {
     }
   }
 
-  private static QuorumPeerConfig parse(Path file) throws IOException {
+  private QuorumPeerConfig parse(Path file) throws IOException {
     try {
-      QuorumPeerConfig config = new QuorumPeerConfig();
+      QuorumPeerConfig config = tls ? new SecureClientPortConfig() : new QuorumPeerConfig();
       config.parse(file.toString());
       return config;
     } catch (QuorumPeerConfig.ConfigException e) {

@@ -1,6 +1,9 @@
 package coref.server.gateway.http;
 
+import coref.cluster.tls.Identity;
 import coref.model.mentions.BadInputException;
+import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 
@@ -22,6 +25,13 @@ public record ListenAddress(String host, int port, Path certificate, Path key) {
     for (Path file : new Path[] {certificate, key}) {
       if (file != null && !Files.isReadable(file)) {
         throw new BadInputException(file + ": no such file, or not readable; check the path");
+      }
+    }
+    if (certificate != null) {
+      try {
+        Identity.requireCurrent(certificate);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
       }
     }
   }
