@@ -96,6 +96,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Reading the newest epoch](reading-the-newest-epoch.md)
 - [A voter that may have an old disk](voters-with-old-disks.md), and a model that broke five of our rules
 - [When every copy of a ledger is lost](lost-ledgers.md)
+- [Zones](zones.md)
 - [Voters that are new, or wrong](voters-that-are-new-or-wrong.md)
 - [Where the seconds went when a node was lost](losing-a-leader-quickly.md)
 - [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)

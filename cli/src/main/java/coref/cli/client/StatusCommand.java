@@ -162,6 +162,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (node.path("voter").asBoolean()) {
       roles.add("voter");
     }
+    String zone = node.hasNonNull("zone") ? "; in " + node.path("zone").asText() : "";
     String state = node.path("draining").asBoolean() ? "draining" : "up";
     out.printf(
         "%-12s %-22s %-9s %6s  %s%n",
@@ -169,7 +170,7 @@ public final class StatusCommand implements Callable<Integer> {
         node.path("address").asText(),
         node.path("live").asBoolean() ? state : "DOWN",
         node.path("shards"),
-        String.join(", ", roles));
+        String.join(", ", roles) + zone);
   }
 
   private static void row(PrintWriter out, String label, String value) {

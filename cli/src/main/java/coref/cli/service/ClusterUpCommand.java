@@ -53,6 +53,13 @@ public final class ClusterUpCommand implements Callable<Integer> {
       description = "The first port of a new cluster; each node takes 16. Default: any free.")
   Optional<Integer> port;
 
+  @Option(
+      names = "--zones",
+      split = ",",
+      paramLabel = "ZONE",
+      description = "Puts the new nodes in these zones, in turn.")
+  List<String> zones = List.of();
+
   @Mixin NodeOptions options;
 
   @Override
@@ -64,7 +71,9 @@ public final class ClusterUpCommand implements Callable<Integer> {
     }
     int count = nodes != null ? nodes : existing > 0 ? existing : DEFAULT_NODES;
     spec.commandLine().getErr().printf("Starting %d nodes in %s%n", count, dir).flush();
-    ClusterFile listing = up(cluster, options.plan(count, port));
+    Settings settings = options.plan(count, port);
+    cluster.plan(settings, zones);
+    ClusterFile listing = up(cluster, settings);
     PrintWriter out = spec.commandLine().getOut();
     listing.nodes().forEach(node -> out.println(node.id() + "\t" + node.url()));
     out.flush();

@@ -13,7 +13,9 @@ import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -50,6 +52,11 @@ public final class NodeCommand implements Callable<Integer> {
   @Option(names = "--id", description = "Its name. Default: HOST-PORT.")
   String id;
 
+  @Option(
+      names = "--zone",
+      description = "Its rack or zone. Copies and voters are spread over those.")
+  String zone;
+
   @Mixin NodeOptions options;
 
   @Option(
@@ -76,6 +83,10 @@ public final class NodeCommand implements Callable<Integer> {
     if (dir == null || seeds == null || secretFile == null) {
       throw new BadInputException("Give --dir, --seeds and --secret-file, or else --config.");
     }
+    Map<String, String> settings = new HashMap<>(options.settings);
+    if (zone != null) {
+      settings.put(NodeConfig.ZONE, zone);
+    }
     var machine = (OperatingSystemMXBean) ManagementFactory.getOperatingSystemMXBean();
     return new NodeConfig(
         id == null ? host + "-" + port : id,
@@ -87,6 +98,6 @@ public final class NodeCommand implements Callable<Integer> {
         options.coresOr(Runtime.getRuntime().availableProcessors()),
         options.memoryMbOr((int) (machine.getTotalMemorySize() >> 20)),
         options.lostAfterSeconds(),
-        options.settings);
+        settings);
   }
 }

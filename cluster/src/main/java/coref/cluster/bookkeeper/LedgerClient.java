@@ -7,6 +7,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.google.common.collect.Lists;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeAddress;
@@ -14,6 +15,7 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
+import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -28,6 +30,7 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.apache.bookkeeper.client.BookKeeper;
@@ -149,8 +152,19 @@ public final class LedgerClient implements AutoCloseable {
 
   /** From now on, new and rebuilt copies of a shard's segments go to these nodes if they can. */
   public void setPreferredNodes(IntFunction<List<NodeAddress>> serversOfShard) {
-    ((ShardAwareEnsemblePolicy) client.getClientCtx().getPlacementPolicy())
-        .setPreferredNodes(serversOfShard);
+    policy().setPreferredNodes(serversOfShard);
+  }
+
+  /** From now on, new and rebuilt copies are spread over the zones of these members. */
+  public void spreadOverZones(MembershipCache membership) {
+    AtomicReference<BookieZones> zones = new AtomicReference<>();
+    membership.onChange(members -> zones.set(BookieZones.of(members.zones())));
+    zones.compareAndSet(null, BookieZones.of(membership.get().zones()));
+    policy().setZones(zones::get);
+  }
+
+  public ShardAwareEnsemblePolicy policy() {
+    return (ShardAwareEnsemblePolicy) client.getClientCtx().getPlacementPolicy();
   }
 
   public CompletableFuture<WriteAdvHandle> create(

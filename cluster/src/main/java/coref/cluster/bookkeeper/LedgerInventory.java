@@ -3,6 +3,7 @@ package coref.cluster.bookkeeper;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import com.google.common.collect.Sets;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
@@ -85,9 +86,22 @@ public final class LedgerInventory {
         });
   }
 
-  /** How many ledgers count on a bookie other than these. */
-  public long countUnderReplicated(Set<BookieId> up) throws IOException {
-    return needed().stream().filter(ledger -> !up.containsAll(bookiesOf(ledger))).count();
+  /**
+   * Numbers of ledgers.
+   *
+   * @param underReplicated those that count on a bookie that is down
+   * @param poorlySpread those with two copies in one zone, and none in another that is up
+   */
+  public record Counts(long underReplicated, long poorlySpread) {}
+
+  public Counts count(Set<BookieId> up, BookieZones zones) throws IOException {
+    List<LedgerMetadata> all = needed();
+    Set<String> zonesUp = zones.zonesOf(up);
+    return new Counts(
+        all.stream().filter(ledger -> !up.containsAll(bookiesOf(ledger))).count(),
+        all.stream()
+            .filter(ledger -> zones.poorlySpread(ledger, zonesUp).findAny().isPresent())
+            .count());
   }
 
   /** Whether this node's bookie takes new entries. */
@@ -107,10 +121,9 @@ public final class LedgerInventory {
 
   /** A view of {@link #bookiesUp} that may lag. The client watches them anyway, so it is free. */
   public Supplier<Set<BookieId>> watchBookiesUp() {
-    AtomicReference<Set<BookieId>> writable = new AtomicReference<>(Set.of());
+    Supplier<Set<BookieId>> writable = watchWritable();
     AtomicReference<Set<BookieId>> readOnly = new AtomicReference<>(Set.of());
-    var unused = registry().watchWritableBookies(now -> writable.set(Set.copyOf(now.getValue())));
-    unused = registry().watchReadOnlyBookies(now -> readOnly.set(Set.copyOf(now.getValue())));
+    var unused = registry().watchReadOnlyBookies(now -> readOnly.set(Set.copyOf(now.getValue())));
     return () -> Sets.union(writable.get(), readOnly.get());
   }
 
@@ -147,6 +160,13 @@ public final class LedgerInventory {
     Set<BookieId> bookies = new HashSet<>();
     ledger.getAllEnsembles().values().forEach(bookies::addAll);
     return bookies;
+  }
+
+  /** Like {@link #watchBookiesUp}, for those that take new entries. */
+  public Supplier<Set<BookieId>> watchWritable() {
+    AtomicReference<Set<BookieId>> writable = new AtomicReference<>(Set.of());
+    var unused = registry().watchWritableBookies(now -> writable.set(Set.copyOf(now.getValue())));
+    return writable::get;
   }
 
   private RegistrationClient registry() {

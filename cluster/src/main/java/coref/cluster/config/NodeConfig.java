@@ -45,6 +45,9 @@ public record NodeConfig(
   /** Each mention is kept on this many nodes, so no cluster is smaller. */
   public static final int REPLICATION_FACTOR = 3;
 
+  /** The setting that names the node's rack or zone. */
+  public static final String ZONE = "zone";
+
   private static final String FILE = "node.json";
   private static final int SHARDS_PER_TIMEOUT_STEP = 256;
   private static final int MAX_TIMEOUT_FACTOR = 4;
@@ -66,6 +69,11 @@ public record NodeConfig(
           "bulk-load is \"%s\"; expected \"on\" or \"off\".".formatted(settings.get("bulk-load")));
     }
     erasureDeadlineIn(settings);
+    if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
+      throw new BadInputException(
+          "The zone is \"%s\"; use letters, digits, dots, dashes and underscores."
+              .formatted(settings.get(ZONE)));
+    }
     seeds = List.copyOf(seeds);
     settings = Map.copyOf(settings);
   }
@@ -111,6 +119,11 @@ public record NodeConfig(
 
   public ClusterSecret secret() throws IOException {
     return ClusterSecret.read(Path.of(secretFile));
+  }
+
+  /** The machines that may fail together with this one. Empty if it names none. */
+  public String zone() {
+    return setting(ZONE).orElse("");
   }
 
   public Duration lostAfter() {

@@ -72,6 +72,11 @@ public final class LocalCluster {
 
   /** Writes the settings of the nodes that are not there yet. */
   public void plan(Settings settings) throws IOException {
+    plan(settings, List.of());
+  }
+
+  /** The same, with the nodes in these zones, in turn. */
+  public void plan(Settings settings, List<String> zones) throws IOException {
     List<NodeConfig> old = nodes();
     if (settings.nodes() < NodeConfig.REPLICATION_FACTOR) {
       throw new BadInputException(
@@ -92,6 +97,11 @@ public final class LocalCluster {
         old.isEmpty() ? added.stream().limit(VoterEnsemble.VOTERS).toList() : old.get(0).seeds();
     // The first is written last, so that an interrupted plan counts as none.
     for (int i = settings.nodes() - 1; i >= old.size(); i--) {
+      Map<String, String> own =
+          new HashMap<>(old.isEmpty() ? settings.settings() : old.get(0).settings());
+      if (!zones.isEmpty()) {
+        own.put(NodeConfig.ZONE, zones.get(i % zones.size()));
+      }
       new NodeConfig(
               id(i),
               dir.resolve(id(i)).toString(),
@@ -102,7 +112,7 @@ public final class LocalCluster {
               settings.cores(),
               settings.memoryMb(),
               settings.lostAfterSeconds(),
-              old.isEmpty() ? settings.settings() : old.get(0).settings())
+              own)
           .write(configFile(id(i)));
     }
   }

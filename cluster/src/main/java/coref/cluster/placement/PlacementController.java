@@ -13,6 +13,7 @@ import java.time.Duration;
 import java.util.HashMap;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -46,7 +47,7 @@ public final class PlacementController {
   private final Duration grace;
   private final Map<String, Long> awaySince = new HashMap<>();
   private final Map<String, ShardMove> moves = new HashMap<>();
-  private Set<String> plannedFor = Set.of();
+  private Map<String, String> plannedFor = Map.of();
   private ShardPlacement stored;
   private volatile ShardPlacement current;
 
@@ -92,9 +93,13 @@ public final class PlacementController {
   public synchronized void advance() throws IOException {
     ClusterMembers now = members.get();
     Predicate<String> live = node -> now.get(node).filter(ClusterMember::live).isPresent();
-    Set<String> nodes = nodesToPlanFor(now);
+    Set<String> ids = nodesToPlanFor(now);
+    Map<String, String> nodes = new TreeMap<>();
+    now.all().stream()
+        .filter(member -> ids.contains(member.id()))
+        .forEach(member -> nodes.put(member.id(), member.zone()));
     if (!nodes.isEmpty() && !nodes.equals(plannedFor)) {
-      LOG.info("Placing {} shards on {}", current.shards(), nodes);
+      LOG.info("Placing {} shards on {}", current.shards(), ids);
       current = PlacementPlanner.plan(current, nodes);
       plannedFor = nodes;
     }

@@ -5,18 +5,21 @@ import static java.util.Comparator.comparingInt;
 
 import coref.cluster.placement.ShardPlacement.Replicas;
 import java.util.ArrayList;
-import java.util.Collection;
-import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.BinaryOperator;
+import java.util.stream.Stream;
 
 /**
- * Plans two nodes for each shard, so that no node has two copies more than another.
+ * Plans two nodes for each shard, in different zones if there are several. As far as that allows,
+ * no node has two copies more than another.
  *
  * <p>It starts from the last plan, and moves only the copies of nodes that are gone and those that
  * evenness demands. A node shares its shards with as many different partners as it can, so that its
@@ -24,22 +27,26 @@ import java.util.TreeSet;
  */
 final class PlacementPlanner {
   private final ShardPlacement old;
+  private final Map<String, String> zoneByNode;
+  private final boolean severalZones;
   private final List<List<String>> planned = new ArrayList<>();
   private final Map<String, Set<Integer>> shardsOf = new LinkedHashMap<>();
 
   /** For each node, how many of its shards each other node has too. */
   private final Map<String, Map<String, Integer>> sharedWith = new HashMap<>();
 
-  private PlacementPlanner(ShardPlacement old, Collection<String> nodes) {
+  private PlacementPlanner(ShardPlacement old, Map<String, String> zoneByNode) {
     this.old = old;
-    for (String node : new TreeSet<>(nodes)) {
+    this.zoneByNode = zoneByNode;
+    this.severalZones = Set.copyOf(zoneByNode.values()).size() > 1;
+    for (String node : new TreeSet<>(zoneByNode.keySet())) {
       shardsOf.put(node, new TreeSet<>());
       sharedWith.put(node, new HashMap<>());
     }
     for (int shard = 0; shard < old.shards(); shard++) {
       planned.add(new ArrayList<>());
       for (String node : old.copies().get(shard).planned()) {
-        if (shardsOf.containsKey(node)) {
+        if (shardsOf.containsKey(node) && fitsBeside(node, planned.get(shard).stream())) {
           add(shard, node);
         }
       }
@@ -47,8 +54,8 @@ final class PlacementPlanner {
   }
 
   /** The placement with a plan for these nodes. Nobody stops holding a shard yet. */
-  static ShardPlacement plan(ShardPlacement old, Collection<String> nodes) {
-    PlacementPlanner planner = new PlacementPlanner(old, nodes);
+  static ShardPlacement plan(ShardPlacement old, Map<String, String> zoneByNode) {
+    PlacementPlanner planner = new PlacementPlanner(old, zoneByNode);
     planner.fillMissingReplicas();
     planner.rebalance();
     List<List<String>> ordered = TaskAssigner.balance(planner.planned, node -> 1);
@@ -74,7 +81,7 @@ final class PlacementPlanner {
 
   private String bestNodeFor(int shard) {
     return shardsOf.keySet().stream()
-        .filter(node -> !planned.get(shard).contains(node))
+        .filter(node -> fitsBeside(node, planned.get(shard).stream()))
         .min(
             comparing((String node) -> !holds(node, shard))
                 .thenComparingInt(this::load)
@@ -82,29 +89,54 @@ final class PlacementPlanner {
         .orElseThrow();
   }
 
+  private boolean fitsBeside(String node, Stream<String> partners) {
+    return partners.noneMatch(
+        partner ->
+            partner.equals(node)
+                || (severalZones && zoneByNode.get(partner).equals(zoneByNode.get(node))));
+  }
+
   private void rebalance() {
-    Comparator<String> byLoad = comparingInt(this::load);
-    while (true) {
-      String from = Collections.max(shardsOf.keySet(), byLoad);
-      String to = Collections.min(shardsOf.keySet(), byLoad);
-      if (load(from) - load(to) < 2) {
-        return;
-      }
-      int shard = cheapestToMove(from, to);
-      remove(shard, from);
-      add(shard, to);
+    while (moveOneCopy()) {
+      // Each move makes the loads more even, so this ends.
     }
   }
 
-  private int cheapestToMove(String from, String to) {
+  /** From the fullest node of some zone to the emptiest of some zone, the widest gap first. */
+  private boolean moveOneCopy() {
+    Comparator<String> byLoad = comparingInt(this::load);
+    for (String from : firstOfEachZone(byLoad.reversed())) {
+      for (String to : firstOfEachZone(byLoad)) {
+        if (load(from) - load(to) < 2) {
+          break;
+        }
+        Optional<Integer> shard = cheapestToMove(from, to);
+        if (shard.isPresent()) {
+          remove(shard.get(), from);
+          add(shard.get(), to);
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  private List<String> firstOfEachZone(Comparator<String> order) {
+    Map<String, String> byZone = new TreeMap<>();
+    shardsOf
+        .keySet()
+        .forEach(node -> byZone.merge(zoneByNode.get(node), node, BinaryOperator.minBy(order)));
+    return byZone.values().stream().sorted(order).toList();
+  }
+
+  private Optional<Integer> cheapestToMove(String from, String to) {
     return shardsOf.get(from).stream()
-        .filter(shard -> !planned.get(shard).contains(to))
+        .filter(shard -> fitsBeside(to, planned.get(shard).stream().filter(it -> !it.equals(from))))
         .min(
             comparing((Integer shard) -> !holds(to, shard))
                 .thenComparing(shard -> holds(from, shard))
                 .thenComparing(shard -> !old.servingNodes(shard).containsAll(planned.get(shard)))
-                .thenComparingInt(shard -> shared(to, planned.get(shard))))
-        .orElseThrow();
+                .thenComparingInt(shard -> shared(to, planned.get(shard))));
   }
 
   private void add(int shard, String node) {

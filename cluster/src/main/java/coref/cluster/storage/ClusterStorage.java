@@ -4,9 +4,11 @@ import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
 import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.rpc.StatusClient;
+import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
@@ -57,7 +59,11 @@ public final class ClusterStorage implements Storage {
    */
   public static ClusterStorage open(NodeConfig node, CuratorFramework curator) throws IOException {
     return new ClusterStorage(
-        node, curator, new LazyLedgerClient(node), new EpochPointerReader(node), Optional.empty());
+        node,
+        curator,
+        new LazyLedgerClient(node, curator),
+        new EpochPointerReader(node),
+        Optional.empty());
   }
 
   /**
@@ -107,14 +113,20 @@ public final class ClusterStorage implements Storage {
     return unreadable.find(blobs, published, cut);
   }
 
-  /** May read every ledger's metadata, and asks every voter: not for a hot path. */
+  /** The {@link #health(ClusterMembers)} without regard to zones. */
   public StorageHealth health() throws IOException {
+    return health(new ClusterMembers(List.of(), List.of()));
+  }
+
+  /** May read every ledger's metadata, and asks every voter: not for a hot path. */
+  public StorageHealth health(ClusterMembers members) throws IOException {
     LedgerInventory census = new LedgerInventory(ledgers.get());
     VoterEnsemble ensemble = VoterEnsemble.known(node);
     StatusClient statuses = StatusClient.of(node);
     // At the same time, since a silent node keeps each of the two waiting.
     var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, statuses));
     var up = census.respondingBookies();
+    var counts = underReplicated.count(census, up, BookieZones.of(members.zones()));
     Map<NodeAddress, VoterStatus> voters = asked.join();
     var trees = TreeDigests.of(voters).map(StorageHealth.HexTreeDigests::of);
     Optional<Map.Entry<NodeAddress, VoterStatus>> leader =
@@ -135,7 +147,8 @@ public final class ClusterStorage implements Storage {
             .map(NodeAddress::toString)
             .sorted()
             .toList(),
-        underReplicated.count(census, up) + lostOnRunningNodes(),
+        counts.underReplicated() + lostOnRunningNodes(),
+        counts.poorlySpread(),
         census.repairingNodes(up).stream().map(NodeAddress::toString).sorted().toList());
   }
 

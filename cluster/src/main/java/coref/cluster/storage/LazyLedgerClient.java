@@ -2,10 +2,12 @@ package coref.cluster.storage;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.zookeeper.MembershipCache;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
+import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -17,17 +19,20 @@ final class LazyLedgerClient implements AutoCloseable {
 
   private final CompletableFuture<LedgerClient> ledgers = new CompletableFuture<>();
 
-  LazyLedgerClient(NodeConfig node) {
-    Thread thread = new Thread(() -> connect(node), "connect-to-bookkeeper");
+  LazyLedgerClient(NodeConfig node, CuratorFramework curator) {
+    Thread thread = new Thread(() -> connect(node, curator), "connect-to-bookkeeper");
     thread.setDaemon(true);
     thread.start();
   }
 
-  private void connect(NodeConfig node) {
+  private void connect(NodeConfig node, CuratorFramework curator) {
     try {
       while (!ledgers.isDone()) {
         try {
           LedgerClient connected = LedgerClient.connect(node);
+          if (!node.zone().isEmpty()) {
+            connected.spreadOverZones(new MembershipCache(curator));
+          }
           if (!ledgers.complete(connected)) {
             connected.close();
           }

@@ -13,6 +13,7 @@ import java.util.TreeMap;
  * @param trees what the voters hold, or null before their first few transactions
  * @param bookies those whose bookies answer and take new entries
  * @param shortOfCopies how many ledgers have a copy on a bookie that is down, or are lost
+ * @param poorlySpread how many ledgers have two copies in one zone, and none in another that is up
  * @param refilling those whose bookies have started, and may still lack entries
  */
 public record StorageHealth(
@@ -21,6 +22,7 @@ public record StorageHealth(
     HexTreeDigests trees,
     List<String> bookies,
     long shortOfCopies,
+    long poorlySpread,
     List<String> refilling) {
 
   /** {@link TreeDigests}, in hexadecimal, since not every reader of JSON keeps 64 bits. */
@@ -35,7 +37,7 @@ public record StorageHealth(
   /** Also counts shards that lack a serving copy: the next failure would be felt there too. */
   public StorageHealth plusUnderReplicated(long shards) {
     return new StorageHealth(
-        zookeeperLeader, voters, trees, bookies, shortOfCopies + shards, refilling);
+        zookeeperLeader, voters, trees, bookies, shortOfCopies + shards, poorlySpread, refilling);
   }
 
   public boolean fullyReplicated() {

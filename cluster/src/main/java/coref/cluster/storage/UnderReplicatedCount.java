@@ -1,6 +1,7 @@
 package coref.cluster.storage;
 
 import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Set;
@@ -16,14 +17,17 @@ final class UnderReplicatedCount {
   private static final Duration MAX_CACHE_TIME = Duration.ofSeconds(20);
 
   private Set<BookieId> countedFor;
-  private long count;
+  private BookieZones zonesThen;
+  private LedgerInventory.Counts count;
   private long staleAtNanos;
 
-  synchronized long count(LedgerInventory census, Set<BookieId> up) throws IOException {
+  synchronized LedgerInventory.Counts count(
+      LedgerInventory census, Set<BookieId> up, BookieZones zones) throws IOException {
     long start = System.nanoTime();
-    if (!up.equals(countedFor) || start - staleAtNanos >= 0) {
-      count = census.countUnderReplicated(up);
+    if (!up.equals(countedFor) || !zones.equals(zonesThen) || start - staleAtNanos >= 0) {
+      count = census.count(up, zones);
       countedFor = Set.copyOf(up);
+      zonesThen = zones;
       long end = System.nanoTime();
       staleAtNanos = end + Math.min(CACHE_TIME_FACTOR * (end - start), MAX_CACHE_TIME.toNanos());
     }

@@ -1,5 +1,7 @@
 package coref.cluster.voter;
 
+import static java.util.Comparator.comparingLong;
+
 import com.google.common.collect.Sets;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
@@ -20,6 +22,7 @@ import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
 import java.util.stream.Stream;
@@ -28,8 +31,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Keeps five voters, and forgets members that are gone. It acts only beside ZooKeeper's leader, and
- * each change names the version that it replaces, so a deposed steward changes no voter.
+ * Keeps five voters, spread over the zones, and forgets members that are gone. It acts only beside
+ * ZooKeeper's leader, and each change names the version that it replaces, so a deposed steward
+ * changes no voter.
  */
 final class EnsembleReconfigurer {
   private static final Logger LOG = LoggerFactory.getLogger(EnsembleReconfigurer.class);
@@ -88,7 +92,7 @@ final class EnsembleReconfigurer {
     lost.addAll(
         silentObservers.timedOut(
             Sets.difference(Set.copyOf(now.joining().values()), heard.keySet())));
-    VoterEnsemble next = next(now, members, heard.keySet(), lost);
+    VoterEnsemble next = next(now, node.address(), members, heard.keySet(), lost);
     if (!next.equals(now)) {
       LOG.info(
           "Changing the voters from {} to {}, with {} joining",
@@ -112,11 +116,21 @@ final class EnsembleReconfigurer {
    * leader: with a vote before that, it would be as good as a second failure.
    */
   static VoterEnsemble next(
-      VoterEnsemble now, ClusterMembers members, Set<NodeAddress> serving, Set<NodeAddress> lost) {
+      VoterEnsemble now,
+      NodeAddress leader,
+      ClusterMembers members,
+      Set<NodeAddress> serving,
+      Set<NodeAddress> lost) {
     List<NodeAddress> available = members.available().stream().map(ClusterMember::address).toList();
     List<NodeAddress> spares = new ArrayList<>(available);
     spares.removeAll(now.voters());
-    Optional<NodeAddress> leaving = leaving(now, members, lost);
+    Map<NodeAddress, String> zones = members.zones();
+    Optional<NodeAddress> leaving =
+        leaving(now, members, lost)
+            .or(
+                () ->
+                    surplus(now, leader, spares, zones)
+                        .filter(voter -> serving.containsAll(now.voters())));
     boolean vacancy = leaving.isPresent() || now.size() < VoterEnsemble.VOTERS;
 
     Optional<NodeAddress> newcomer = now.joining().values().stream().findAny();
@@ -130,7 +144,9 @@ final class EnsembleReconfigurer {
     if (vacancy && !spares.isEmpty()) {
       // At random, so that a spare whose voter cannot start is not chosen again and again.
       Collections.shuffle(spares);
-      return now.joinedBy(spares.get(0));
+      VoterEnsemble staying = leaving.map(now::without).orElse(now);
+      return now.joinedBy(
+          Collections.min(spares, comparingLong(spare -> votersInZoneOf(spare, staying, zones))));
     }
     // Without a spare, a node that is up would only be chosen again.
     return leaving
@@ -144,6 +160,36 @@ final class EnsembleReconfigurer {
     Stream<NodeAddress> draining =
         members.all().stream().filter(ClusterMember::draining).map(ClusterMember::address);
     return Stream.concat(lost.stream(), draining).filter(now.voters()::contains).findFirst();
+  }
+
+  /**
+   * A voter whose zone has two more than that of a spare. Five voters in three zones thus end as
+   * two, two and one, and the loss of any zone leaves a quorum. It is never the leader, whose
+   * leaving would cost an election.
+   */
+  private static Optional<NodeAddress> surplus(
+      VoterEnsemble now,
+      NodeAddress leader,
+      List<NodeAddress> spares,
+      Map<NodeAddress, String> zones) {
+    long fewest =
+        spares.stream()
+            .mapToLong(spare -> votersInZoneOf(spare, now, zones))
+            .min()
+            .orElse(now.size());
+    return now.voters().stream()
+        .filter(voter -> !voter.equals(leader) && votersInZoneOf(voter, now, zones) >= fewest + 2)
+        .max(comparingLong(voter -> votersInZoneOf(voter, now, zones)))
+        .filter(
+            voter ->
+                now.size() == VoterEnsemble.VOTERS && zones.keySet().containsAll(now.voters()));
+  }
+
+  private static long votersInZoneOf(
+      NodeAddress node, VoterEnsemble ensemble, Map<NodeAddress, String> zones) {
+    return ensemble.voters().stream()
+        .filter(voter -> Objects.equals(zones.get(voter), zones.get(node)))
+        .count();
   }
 
   /** Only those that vote already can confirm a change, so they must be a quorum after it too. */

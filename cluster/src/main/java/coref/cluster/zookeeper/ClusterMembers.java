@@ -1,7 +1,10 @@
 package coref.cluster.zookeeper;
 
+import static java.util.stream.Collectors.toMap;
+
 import coref.cluster.config.NodeAddress;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /**
@@ -15,6 +18,12 @@ public record ClusterMembers(List<ClusterMember> all, List<NodeAddress> voters) 
 
   public Optional<ClusterMember> get(String id) {
     return all.stream().filter(member -> member.id().equals(id)).findAny();
+  }
+
+  /** The zone of each, which is empty for one that names none. */
+  public Map<NodeAddress, String> zones() {
+    return all.stream()
+        .collect(toMap(ClusterMember::address, ClusterMember::zone, (first, second) -> second));
   }
 
   /** Those that can be given new work. */

@@ -85,7 +85,7 @@ public final class MembershipCache implements AutoCloseable {
 
   /** Forgets a node that is down. It joins again, as a new one, if it ever returns. */
   public void remove(ClusterMember member) throws IOException {
-    String znode = MEMBERS + "/" + ClusterMember.znode(member.id(), member.address());
+    String znode = MEMBERS + "/" + member.znode();
     ZooKeeperClients.call(() -> curator.delete().quietly().forPath(znode));
     setDraining(member.id(), false);
   }
@@ -130,11 +130,8 @@ public final class MembershipCache implements AutoCloseable {
     Set<String> draining = Set.copyOf(listing(DRAINING));
     Map<String, ClusterMember> all = new TreeMap<>();
     for (String znode : listing(MEMBERS)) {
-      String id = ClusterMember.idOf(znode);
-      all.put(
-          id,
-          new ClusterMember(
-              id, ClusterMember.addressOf(znode), live.contains(znode), draining.contains(id)));
+      ClusterMember member = ClusterMember.parse(znode, live, draining);
+      all.put(member.id(), member);
     }
     byte[] config =
         ZooKeeperClients.call(() -> curator.getConfig().usingWatcher(watcher).forEnsemble());

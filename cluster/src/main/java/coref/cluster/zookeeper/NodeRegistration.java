@@ -125,15 +125,17 @@ public final class NodeRegistration implements AutoCloseable {
   private boolean register() throws Exception {
     long session = curator.getZookeeperClient().getZooKeeper().getSessionId();
     Optional<ClusterMember> listed = membership.get().get(node.id());
-    if (listed.isPresent() && !listed.get().address().equals(node.address())) {
-      if (listed.get().live()) {
+    String znode =
+        "/" + new ClusterMember(node.id(), node.address(), node.zone(), true, false).znode();
+    if (listed.isPresent() && !znode.equals("/" + listed.get().znode())) {
+      if (listed.get().live() && !listed.get().address().equals(node.address())) {
         LOG.error("The node at {} has this id too: choose another --id", listed.get().address());
         return false;
       }
       membership.remove(listed.get());
     }
     if (session != registeredSession || listed.filter(ClusterMember::live).isEmpty()) {
-      String znode = "/" + ClusterMember.znode(node.id(), node.address());
+
       ZooKeeperClients.ensure(curator, MembershipCache.LIVE);
       var live = curator.checkExists().forPath(MembershipCache.LIVE + znode);
       if (live == null || live.getEphemeralOwner() != session) {

@@ -2,6 +2,7 @@ package coref.cluster.placement;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.Maps;
 import coref.cluster.placement.ShardPlacement.Replicas;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -11,6 +12,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
@@ -31,7 +33,7 @@ class PlacementPlannerTest {
       } else {
         nodes.add("new" + step);
       }
-      placement = loaded(PlacementPlanner.plan(placement, nodes));
+      placement = loaded(plan(placement, nodes));
 
       assertThat(placement.copies())
           .allSatisfy(
@@ -46,7 +48,7 @@ class PlacementPlannerTest {
   @Test
   void aNewNodeTakesItsShareAndNothingElseMoves() {
     ShardPlacement before = settledOn(nodes(7));
-    ShardPlacement after = PlacementPlanner.plan(before, nodes(8));
+    ShardPlacement after = plan(before, nodes(8));
     assertThat(after.byNode(Replicas::joining)).containsOnlyKeys("n7");
     assertThat(after.shardsStoredOn("n7")).hasSize(2 * SHARDS / 8);
   }
@@ -54,15 +56,15 @@ class PlacementPlannerTest {
   @Test
   void onlyTheCopiesOfALostNodeAreFetchedAgain() {
     ShardPlacement before = settledOn(nodes(8));
-    ShardPlacement after = PlacementPlanner.plan(before, nodes(7));
+    ShardPlacement after = plan(before, nodes(7));
     assertThat(after.byNode(Replicas::joining).values().stream().flatMap(Set::stream))
         .containsExactlyInAnyOrderElementsOf(before.shardsStoredOn("n7"));
   }
 
   @Test
   void aNodeThatReturnsBeforeItsShardsHaveMovedKeepsThem() {
-    ShardPlacement away = PlacementPlanner.plan(settledOn(nodes(8)), nodes(7));
-    assertThat(PlacementPlanner.plan(away, nodes(8)).byNode(Replicas::joining)).isEmpty();
+    ShardPlacement away = plan(settledOn(nodes(8)), nodes(7));
+    assertThat(plan(away, nodes(8)).byNode(Replicas::joining)).isEmpty();
   }
 
   @Test
@@ -82,7 +84,7 @@ class PlacementPlannerTest {
   void aHolderGivesWayOnlyToANodeThatHasLoadedTheShard() {
     ShardPlacement placement =
         new ShardPlacement(List.of(new Replicas(List.of("a", "b"), List.of("a", "b"))));
-    placement = PlacementPlanner.plan(placement, List.of("c", "d"));
+    placement = plan(placement, List.of("c", "d"));
     assertThat(placement.servingNodes(0)).containsExactly("a", "b");
 
     placement = placement.loadedBy("d", Set.of(0), node -> !node.equals("a"));
@@ -95,10 +97,34 @@ class PlacementPlannerTest {
 
   @Test
   void aLargePlacementIsStoredInAFewBytesAShard() throws IOException {
-    ShardPlacement large = loaded(PlacementPlanner.plan(ShardPlacement.unplaced(1200), nodes(300)));
+    ShardPlacement large = loaded(plan(ShardPlacement.unplaced(1200), nodes(300)));
     byte[] bytes = PlacementCache.encode(large);
     assertThat(bytes).hasSizeLessThan(12 * large.shards());
     assertThat(PlacementCache.decode(bytes)).isEqualTo(large);
+  }
+
+  @Test
+  void aShardsServersAreInDifferentZonesAndNodesStayEvenAlsoWhileAZoneIsLost() {
+    Map<String, String> three = new TreeMap<>();
+    nodes(12).forEach(node -> three.put(node, "zone" + three.size() / 4));
+    Map<String, String> two = Maps.filterValues(three, zone -> !zone.equals("zone0"));
+    ShardPlacement placement = settledOn(nodes(12));
+
+    for (Map<String, String> zones : List.of(three, two, three)) {
+      placement = loaded(PlacementPlanner.plan(placement, zones));
+      assertThat(placement.copies())
+          .allSatisfy(
+              c ->
+                  assertThat(c.holders().stream().map(zones::get).distinct())
+                      .hasSize(2)
+                      .doesNotContainNull());
+      IntSummaryStatistics copies = counts(placement, Replicas::holders, zones.keySet());
+      assertThat(copies.getMax() - copies.getMin()).isLessThanOrEqualTo(1);
+    }
+  }
+
+  private static ShardPlacement plan(ShardPlacement old, List<String> nodes) {
+    return PlacementPlanner.plan(old, Maps.toMap(nodes, node -> ""));
   }
 
   private static List<String> nodes(int count) {
@@ -106,7 +132,7 @@ class PlacementPlannerTest {
   }
 
   private static ShardPlacement settledOn(List<String> nodes) {
-    return loaded(PlacementPlanner.plan(ShardPlacement.unplaced(SHARDS), nodes));
+    return loaded(plan(ShardPlacement.unplaced(SHARDS), nodes));
   }
 
   private static ShardPlacement loaded(ShardPlacement placement) {

@@ -13,6 +13,9 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.placement.ShardPlacement;
+import coref.cluster.placement.ZoneWarnings;
+import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.store.Storage;
 import coref.store.log.Cut;
@@ -34,6 +37,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
@@ -136,6 +140,63 @@ class StorageFaultsTest {
       assertThatThrownBy(survivor.log().appender().append(batch("refused"))::get)
           .isInstanceOf(ExecutionException.class);
       assertAllThere(survivor);
+    }
+  }
+
+  /** The founding voters, and a quorum of them, are in the zone that is lost. */
+  @Test
+  void losingAZoneDuringWritesLosesNothingAndCopiesSpreadAgainWhenItReturns() throws Exception {
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 5)) {
+      fixture.up(6, "a", "a", "a", "b", "b", "c");
+      ClusterStorage storage = fixture.storage(5);
+      MembershipCache members = new MembershipCache(fixture.curator(5));
+      Callable<String> warnings =
+          () ->
+              ZoneWarnings.of(
+                      members.get(),
+                      ShardPlacement.NONE,
+                      storage.health(members.get()).poorlySpread())
+                  .toString();
+      StorageTestCluster.await(
+          "a voter in c", () -> members.get().voters().contains(fixture.node(5).address()));
+      assertThat(StorageTestCluster.retry(warnings))
+          .doesNotContain("voters")
+          .contains("the smallest fills first");
+
+      IngestLog.Appender appender = storage.log().appender();
+      for (int i = 0; i < 20; i++) {
+        write(storage, appender);
+      }
+      assertThat(StorageTestCluster.retry(warnings)).doesNotContain("ledgers");
+      FutureTask<Void> loss =
+          new FutureTask<>(
+              () -> {
+                for (int node = 0; node < 3; node++) {
+                  StorageTestCluster.signal("KILL", -fixture.status(node).pid());
+                }
+                return null;
+              });
+      new Thread(loss).start();
+      for (int after = 0; after < 5; after += loss.isDone() ? 1 : 0) {
+        write(storage, appender);
+      }
+      loss.get();
+      assertAllThere(storage);
+      StorageTestCluster.await(
+          "three copies in two zones", () -> storage.health().fullyReplicated());
+      assertThat(StorageTestCluster.retry(warnings)).contains("Only the zones [b, c] are up");
+
+      DurableFiles.deleteTree(Path.of(fixture.node(0).dir()));
+      fixture.start(0);
+      StorageTestCluster.await(
+          "a copy of everything in a",
+          () ->
+              storage.health().bookies().size() == 4
+                  && !warnings.call().matches(".*(ledgers|Only).*"));
+      try (Stream<Path> files = Files.list(BlobFiles.folder(fixture.node(0)))) {
+        assertThat(files).hasSizeGreaterThanOrEqualTo(blobs.size());
+      }
+      assertAllThere(storage);
     }
   }
 

@@ -47,16 +47,17 @@ final class StorageTestCluster implements AutoCloseable {
   }
 
   /** Starts so many nodes, and waits for their bookies. */
-  void up(int nodes) throws Exception {
-    plan(nodes);
+  void up(int nodes, String... zones) throws Exception {
+    plan(nodes, zones);
     cluster.start(MAIN);
     cluster.await(node -> true, TIMEOUT);
     awaitBookies(cluster.nodes());
   }
 
-  void plan(int nodes) throws IOException {
+  void plan(int nodes, String... zones) throws IOException {
     cluster.plan(
-        new LocalCluster.Settings(nodes, Optional.empty(), 2, 1, 1024, lostAfterSeconds, Map.of()));
+        new LocalCluster.Settings(nodes, Optional.empty(), 2, 1, 1024, lostAfterSeconds, Map.of()),
+        List.of(zones));
   }
 
   void awaitVoters(int serving) throws Exception {

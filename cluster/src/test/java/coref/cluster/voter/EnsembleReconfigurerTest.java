@@ -6,6 +6,7 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.VoterEnsemble;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -13,17 +14,26 @@ import java.util.Set;
 import java.util.stream.Collectors;
 import org.junit.jupiter.api.Test;
 
-/** Each letter is a node. One after a plus is joining the voters. */
+/** Each letter is a node. One after a plus is joining the voters, and "a" leads. */
 class EnsembleReconfigurerTest {
   private static List<NodeAddress> nodes(String letters) {
     return letters.chars().mapToObj(c -> new NodeAddress(Character.toString(c), 100)).toList();
   }
 
-  private static String next(
-      String voters, String up, String draining, String silent, String lost) {
+  /** By the letter of the node. */
+  private List<String> zones = Collections.nCopies(26, "");
+
+  private String next(String voters, String up, String draining, String silent, String lost) {
     List<ClusterMember> members =
         nodes(up).stream()
-            .map(node -> new ClusterMember(node.host(), node, true, draining.contains(node.host())))
+            .map(
+                node ->
+                    new ClusterMember(
+                        node.host(),
+                        node,
+                        zones.get(node.host().charAt(0) - 'a'),
+                        true,
+                        draining.contains(node.host())))
             .toList();
     String[] parts = voters.split("\\+", -1);
     VoterEnsemble now = VoterEnsemble.initial(nodes(parts[0]));
@@ -34,7 +44,11 @@ class EnsembleReconfigurerTest {
     serving.removeAll(nodes(silent));
     VoterEnsemble next =
         EnsembleReconfigurer.next(
-            now, new ClusterMembers(members, now.voters()), serving, Set.copyOf(nodes(lost)));
+            now,
+            nodes("a").get(0),
+            new ClusterMembers(members, now.voters()),
+            serving,
+            Set.copyOf(nodes(lost)));
     assertThat(VoterEnsemble.parse(String.join("\n", next.servers()))).isEqualTo(next);
     return letters(next.byId()) + (next.joining().isEmpty() ? "" : "+" + letters(next.joining()));
   }
@@ -57,6 +71,23 @@ class EnsembleReconfigurerTest {
     assertThat(next("abcde", "abcdef", "a", "", "")).isEqualTo("abcde+f");
     assertThat(next("abcde+f", "abcdef", "a", "", "")).isEqualTo("bcdef");
     assertThat(next("abcde", "bcdef", "", "a", "")).isEqualTo("abcde");
+  }
+
+  @Test
+  void aZoneWithTooManyVotersGivesOneUpButNotTheLeader() {
+    zones = List.of("x", "x", "x", "y", "y", "z", "x");
+    assertThat(next("abcde", "abcdefg", "", "", "")).isEqualTo("abcde+f");
+    assertThat(next("abcde+f", "abcdefg", "", "", "")).isEqualTo("acdef");
+    assertThat(next("acdef", "abcdefg", "", "", "")).isEqualTo("acdef");
+    assertThat(next("abcde", "abcdefg", "", "e", "")).as("while one is silent").isEqualTo("abcde");
+  }
+
+  @Test
+  void aLostVoterIsReplacedFromTheZoneThatThenHasFewest() {
+    zones = List.of("x", "x", "y", "y", "z", "x", "y", "z");
+    for (int i = 0; i < 20; i++) {
+      assertThat(next("abcde", "abcdfgh", "", "e", "e")).isEqualTo("abcde+h");
+    }
   }
 
   @Test

@@ -4,6 +4,7 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorStatus;
 import coref.cluster.placement.PlacementCache;
 import coref.cluster.placement.ShardPlacement;
+import coref.cluster.placement.ZoneWarnings;
 import coref.cluster.storage.StorageHealth;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ClusterMember;
@@ -23,7 +24,13 @@ import org.apache.curator.framework.CuratorFramework;
 /** The cluster as this node last heard of it. It decides whom to ask, and never what is true. */
 final class ClusterView {
   private record MemberStatus(
-      String id, String address, boolean live, boolean draining, boolean voter, long shards) {}
+      String id,
+      String address,
+      String zone,
+      boolean live,
+      boolean draining,
+      boolean voter,
+      long shards) {}
 
   private final String self;
   private final CuratorFramework curator;
@@ -76,8 +83,10 @@ final class ClusterView {
     description.put("nodes", members().all().stream().map(this::statusOf).toList());
     description.put("distributor", DistributorStatus.read(curator).orElse(null));
     description.put("node_tls", tls.isPresent());
-    description.put(
-        "warnings", tls.flatMap(it -> it.expiryWarning(Instant.now())).stream().toList());
+    List<String> warnings =
+        new ArrayList<>(ZoneWarnings.of(members(), placements.current(), storage.poorlySpread()));
+    tls.flatMap(it -> it.expiryWarning(Instant.now())).ifPresent(warnings::add);
+    description.put("warnings", warnings);
     return description;
   }
 
@@ -96,6 +105,7 @@ final class ClusterView {
     return new MemberStatus(
         member.id(),
         member.address().toString(),
+        member.zone().isEmpty() ? null : member.zone(),
         member.live(),
         member.draining(),
         members().voters().contains(member.address()),

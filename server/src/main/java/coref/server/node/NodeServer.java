@@ -258,6 +258,6 @@ public final class NodeServer implements Deployment {
 
   @Override
   public Map<String, Object> describe() throws IOException {
-    return cluster.describe(storage.health(), NodeTls.of(node));
+    return cluster.describe(storage.health(cluster.members()), NodeTls.of(node));
   }
 }

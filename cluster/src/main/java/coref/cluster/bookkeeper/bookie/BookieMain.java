@@ -59,6 +59,9 @@ public final class BookieMain {
     CuratorFramework curator = ZooKeeperClients.connect(node);
     MembershipCache membership = new MembershipCache(curator);
     ledgers.setPreferredNodes(new PreferredBookies(new PlacementCache(curator), membership));
+    if (!node.zone().isEmpty()) {
+      ledgers.spreadOverZones(membership);
+    }
     Thread keeper = new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership));
     keeper.setDaemon(true);
     keeper.start();

@@ -2,6 +2,7 @@ package coref.cluster.bookkeeper.bookie;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.FailureDetector;
@@ -23,7 +24,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Has BookKeeper copy this bookie's ledgers away from bookies that are lost or draining.
+ * Has BookKeeper copy this bookie's ledgers away from bookies that are lost or draining, and from
+ * zones that have two of their copies to zones that have none.
  *
  * <p>BookKeeper's auto-recovery would do so too, but it first recovers open ledgers, which believes
  * a bookie with an old disk: see {@link LedgerClient}.
@@ -41,6 +43,7 @@ final class ReReplicator {
   private final LocalBookie bookie;
   private final LedgerInventory inventory;
   private final Supplier<Set<BookieId>> bookiesUp;
+  private final Supplier<Set<BookieId>> writable;
   private final BookKeeperAdmin admin;
   private final FailureDetector<BookieId> failureDetector;
 
@@ -52,6 +55,12 @@ final class ReReplicator {
 
   private int backoffStepsLeft;
 
+  /** Times how long the same bookies have been writable. */
+  private final FailureDetector<Set<BookieId>> unchanged;
+
+  /** The zones over which its ledgers were spread when last checked; null to check again. */
+  private Set<String> spreadOver;
+
   ReReplicator(LedgerClient ledgers, LocalBookie bookie, Duration lostAfter) {
     this.ledgers = ledgers;
     this.bookie = bookie;
@@ -59,10 +68,13 @@ final class ReReplicator {
     this.bookiesUp = inventory.watchBookiesUp();
     this.admin = new BookKeeperAdmin(ledgers.client(), LedgerClient.settings());
     this.failureDetector = new FailureDetector<>(lostAfter);
+    this.writable = inventory.watchWritable();
+    this.unchanged = new FailureDetector<>(lostAfter);
   }
 
   void checkAllAgain() {
     clearOf = null;
+    spreadOver = null;
   }
 
   void step(Set<BookieId> draining) throws IOException {
@@ -84,6 +96,60 @@ final class ReReplicator {
         clearOf = leaving;
       }
     }
+  }
+
+  /**
+   * Moves copies to a zone that has returned or is new. It waits until lost copies are rebuilt, and
+   * until no more bookies arrive: the first of a zone would otherwise be sent a copy of everything.
+   */
+  void spread(BookieZones zones) throws IOException {
+    Set<BookieId> targets = writable.get();
+    Set<String> available = zones.zonesOf(targets);
+    if (unchanged.timedOut(List.of(targets)).isEmpty()) {
+      // What is written while a zone is away misses it.
+      spreadOver = available.equals(spreadOver) ? spreadOver : null;
+      return;
+    }
+    if (available.size() < 2
+        || available.equals(spreadOver)
+        || clearOf == null
+        || backoffStepsLeft > 0) {
+      return;
+    }
+    Set<BookieId> up = bookiesUp.get();
+    int moved = 0;
+    int failures = 0;
+    for (LedgerMetadata ledger : inventory.describe(bookie.ledgers())) {
+      Optional<List<BookieId>> ensemble = zones.poorlySpread(ledger, available).findFirst();
+      if (ensemble.isPresent()
+          && (ledger.isClosed() || LedgerIds.isStream(ledger.getLedgerId()))
+          && up.containsAll(LedgerInventory.bookiesOf(ledger))
+          && isResponsibleFor(ledger, up)) {
+        if (reReplicate(ledger, Set.of(surplusCopy(ledger, ensemble.get(), zones)))) {
+          moved++;
+        } else if (++failures == MAX_FAILURES) {
+          break;
+        }
+      }
+      // A lost copy is more urgent.
+      if (!writable.get().equals(targets)) {
+        return;
+      }
+    }
+    if (moved > 0) {
+      LOG.info("Moved a copy of {} ledgers to a zone that had none", moved);
+    }
+    backoffStepsLeft = failures > 0 ? BACKOFF_STEPS : 0;
+    spreadOver = moved + failures == 0 ? available : null;
+  }
+
+  /** One of two in a zone, and if possible not the one that a shard's server reads. */
+  private BookieId surplusCopy(LedgerMetadata ledger, List<BookieId> ensemble, BookieZones zones) {
+    List<BookieId> servers = ledgers.policy().serversOf(ledger.getCustomMetadata());
+    return ensemble.stream()
+        .filter(copy -> zones.isDoubled(copy, ensemble))
+        .min(Comparator.comparing(servers::contains))
+        .orElseThrow();
   }
 
   /** The log first, and blobs in any order. Returns whether no ledger named a leaving bookie. */

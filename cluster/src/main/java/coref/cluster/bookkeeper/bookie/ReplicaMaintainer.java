@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MINUTES;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.ClusterMember;
@@ -94,6 +95,9 @@ final class ReplicaMaintainer implements Runnable {
             .filter(ClusterMember::draining)
             .map(member -> Bookies.id(member.address()))
             .collect(Collectors.toSet()));
+    if (!node.zone().isEmpty()) {
+      reReplicator.spread(BookieZones.of(members.zones()));
+    }
   }
 
   /** A draining bookie is read-only, so that no new ledger is placed on it. */

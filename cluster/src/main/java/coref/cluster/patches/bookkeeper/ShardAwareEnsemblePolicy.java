@@ -1,27 +1,40 @@
 package coref.cluster.patches.bookkeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.toList;
 
+import com.google.common.collect.Sets;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeAddress;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.IntFunction;
-import java.util.stream.Stream;
+import java.util.function.Supplier;
 import org.apache.bookkeeper.client.BKException.BKNotEnoughBookiesException;
 import org.apache.bookkeeper.client.RackawareEnsemblePlacementPolicy;
 import org.apache.bookkeeper.net.BookieId;
 
 /**
- * Chooses a ledger's bookies. A shard's segment goes to the nodes that serve the shard, which then
- * read their bookie's copy: see {@link BlobFiles}. The third copy goes to one of the first server's
- * few neighbours, so that a node has ledgers of few shards and writes to few bookies, however large
- * the cluster is. Every other choice is BookKeeper's, at random. That is only a preference: a node
- * without the blob fetches it, at the cost of time and disk.
+ * Chooses a ledger's bookies, one after another. Each comes from a zone that has the fewest of the
+ * ledger's copies so far.
+ *
+ * <p>Within those zones, a shard's segment goes to the nodes that serve the shard, which then read
+ * their bookie's copy: see {@link BlobFiles}. The third copy goes to one of the first server's few
+ * neighbours, so that a node has ledgers of few shards and writes to few bookies, however large the
+ * cluster is. That is only a preference: a node without the blob fetches it, at the cost of time
+ * and disk. Every other choice is at random.
+ *
+ * <p>BookKeeper's own policies for racks and zones cannot be given two of the three bookies.
  */
 public final class ShardAwareEnsemblePolicy extends RackawareEnsemblePlacementPolicy {
   private static final String SHARD = "shard";
@@ -31,6 +44,9 @@ public final class ShardAwareEnsemblePolicy extends RackawareEnsemblePlacementPo
   private volatile IntFunction<List<NodeAddress>> servers = shard -> List.of();
   private volatile List<BookieId> writable = List.of();
 
+  /** Null on a node that names no zone. */
+  private volatile Supplier<BookieZones> zones;
+
   /** The metadata of a ledger that holds a segment of this shard. */
   public static Map<String, byte[]> forShard(int shard) {
     return Map.of(SHARD, Integer.toString(shard).getBytes(UTF_8));
@@ -38,6 +54,10 @@ public final class ShardAwareEnsemblePolicy extends RackawareEnsemblePlacementPo
 
   public void setPreferredNodes(IntFunction<List<NodeAddress>> serversOfShard) {
     servers = serversOfShard;
+  }
+
+  public void setZones(Supplier<BookieZones> ofMembers) {
+    zones = ofMembers;
   }
 
   @Override
@@ -50,13 +70,11 @@ public final class ShardAwareEnsemblePolicy extends RackawareEnsemblePlacementPo
   public PlacementResult<List<BookieId>> newEnsemble(
       int size, int writes, int acks, Map<String, byte[]> metadata, Set<BookieId> excluded)
       throws BKNotEnoughBookiesException {
-    var random = super.newEnsemble(size, writes, acks, metadata, excluded);
-    return PlacementResult.of(
-        Stream.concat(preferred(metadata, excluded), random.getResult().stream())
-            .distinct()
-            .limit(size)
-            .toList(),
-        random.getAdheringToPolicy());
+    List<BookieId> ensemble = new ArrayList<>();
+    while (ensemble.size() < size) {
+      ensemble.add(next(ensemble, metadata, excluded));
+    }
+    return PlacementResult.of(ensemble, PlacementPolicyAdherence.MEETS_STRICT);
   }
 
   @Override
@@ -69,38 +87,62 @@ public final class ShardAwareEnsemblePolicy extends RackawareEnsemblePlacementPo
       BookieId leaving,
       Set<BookieId> excluded)
       throws BKNotEnoughBookiesException {
-    var random = super.replaceBookie(size, writes, acks, metadata, ensemble, leaving, excluded);
+    List<BookieId> staying = ensemble.stream().filter(it -> !it.equals(leaving)).toList();
     return PlacementResult.of(
-        preferred(metadata, excluded)
-            .filter(bookie -> !ensemble.contains(bookie))
-            .findFirst()
-            .orElse(random.getResult()),
-        random.getAdheringToPolicy());
+        next(staying, metadata, Sets.union(excluded, Set.of(leaving))),
+        PlacementPolicyAdherence.MEETS_STRICT);
   }
 
-  private Stream<BookieId> preferred(Map<String, byte[]> metadata, Set<BookieId> excluded) {
+  /** The bookies of the servers of the ledger's shard, if it has one. */
+  public List<BookieId> serversOf(Map<String, byte[]> metadata) {
     byte[] shard = metadata == null ? null : metadata.get(SHARD);
-    if (shard == null) {
-      return Stream.of();
-    }
-    List<BookieId> serving =
-        servers.apply(Integer.parseInt(new String(shard, UTF_8))).stream()
+    return shard == null
+        ? List.of()
+        : servers.apply(Integer.parseInt(new String(shard, UTF_8))).stream()
             .map(Bookies::id)
             .toList();
-    return Stream.concat(serving.stream().filter(writable::contains), neighbours(serving).stream())
-        .filter(bookie -> !excluded.contains(bookie));
   }
 
-  /** The next few bookies after the first server, in a ring by their ids. Shuffled. */
-  private List<BookieId> neighbours(List<BookieId> serving) {
-    if (serving.isEmpty()) {
-      return List.of();
+  private BookieId next(List<BookieId> chosen, Map<String, byte[]> metadata, Set<BookieId> excluded)
+      throws BKNotEnoughBookiesException {
+    BookieZones known = zones == null ? new BookieZones(Map.of()) : zones.get();
+    List<BookieId> bookies = writable;
+    TreeMap<Long, List<BookieId>> byCopiesInZone =
+        bookies.stream()
+            .filter(bookie -> !chosen.contains(bookie) && !excluded.contains(bookie))
+            .collect(groupingBy(bookie -> known.sharing(bookie, chosen), TreeMap::new, toList()));
+    // Before it has heard of the members, a node could put all copies in one zone.
+    if (byCopiesInZone.isEmpty() || (zones != null && known.byBookie().isEmpty())) {
+      throw new BKNotEnoughBookiesException();
     }
-    List<BookieId> ring = new ArrayList<>(writable);
-    ring.removeAll(serving);
-    Collections.rotate(ring, 1 + Collections.binarySearch(ring, serving.get(0), BY_ID));
-    List<BookieId> next = ring.subList(0, Math.min(NEIGHBOURS, ring.size()));
-    Collections.shuffle(next);
-    return next;
+    List<BookieId> candidates = byCopiesInZone.firstEntry().getValue();
+    List<BookieId> serving = serversOf(metadata);
+    for (BookieId server : serving) {
+      if (candidates.contains(server)) {
+        return server;
+      }
+    }
+    if (!serving.isEmpty()) {
+      candidates = neighbours(serving.get(0), Set.copyOf(candidates), bookies, known);
+    }
+    return candidates.get(ThreadLocalRandom.current().nextInt(candidates.size()));
+  }
+
+  /**
+   * The next few candidates after the server, in a ring of the bookies by their ids. The zones take
+   * turns in that ring, or else a whole zone could have the same few neighbours in the next.
+   */
+  private static List<BookieId> neighbours(
+      BookieId server, Set<BookieId> candidates, List<BookieId> bookies, BookieZones known) {
+    Set<BookieId> all = new TreeSet<>(BY_ID);
+    all.addAll(bookies);
+    all.add(server);
+    Map<String, Integer> counts = new HashMap<>();
+    Map<BookieId, Integer> rankInZone = new HashMap<>();
+    all.forEach(it -> rankInZone.put(it, counts.merge(known.byBookie().get(it), 1, Integer::sum)));
+    List<BookieId> ring = new ArrayList<>(all);
+    ring.sort(Comparator.comparing(rankInZone::get));
+    Collections.rotate(ring, -ring.indexOf(server));
+    return ring.stream().filter(candidates::contains).limit(NEIGHBOURS).toList();
   }
 }

@@ -1,8 +1,11 @@
 package coref.cluster.patches.bookkeeper;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.collect.Maps;
 import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeAddress;
 import java.util.HashSet;
@@ -67,6 +70,42 @@ class ShardAwareEnsemblePolicyTest {
   void aServerThatIsDownOrSlowIsPassedOver() throws BKException {
     ensembles.onClusterChanged(Set.copyOf(bookies.subList(0, 5)), Set.of());
     assertThat(ensemble(Set.of(bookies.get(4)))).hasSize(3).isSubsetOf(bookies.subList(0, 4));
+  }
+
+  /** Nodes 0 to 2 are in one zone, 3 to 5 in the next, and 6 and 7 in the last. */
+  private BookieZones inZones() {
+    BookieZones zones = BookieZones.of(Maps.toMap(nodes, node -> "zone" + nodes.indexOf(node) / 3));
+    ensembles.setZones(() -> zones);
+    return zones;
+  }
+
+  @Test
+  void zonesGoBeforeAShardsServersForSegmentsForTheLogAndForRebuiltCopies() throws BKException {
+    BookieZones zones = inZones();
+    List<BookieId> old = List.of(bookies.get(0), bookies.get(4), bookies.get(7));
+    for (int i = 0; i < 100; i++) {
+      assertThat(zones.zonesOf(ensemble(Set.of()))).hasSize(3);
+      assertThat(ensemble(Set.of())).contains(bookies.get(4));
+      assertThat(zones.zonesOf(ensembles.newEnsemble(3, 3, 3, Map.of(), Set.of()).getResult()))
+          .hasSize(3);
+      assertThat(ensembles.replaceBookie(3, 3, 3, SEGMENT, old, old.get(0), Set.of()).getResult())
+          .isIn(bookies.subList(1, 3));
+    }
+  }
+
+  @Test
+  void withoutOneZoneTheCopiesGoToBothOthers() throws BKException {
+    BookieZones zones = inZones();
+    ensembles.onClusterChanged(Set.copyOf(bookies.subList(3, 8)), Set.of());
+    for (int i = 0; i < 100; i++) {
+      assertThat(zones.zonesOf(ensemble(Set.of()))).hasSize(2);
+    }
+  }
+
+  @Test
+  void aNodeInAZoneWritesNothingUntilItKnowsThoseOfTheOthers() {
+    ensembles.setZones(() -> BookieZones.of(Map.of()));
+    assertThatThrownBy(() -> ensemble(Set.of())).isInstanceOf(BKException.class);
   }
 
   @Test
