@@ -23,7 +23,7 @@ import java.util.concurrent.CompletableFuture;
 
 /**
  * One search. The shard of the name lists its entities, and their homes describe them: two steps.
- * Only if that finds nobody, or similar names were asked for and the page has space, is the {@link
+ * Only if that finds nobody, or similar names were asked for and the page has room, is the {@link
  * coref.query.index.FuzzyNameIndex} asked for more names, whose lists are then read in the same
  * way.
  *
@@ -112,7 +112,7 @@ final class EntitySearch {
   }
 
   /**
-   * Reads from the sources, the best first, for as long as the page has space for their entities.
+   * Reads from the sources, the best first, for as long as the page has room for their entities.
    */
   private CompletableFuture<Void> read(List<ListCursor> sources) {
     List<ListCursor> open = sources.stream().filter(this::isWorthReading).toList();

@@ -108,7 +108,7 @@ public final class SnapshotReader {
     return conflicts(new ConflictsQuery(from, limit, ResultPage.BYTES), new ArrayList<>());
   }
 
-  /** Goes from shard to shard until the page has no space left. */
+  /** Goes from shard to shard until the page has no room left. */
   private CompletableFuture<ResultPage<Conflict>> conflicts(
       ConflictsQuery wanted, List<Conflict> found) {
     if (found.size() == resolution.conflicts()) {

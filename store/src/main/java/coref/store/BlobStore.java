@@ -26,7 +26,7 @@ public interface BlobStore {
   }
 
   /**
-   * In place of an epoch, for the lines of an upload. A ledger's id has space for 28 bits of it.
+   * In place of an epoch, for the lines of an upload. A ledger's id has room for 28 bits of it.
    */
   long STAGED = (1 << 28) - 2;
 
