@@ -25,9 +25,7 @@ public interface BlobStore {
     }
   }
 
-  /**
-   * In place of an epoch, for the lines of an upload. A ledger's id has room for 28 bits of it.
-   */
+  /** In place of an epoch, for the lines of an upload. A ledger's id has room for 28 bits of it. */
   long STAGED = (1 << 28) - 2;
 
   /** The same for the small blobs that describe an upload. */

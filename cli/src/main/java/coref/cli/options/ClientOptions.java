@@ -26,7 +26,7 @@ public final class ClientOptions {
       description = "How long to try again while the service cannot answer.")
   Integer retrySeconds;
 
-  /** A client with this patience, unless the user has asked for another. */
+  /** A client with this timeout, unless the user has asked for another. */
   public CorefClient client(Duration timeout) {
     return new CorefClient(
         urls, token(), retrySeconds == null ? timeout : Duration.ofSeconds(retrySeconds));

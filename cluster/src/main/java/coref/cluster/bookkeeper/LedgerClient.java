@@ -141,7 +141,8 @@ public final class LedgerClient implements AutoCloseable {
     // A silent bookie is replaced after two to three seconds, and avoided for a while.
     settings.setAddEntryTimeout(2).setTimeoutMonitorIntervalSec(1);
     settings.setClientConnectTimeoutMillis(2_000).setReadEntryTimeout(5);
-    // Else a connection outlives a split, and then stalls for as long again while TCP backs off.
+    // Otherwise a connection outlives a partition, and then stalls for as long again while TCP
+    // backs off.
     settings.setTcpUserTimeoutMillis(3_000);
     settings.enableBookieHealthCheck().setBookieHealthCheckInterval(1, SECONDS);
     settings.setBookieErrorThresholdPerInterval(1).setBookieQuarantineTime(10, SECONDS);
@@ -244,7 +245,7 @@ public final class LedgerClient implements AutoCloseable {
     return LedgerZnodes.list(zooKeeper, List.of(LedgerIds.STREAMS));
   }
 
-  /** Passes over those that are gone already. */
+  /** Skips those that are gone already. */
   public void delete(List<Long> ids) throws IOException {
     for (List<Long> some : Lists.partition(ids, DELETE_BATCH_SIZE)) {
       for (var deleted :

@@ -77,7 +77,8 @@ public final class StreamPositions {
   }
 
   /**
-   * A request that is repeated after a lost connection may be refused for its own first success.
+   * A request that is retried after a lost connection may be refused because its first attempt
+   * succeeded.
    */
   private CompletableFuture<StreamState> compareAndSet(StreamState next, Op... ops) {
     return commit(ops)

@@ -24,9 +24,9 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
- * Finds the ledgers of which no copy can be read. Whoever fails to read an entry, a task, a server
- * or a refilling bookie, reports that in a znode. The distributor checks each report by asking the
- * entry's bookies itself, so a healthy cluster pays one listing of an empty folder.
+ * Finds the ledgers of which no copy can be read. Whoever fails to read an entry, be it a task, a
+ * server or a bookie under repair, reports that in a znode. The distributor checks each report by
+ * asking the entry's bookies itself, so a healthy cluster pays only for listing an empty folder.
  */
 public final class UnreadableLedgerDetector {
   static final String REPORTS = "/coref/unreadable";
@@ -110,8 +110,8 @@ public final class UnreadableLedgerDetector {
   }
 
   /**
-   * Reads the entries that some bookie has intact, and passes over the others. If one of those may
-   * be on a node that is down and not known to be gone, it reports the entry and fails.
+   * Reads the entries that some bookie has intact, and skips the others. If one of those may be on
+   * a node that is down and not known to be gone, it reports the entry and fails.
    */
   public void readSurvivors(
       long id, long first, long end, List<String> goneNodes, LedgerClient.EntryConsumer consumer)
@@ -180,7 +180,10 @@ public final class UnreadableLedgerDetector {
       this.up = new LedgerInventory(ledgers).bookiesUp();
     }
 
-    /** A report on a ledger that is not needed stays while the ledger does, or it would return. */
+    /**
+     * A report on a ledger that is no longer needed is kept while the ledger exists, or it would be
+     * made again.
+     */
     void check(List<ReadFailure> reports) throws IOException {
       Map<Long, LedgerMetadata> existing = new HashMap<>();
       new LedgerInventory(ledgers)
@@ -231,7 +234,7 @@ public final class UnreadableLedgerDetector {
           : new EntryRange(0, ledger.getLastEntryId() + 1);
     }
 
-    /** Whether one of so many needed entries, from about this one on, has no readable copy. */
+    /** Whether one of this many needed entries, from about this one on, has no readable copy. */
     private boolean lacks(LedgerMetadata ledger, long from, int entries) throws IOException {
       long id = ledger.getLedgerId();
       EntryRange range = rangeOf(ledger);

@@ -67,7 +67,9 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
     return ZooKeeperClients.call(() -> session().exists(PURGE_REQUESTS, false)).getVersion();
   }
 
-  /** It is true whoever says it, so a deposed distributor only must not lower it. */
+  /**
+   * Any distributor's report is true, so a deposed one may write it, but must not lower the count.
+   */
   @Override
   public void markCollected(ErasureState state) throws IOException {
     Stat stat = new Stat();

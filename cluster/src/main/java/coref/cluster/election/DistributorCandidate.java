@@ -12,8 +12,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A process that stands for distributor. It holds a ZooKeeper session and nothing else, until it is
- * next in line: then it becomes the {@link StandbyDistributor}. It serves one {@link
+ * A process that stands for election as distributor. It holds a ZooKeeper session and nothing else,
+ * until it is next in line: then it becomes the {@link StandbyDistributor}. It serves one {@link
  * DistributorTerm} and exits, and the supervisor starts the next candidate.
  */
 public final class DistributorCandidate {

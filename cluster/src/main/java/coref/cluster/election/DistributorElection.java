@@ -13,8 +13,8 @@ import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
 
 /**
- * The choice of one distributor among the candidates. A leader may be deposed long before it hears
- * of it, so whatever it changes is conditional on its znode, which goes with its session.
+ * Leader election among the candidates for distributor. A leader may be deposed long before it
+ * hears of it, so its writes are fenced: each is conditional on its ephemeral znode.
  */
 final class DistributorElection {
   private static final String PATH = "/coref/distributor/candidates";

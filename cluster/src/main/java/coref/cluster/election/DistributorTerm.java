@@ -105,8 +105,9 @@ final class DistributorTerm {
   }
 
   /**
-   * When the executors fail, as they do when the disks are full, a new leader would fare no better.
-   * It would also start the retention anew, and so put off the collection that frees the disks.
+   * When the executors fail, as they do when the disks are full, a new leader would do no better.
+   * It would also restart the retention period, and so delay the garbage collection that frees the
+   * disks.
    */
   private boolean shouldResign() {
     int failures = epochs.status().failuresInARow();

@@ -11,7 +11,10 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.zookeeper.CreateMode;
 
-/** The znodes in which a leader speaks. They go with its session, and no deposed one can post. */
+/**
+ * The ephemeral znodes that a leader publishes. They go with its session, and a deposed leader
+ * cannot write them.
+ */
 final class LeaderZnodes {
   private final CuratorFramework curator;
   private final String leaderZnode;

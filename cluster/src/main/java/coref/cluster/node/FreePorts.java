@@ -23,7 +23,7 @@ public final class FreePorts {
 
   private FreePorts() {}
 
-  /** Consecutive blocks of ports for so many nodes, from the given port or from any. */
+  /** Consecutive blocks of ports for this many nodes, from the given port or from any. */
   public static List<NodeAddress> blocks(
       int nodes, Optional<Integer> first, List<NodeAddress> taken) throws IOException {
     for (int i = 0; i < TRIES; i++) {

@@ -44,8 +44,8 @@ import org.slf4j.LoggerFactory;
 /**
  * The supervisor: it makes the node a member of the cluster, and keeps its children running.
  *
- * <p>Every process here is made to be killed. Stopping a node in good order only saves its peers
- * the wait for a timeout.
+ * <p>Every process is crash-only. Stopping a node in good order only saves its peers the wait for a
+ * timeout.
  */
 public final class NodeSupervisor {
   private static final long SUPERVISE_INTERVAL_MILLIS = 200;

@@ -20,9 +20,9 @@ final class PrePublishLoader {
   private PrePublishLoader() {}
 
   /**
-   * Tells every holder to load, and returns once one holder of each shard has. It also returns when
-   * none is left that could, or its patience ends: the segments are durable, a server fetches what
-   * it lacks when it is asked, and an epoch that waited would help nobody.
+   * Tells every replica to load, and returns once one replica of each shard has. It also returns
+   * when none is left that could, or at the timeout: the segments are durable, a server fetches
+   * what it lacks when it is asked, and an epoch that waited would help nobody.
    */
   static void await(
       SegmentLoadClient servers, ShardPlacement placement, Manifest next, Duration timeout)

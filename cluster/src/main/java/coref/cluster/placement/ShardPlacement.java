@@ -47,8 +47,8 @@ public record ShardPlacement(List<Replicas> copies) {
     }
 
     /**
-     * The copies once a node has loaded the shard. A holder gives way only here, to a node that can
-     * answer already, and one that is down gives way first.
+     * The replicas once a node has loaded the shard. A holder is replaced only here, by a node that
+     * can answer already, and one that is down is replaced first.
      */
     Replicas loadedBy(String node, Predicate<String> live) {
       if (!planned.contains(node)) {

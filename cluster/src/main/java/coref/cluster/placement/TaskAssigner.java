@@ -56,7 +56,7 @@ public final class TaskAssigner {
     return improved;
   }
 
-  /** What a node would take with so many shards more. */
+  /** What a node would take with this many shards more. */
   private double time(String node, int more) {
     return (runs.get(node).size() + more) * cost.applyAsDouble(node);
   }

@@ -15,16 +15,16 @@ import java.util.Map;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes the threads that compute give way to the node's server, so that queries go first. Those
- * that only pass messages keep their priority: they need little of the core, and a stage waits for
- * a dozen of them in a row.
+ * Lowers the priority of the threads that compute, so that the node's queries go first. Those that
+ * only pass messages keep their priority: they need little of the core, and a stage waits for a
+ * dozen of them in a row.
  *
  * <p>Niceness decides only a thread's share. A thread that wakes still waits for the running one to
- * use up its slice, unless its own is shorter (Linux 6.12 and later). So those that compute also
- * ask for long slices.
+ * use up its time slice, unless its own is shorter (Linux 6.12 and later). So those that compute
+ * also ask for long slices.
  *
  * <p>A process does so only after its first epoch: starting and compiling behind a busy server
- * takes minutes, and without privileges there is no way back.
+ * takes minutes, and without privileges a priority cannot be raised again.
  */
 public enum ThreadPriority {
   /**

@@ -43,7 +43,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private static final Duration FIRST_EXECUTOR_TIMEOUT = Duration.ofMinutes(3);
 
   /**
-   * After so many stages in a row whose code the executors could not fetch, this application is
+   * After this many stages in a row whose code the executors could not fetch, this application is
    * given up. A master that wakes from a pause can register a driver twice, and the driver then
    * refuses every executor that is started under the second id.
    */

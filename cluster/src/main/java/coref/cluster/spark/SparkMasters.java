@@ -33,7 +33,7 @@ record SparkMasters(String url, List<URI> pages, SparkPages.Client client) {
   /** The pages of an operator's masters, with commas, unless they are on Spark's default port. */
   static final String PAGES = "spark.coref.masterPages";
 
-  /** So many of the voters' nodes run a master. As with the data, two of them may be lost. */
+  /** This many of the voters' nodes run a master. As with the data, two of them may be lost. */
   private static final int COUNT = 3;
 
   private static final ObjectMapper JSON = new ObjectMapper();

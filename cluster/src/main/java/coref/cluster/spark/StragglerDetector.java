@@ -13,7 +13,7 @@ import java.util.function.UnaryOperator;
 
 /**
  * The nodes that tasks should not prefer. Speculation rescues one stage at a time, and each rescue
- * costs seconds. So a node that straggles in two stages in a row is passed over for a minute.
+ * costs seconds. So a node that straggles in two stages in a row is avoided for a minute.
  */
 final class StragglerDetector {
   private static final int STAGES_IN_A_ROW = 2;

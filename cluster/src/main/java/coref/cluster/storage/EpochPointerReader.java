@@ -31,12 +31,12 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Reads the epoch pointer linearizably, and mostly for free.
+ * Reads the epoch pointer linearizably, and mostly without a request.
  *
- * <p>A <em>round</em> is a transaction, which a quorum must log, followed by a read on the same
- * session. It sees all that was published before it began, which a read after {@code sync} need
- * not. A round that registers with {@link ReadLeases} and finds the pointer at rest is also a
- * <em>lease</em>. That is given back as soon as the pointer changes.
+ * <p>A <em>quorum round</em> is a transaction, which a quorum must log, followed by a read on the
+ * same session. It sees all that was published before it began, which a read after {@code sync}
+ * need not. A round that registers with {@link ReadLeases}, and finds that no next epoch is
+ * announced, also grants a <em>lease</em>. That is released as soon as the pointer changes.
  */
 final class EpochPointerReader implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EpochPointerReader.class);
@@ -144,7 +144,8 @@ final class EpochPointerReader implements AutoCloseable {
   }
 
   /**
-   * No lease is sought while the pointer may be moving, since that would hold up the distributor.
+   * No lease is requested while a next epoch may be announced, since that would delay the
+   * distributor.
    */
   private PointerRead readAndLease() throws IOException {
     String znode = leaseZnode;

@@ -156,7 +156,8 @@ final class LedgerAppender implements IngestLog.Appender {
       endStream();
       IOException failure = new IOException("Could not write to three nodes: " + e.getMessage(), e);
       group.forEach(append -> append.done().completeExceptionally(failure));
-      // Those behind would each wait as long, and their clients are better off elsewhere.
+      // The queued requests would each wait as long, and their clients do better to try another
+      // gateway.
       failWaiting(failure);
     }
   }

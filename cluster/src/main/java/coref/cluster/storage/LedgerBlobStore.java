@@ -35,7 +35,7 @@ final class LedgerBlobStore implements BlobStore {
   /** From this size on, it pays to sync a blob once at its end, and to spare the journals. */
   private static final int LARGE_BYTES = 2 * ENTRY_BYTES;
 
-  /** A deferred write cannot pass over a dead bookie, and asks much of a slow disk at its end. */
+  /** A deferred write cannot skip a dead bookie, and asks much of a slow disk at its end. */
   private static final Duration SYNC_FALLBACK_DURATION = Duration.ofMinutes(1);
 
   /**

@@ -11,12 +11,13 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
- * Who may be answering from the epoch pointer without reading it: a znode for each.
+ * The read leases on the epoch pointer: a znode for each reader that may be answering without
+ * reading it.
  *
- * <p>A reader's znode exists before it finds the pointer at rest, and so before the next epoch is
- * announced. The reader deletes it once it has given its lease up, and never uses that name again.
- * The distributor announces, and publishes when all are gone or a whole term has passed. So only
- * the rates of clocks matter, and only when a reader has failed.
+ * <p>A reader's znode exists before it finds that no next epoch is announced, and so before the
+ * announcement. The reader deletes it once it has released its lease, and never uses that name
+ * again. The distributor announces, and publishes when all znodes are gone or a whole lease term
+ * has passed. So only the rates of clocks matter, and only when a reader has failed.
  */
 final class ReadLeases {
   static final String ZNODE = "/coref/leases";
@@ -47,7 +48,7 @@ final class ReadLeases {
     long began = System.nanoTime();
     List<String> held = session.getChildren(ZNODE, false);
     while (held.stream().anyMatch(name -> System.nanoTime() - began < waitOutNanos(name))) {
-      // A long list is dear to read, and will not be empty soon.
+      // A long list is expensive to read, and will not be empty soon.
       MILLISECONDS.sleep(POLL_MILLIS + held.size() / 10);
       held = session.getChildren(ZNODE, false);
     }

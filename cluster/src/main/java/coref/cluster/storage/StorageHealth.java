@@ -9,7 +9,7 @@ import java.util.TreeMap;
  * How safe the cluster's data is, for operators.
  *
  * @param zookeeperLeader the address of its node, or null during an election
- * @param voters the addresses of the nodes whose voters are level with that leader
+ * @param voters the addresses of the nodes whose voters have caught up with that leader
  * @param trees what the voters hold, or null before their first few transactions
  * @param bookies those whose bookies answer and take new entries
  * @param shortOfCopies how many ledgers have a copy on a bookie that is down, or are lost

@@ -8,9 +8,9 @@ import java.util.Set;
 import org.apache.bookkeeper.net.BookieId;
 
 /**
- * Counts the ledgers that are short of copies. That reads every ledger's metadata, which takes a
- * large cluster seconds, and operators' pages keep asking. So while the same bookies are up, a
- * count stands for a few times as long as it took.
+ * Counts the under-replicated ledgers. That reads every ledger's metadata, which takes a large
+ * cluster seconds, and operators' pages keep asking. So while the same bookies are up, a count is
+ * cached for a few times as long as it took.
  */
 final class UnderReplicatedCount {
   private static final int CACHE_TIME_FACTOR = 5;

@@ -32,13 +32,13 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps five voters, spread over the zones, and forgets members that are gone. It acts only beside
- * ZooKeeper's leader, and each change names the version that it replaces, so a deposed steward
+ * ZooKeeper's leader, and each change names the version that it replaces, so under a deposed leader it
  * changes no voter.
  */
 final class EnsembleReconfigurer {
   private static final Logger LOG = LoggerFactory.getLogger(EnsembleReconfigurer.class);
 
-  /** How long a newcomer may take to start and to copy the tree, before another is tried. */
+  /** How long a new voter may take to start and to copy the tree, before another is tried. */
   private static final Duration JOIN_TIMEOUT = Duration.ofMinutes(1);
 
   private final NodeConfig node;
@@ -112,8 +112,8 @@ final class EnsembleReconfigurer {
   }
 
   /**
-   * One step at a time. A newcomer joins without a vote, and gets one when it is level with the
-   * leader: with a vote before that, it would be as good as a second failure.
+   * One step at a time. A new voter joins as an observer, and gets a vote when it has caught up
+   * with the leader: with a vote before that, it would count like a second failure.
    */
   static VoterEnsemble next(
       VoterEnsemble now,

@@ -20,13 +20,16 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Ends a voter whose tree differs from that of a quorum, so that it starts again with an empty
- * disk. The leader's word does not count for more than another's: the wrong tree may be its own.
+ * disk. The leader's digest does not count for more than another's: the wrong tree may be its own.
  */
 final class TreeDivergenceCheck {
   private static final Logger LOG = LoggerFactory.getLogger(TreeDivergenceCheck.class);
   private static final long NEVER = Long.MAX_VALUE;
 
-  /** A follower that has its leader's tree need not ask. Now and then keeps the routes warm. */
+  /**
+   * A follower whose tree matches its leader's need not ask the others, but does now and then to
+   * keep the connections open.
+   */
   private static final int FORCED_CHECK_INTERVAL = 8;
 
   private final NodeConfig node;
@@ -64,8 +67,8 @@ final class TreeDivergenceCheck {
   }
 
   /**
-   * The digests, if they show this node to be wrong. Voters that have strayed prove nothing, since
-   * one bad log may have been sent to them all. Against such a voter the leader's word is enough.
+   * The digests, if they show this node to be wrong. Voters that have diverged prove nothing, since
+   * one bad log may have been sent to them all. Against such a voter the leader's digest is enough.
    */
   static Optional<TreeDigests> contradictingDigests(
       NodeAddress self, VoterEnsemble ensemble, Map<NodeAddress, VoterStatus> heard) {

@@ -32,7 +32,8 @@ final class ServingVoterProvider implements HostProvider {
 
   /**
    * When the leader is lost, all sessions ask at once, on the ports that the election needs too. So
-   * those of a large cluster leave this much between their questions, for each step of its slack.
+   * those of a large cluster pause this long between their questions, for each step of its timeout
+   * factor.
    */
   private static final long PAUSE_MILLIS = 500;
 

@@ -29,7 +29,7 @@ public record TreeDigests(long zxid, Map<NodeAddress, Long> byVoter) {
     return new TreeDigests(zxid, digests);
   }
 
-  /** Whether so many of these nodes agree on a tree, and the given node has another. */
+  /** Whether this many of these nodes agree on a tree, and the given node has another. */
   public boolean outvote(NodeAddress node, Collection<NodeAddress> others, int enough) {
     Long own = byVoter.get(node);
     return own != null

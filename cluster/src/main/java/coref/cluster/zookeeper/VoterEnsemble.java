@@ -20,8 +20,8 @@ import java.util.regex.Pattern;
  * ZooKeeper's voters, by their ids.
  *
  * @param version grows with each change; 0 for the founders
- * @param joining those that copy the leader's tree, and have no vote until they are level with it.
- *     ZooKeeper calls them observers
+ * @param joining those that copy the leader's tree, and have no vote until they have caught up with
+ *     it. ZooKeeper calls them observers
  */
 public record VoterEnsemble(
     long version, SortedMap<Long, NodeAddress> byId, SortedMap<Long, NodeAddress> joining) {

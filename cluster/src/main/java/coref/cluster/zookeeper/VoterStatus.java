@@ -14,10 +14,10 @@ import java.util.SortedMap;
  * @param promised the term that it has promised this leader since it chose it, or 0. ZooKeeper
  *     calls that its accepted epoch
  * @param leader the id of the voter that it follows, its own if it leads, or {@link #NOBODY}
- * @param caughtUp whether it has been level with a leader since its process started. If not, its
+ * @param caughtUp whether it has caught up with a leader since its process started. If not, its
  *     disk may be an old copy
  * @param heardAll whether it has heard every other voter at a time when none had a leader
- * @param level whether it is level with its leader now, in a quorum
+ * @param level whether it has caught up with its leader now, in a quorum
  * @param digests of its tree, after some of the latest transactions
  */
 public record VoterStatus(
@@ -70,7 +70,7 @@ public record VoterStatus(
     return answers;
   }
 
-  /** Whether it is level with its leader, and has the leader's tree. */
+  /** Whether it has caught up with its leader, and has the leader's tree. */
   public boolean serving() {
     return level && (leader == id || agreement == DigestAgreement.SAME);
   }

@@ -113,8 +113,8 @@ public final class ZooKeeperClients {
   }
 
   /**
-   * Makes so many reads in each request, since a voter's cost is mostly per request. The result for
-   * a znode that does not exist is a {@link OpResult.ErrorResult}.
+   * Makes this many reads in each request, since a voter's cost is mostly per request. The result
+   * for a znode that does not exist is a {@link OpResult.ErrorResult}.
    */
   public static List<OpResult> readAll(ZooKeeper session, List<Op> reads, int atOnce)
       throws IOException {

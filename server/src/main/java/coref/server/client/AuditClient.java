@@ -53,7 +53,7 @@ public record AuditClient(CorefClient client) {
     }
   }
 
-  /** Passes over the entries that the service has, so that a restore can be run again. */
+  /** Skips the entries that the service has, so that a restore can be run again. */
   void importFrom(Path file) throws IOException, InterruptedException {
     if (!Files.exists(file)) {
       return;

@@ -33,9 +33,9 @@ import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
 
 /**
- * Calls the API at any of several gateways. Every request of the API is safe to repeat, so each is
- * retried: after a 429 for as long as it takes, and after a 503 or no answer for as long as the
- * client's patience. Thread-safe.
+ * Calls the API at any of several gateways. Every request of the API is idempotent, so each is
+ * retried: after a 429 for as long as it takes, and after a 503 or no answer until the client's
+ * timeout. Thread-safe.
  */
 public final class CorefClient {
   private static final ObjectMapper JSON = new ObjectMapper();

@@ -9,10 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Divides the backlog that the cluster can bear among its gateways. Each may always fill an equal
+ * Divides the cluster's limit on the backlog among its gateways. Each may always fill an equal
  * share. One that wants more asks the others of its group what they leave unused, so that a feed
  * that knows only one URL still fills whole epochs. Together they never hold much more than twice
- * what is bearable, and only while a feed moves from one gateway to the others.
+ * the limit, and only while a feed moves from one gateway to the others.
  */
 final class BacklogQuota {
   /** Asking every gateway would be all-to-all. */

@@ -7,9 +7,10 @@ import java.lang.management.ThreadMXBean;
 import java.util.function.Consumer;
 
 /**
- * Lets the gateway's loop go before all else on its node, for up to half of a core. As an equal it
- * would starve among the threads of processes that start, and could not even refuse in time. Beyond
- * half it is an equal again, so that no flood of queries can starve the node's voter or its epochs.
+ * Gives the gateway's event loop priority over all else on its node, for up to half of a core. At
+ * normal priority it would starve among the threads of processes that start, and could not even
+ * refuse in time. Beyond half a core its priority is normal again, so that no flood of queries can
+ * starve the node's voter or its epochs.
  */
 final class EventLoopPriority {
   private static final long PERIOD_MILLIS = 250;

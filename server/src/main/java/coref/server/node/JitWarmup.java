@@ -15,8 +15,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Puts some questions to a new server while nobody else does. Until the JVM has compiled it, a
- * query costs ten times as much, and a full load would keep the first analysts waiting for seconds.
+ * Sends some queries to a new server while nobody else does. Until the JVM has compiled it, a query
+ * costs ten times as much, and a full load would keep the first analysts waiting for seconds.
  */
 final class JitWarmup implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);

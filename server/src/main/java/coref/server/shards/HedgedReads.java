@@ -16,11 +16,14 @@ import java.util.concurrent.CompletionException;
 import java.util.function.LongSupplier;
 
 /**
- * Reads a shard from whichever of its copies answers. The next copy is asked as soon as the one
- * before has failed or is late, and the first answer wins (Dean and Barroso, "The Tail at Scale",
- * 2013). A node that lost is asked last for a while, so that few reads wait for a paused one. It is
- * forgiven if its own answer follows soon: a busy core stalls often, but not for long. Hedges are
- * rationed, since in an overload every read is late, and asking twice would double the load.
+ * Hedged reads (Dean and Barroso, "The Tail at Scale", 2013): reads a shard from whichever of its
+ * replicas answers. The next replica is asked as soon as the one before has failed or is late, and
+ * the first answer wins.
+ *
+ * <p>A node that lost is suspected, and asked last for a while, so that few reads wait for a paused
+ * one. The suspicion ends if its own answer follows soon: a busy core stalls often, but not for
+ * long. Hedges are rate-limited, since in an overload every read is late, and asking twice would
+ * double the load.
  */
 public final class HedgedReads {
   /**
@@ -34,10 +37,12 @@ public final class HedgedReads {
     public static final Timeouts BULK = new Timeouts(Duration.ofSeconds(2), Duration.ofSeconds(60));
   }
 
-  /** A loser is forgiven if it answers within this part of the time that it would be suspect. */
+  /** A node is no longer suspected if it answers within this part of the time of the suspicion. */
   private static final int RECOVERY_FRACTION = 25;
 
-  /** One hedge is earned by so many reads. A read without one waits as many times as long. */
+  /**
+   * One hedge is allowed for this many reads. A read that gets none waits this many times as long.
+   */
   private static final int READS_PER_HEDGE = 10;
 
   /** Enough for the reads that are under way at a node when it is lost. */

@@ -12,8 +12,9 @@ import java.util.function.LongSupplier;
 
 /**
  * Decides which thread does another node's read. Most reads take less time than waking a thread
- * does, so one that may stand still with the disk does them itself. Once that takes over a third of
- * its time, the disk is slow or the load is high, and a pool takes the rest.
+ * does, so the event loop that serves other nodes, which may block on the disk, does them itself.
+ * Once that takes over a third of its time, the disk is slow or the load is high, and a pool takes
+ * the rest.
  */
 final class ReadDispatcher {
   private static final int PART = 3;

@@ -70,7 +70,10 @@ public final class ShardServer implements AutoCloseable {
     return answer(read, null);
   }
 
-  /** For the one thread that serves other nodes. It may stand still with the disk: they hedge. */
+  /**
+   * For the one thread that serves other nodes. It may block on the disk, since they hedge their
+   * reads.
+   */
   public CompletableFuture<byte[]> answerInlineIfFast(ShardReadRequest read) {
     return answer(read, Thread.currentThread());
   }

@@ -30,8 +30,9 @@ import org.apache.bookkeeper.stats.StatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
 
 /**
- * A running bookie, sized for one core and a small disk. It has no cookie: an old disk would pass
- * that check, and an empty one is welcome, since {@link ReplicaMaintainer} refills both.
+ * A running bookie, sized for one core and a small disk. It does not use BookKeeper's cookie check:
+ * an old disk would pass it, and an empty one is acceptable, since {@link ReplicaMaintainer}
+ * repairs both.
  */
 public record LocalBookie(BookieId id, BookieServer server, BookieStorage storage) {
   private static final StatsLogger NO_STATS = NullStatsLogger.INSTANCE;
@@ -117,7 +118,10 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
     return settings;
   }
 
-  /** Most ledgers live for minutes. Small entry logs then die whole, or are cheap to compact. */
+  /**
+   * Most ledgers live for minutes. Small entry logs are then deleted whole, or are cheap to
+   * compact.
+   */
   private static void configureFastGc(ServerConfiguration settings) {
     settings.setEntryLogSizeLimit(ENTRY_LOG_MB * MB);
     settings.setGcWaitTime(10_000).setVerifyMetadataOnGc(true);

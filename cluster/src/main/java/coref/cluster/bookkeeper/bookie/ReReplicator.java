@@ -36,7 +36,9 @@ final class ReReplicator {
   /** So many blobs in a row end a step: the others have no room, or are down. */
   private static final int MAX_FAILURES = 8;
 
-  /** Each blob that is refused has been sent in full, so the next steps are left out. */
+  /**
+   * A refused blob has already been sent in full, so this many steps are skipped after a refusal.
+   */
   private static final int BACKOFF_STEPS = 7;
 
   private final LedgerClient ledgers;

@@ -22,8 +22,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Copies to this bookie the entries that it should have and lacks, as after a return with an empty,
- * old or damaged disk. Until then it may say "no such entry", which no reader takes for an answer.
+ * Anti-entropy: copies to this bookie the entries that it should have and lacks, as after a return
+ * with an empty, old or damaged disk. Until then it may say "no such entry", which no reader treats
+ * as proof.
  *
  * <p>BookKeeper's own entry copier checks no digest, and so would spread a corrupt copy.
  */

@@ -4,12 +4,13 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Whether a bookie can take copies of a lost one's blobs. A blob that waits still has two copies.
- * But disks that rebuilding has filled would stop the epochs, and with them all compaction.
+ * Decides whether a bookie can take replicas of a lost one's blobs. A blob that waits still has
+ * two. But disks that re-replication has filled would stop the epochs, and with them all
+ * compaction.
  *
- * <p>Gateways have promised most of the room to the mentions that they acknowledged, and promise
- * less as it shrinks. So on a tight disk rebuilding takes a fifth, and then waits until those
- * mentions have had their epoch.
+ * <p>Gateways have promised most of the free space to the mentions that they acknowledged, and
+ * promise less as it shrinks. So on a nearly full disk re-replication takes a fifth, and then waits
+ * until those mentions have had their epoch.
  */
 final class ReReplicationThrottle {
   /** No backlog needs more. */

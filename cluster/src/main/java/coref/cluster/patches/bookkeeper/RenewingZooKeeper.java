@@ -45,7 +45,7 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
     }
   }
 
-  /** A request that loses its connection is repeated for as long as the patience lasts. */
+  /** A request that loses its connection is retried until the timeout. */
   public RenewingZooKeeper(NodeConfig node, Duration timeout) throws IOException {
     this(node, timeout, new ZooKeeperWatcherBase(ZooKeeperClients.shortSessionMillis(node), false));
   }

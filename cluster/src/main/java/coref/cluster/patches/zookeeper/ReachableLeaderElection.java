@@ -18,9 +18,9 @@ import org.slf4j.LoggerFactory;
 
 /**
  * ZooKeeper's election, kept from choosing a leader that cannot be reached. A leader that hears
- * nobody has the newest history and can still send its ballot, so it would win again and again.
+ * nobody has the newest history and can still send its vote, so it would win again and again.
  *
- * <p>All of this only withholds or repeats ballots, which is always safe.
+ * <p>All of this only withholds or repeats votes, which is always safe.
  */
 final class ReachableLeaderElection implements Election {
   private static final Logger LOG = LoggerFactory.getLogger(ReachableLeaderElection.class);
@@ -54,7 +54,7 @@ final class ReachableLeaderElection implements Election {
     }
     while (true) {
       while (!hearsQuorum()) {
-        // After a long split, TCP would take as long again to deliver a ballot on these.
+        // After a long split, TCP would take as long again to deliver a vote on these.
         peer.getQuorumCnxManager().softHalt();
       }
       Vote vote = election.lookForLeader();

@@ -43,8 +43,8 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * A ZooKeeper server that counts towards no quorum until {@link RecoveryQuorum} vouch for the
- * leader.
+ * A ZooKeeper server that counts towards no quorum until {@link RecoveryQuorum} allows it to join
+ * the leader.
  *
  * <p>ZooKeeper assumes that a disk never forgets. An old copy of a disk looks just like a crash, so
  * every start is treated as one. The election itself is ZooKeeper's. Only its outcome is checked,
@@ -57,7 +57,8 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   private static final Logger LOG = LoggerFactory.getLogger(RecoveringQuorumPeer.class);
 
   /**
-   * How long a voter that has made its roll call holds its ballot for the others to make theirs.
+   * How long a voter that has polled all the others withholds its vote, so that they can do the
+   * same.
    */
   private static final long FULL_POLL_TIMEOUT_NANOS = SECONDS.toNanos(15);
 
@@ -274,7 +275,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     return (DigestTrackingDataTree) getZkDb().getDataTree();
   }
 
-  /** Returns when a ballot can be of use, however long that takes. */
+  /** Returns when a vote can be of use, however long that takes. */
   private void awaitRecoveryQuorum() throws InterruptedException {
     List<NodeAddress> logged = List.of();
     long loggedNanos = System.nanoTime();
@@ -283,7 +284,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
       if (fullPoll.isEmpty()) {
         fullPollNanos = System.nanoTime();
       }
-      // Each roll call is enough by itself, so the one that asks least of a leader is kept.
+      // Each full poll is enough by itself, so the one that asks least of a leader is kept.
       fullPoll = Stream.concat(fullPoll.stream(), heard.fullPoll().stream()).min(naturalOrder());
       if (heard.hasJoinableLeader(status(peerState), fullPoll)
           && (fullPoll.isEmpty()

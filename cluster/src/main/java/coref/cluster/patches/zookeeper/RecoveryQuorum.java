@@ -20,9 +20,9 @@ import java.util.Set;
  * may have forgotten what it acknowledged and promised. It joins a leader only if
  *
  * <ol>
- *   <li>a quorum is level with that leader already, without this voter, as in the recovery protocol
- *       of Viewstamped Replication (Liskov and Cowling, 2012); or
- *   <li>it has heard <i>every</i> other voter at a time when none had a leader (a roll call), and
+ *   <li>a quorum has caught up with that leader already, without this voter, as in the recovery
+ *       protocol of Viewstamped Replication (Liskov and Cowling, 2012); or
+ *   <li>it has heard <i>every</i> other voter at a time when none had a leader (a full poll), and
  *       the leader is behind none of them. That is how a cluster is founded, and how it returns
  *       from a loss of power.
  * </ol>
@@ -88,7 +88,7 @@ public record RecoveryQuorum(
     return keeping + 1 >= ensemble.quorum();
   }
 
-  /** Those that a roll call lacks. */
+  /** Those that a full poll lacks. */
   List<NodeAddress> missingVoters() {
     return ensemble.byId().entrySet().stream()
         .filter(voter -> voter.getKey() != self && !lost.contains(voter.getValue()))
@@ -98,7 +98,7 @@ public record RecoveryQuorum(
   }
 
   /**
-   * Whether an election could end in a leader that this voter would join. If not, its ballot would
+   * Whether an election could end in a leader that this voter would join. If not, its vote would
    * only help to elect one that it must then refuse.
    */
   boolean hasJoinableLeader(VoterStatus self, Optional<LogPosition> rollCall) {

@@ -13,15 +13,16 @@ import java.util.function.LongSupplier;
 import java.util.function.Supplier;
 
 /**
- * Lets a bounded number of queries work at once. The others wait in line, for a while. Thread-safe.
+ * Lets a bounded number of queries work at once. The others wait in a queue, up to a timeout.
+ * Thread-safe.
  *
- * <p>A burst is waited out, but a line that stays slow is an overload (Nichols and Jacobson,
- * "Controlling Queue Delay", 2012). Whoever then finds the line slow is refused at once. A refusal
- * that came only at the end of the wait would hold the client's connection as long as an answer
- * does, and its next requests would time out behind it, unseen.
+ * <p>A burst is waited out, but a queue that stays slow is an overload (CoDel: Nichols and
+ * Jacobson, "Controlling Queue Delay", 2012). A query that then finds the queue slow is refused at
+ * once. A refusal that came only at the end of the wait would hold the client's connection as long
+ * as an answer does, and its next requests would time out behind it, unseen.
  */
 public final class AdmissionQueue {
-  /** The line is slow while its first has waited for more than this part of the patience. */
+  /** The queue is slow while its first query has waited for more than this part of the timeout. */
   private static final int SLOW_PART = 4;
 
   private record Waiter(long since, CompletableFuture<Void> permit) {}
@@ -78,7 +79,8 @@ public final class AdmissionQueue {
   }
 
   /**
-   * One thread admits at a time, in a loop: a long line of quick queries would overflow a stack.
+   * One thread admits at a time, in a loop: recursion over a long queue of quick queries would
+   * overflow the stack.
    */
   private void release() {
     synchronized (this) {

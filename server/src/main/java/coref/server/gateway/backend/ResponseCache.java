@@ -9,10 +9,10 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Supplier;
 
 /**
- * The replies lately made from the newest epoch, by their URL. A snapshot never changes, and each
- * request learns its epoch before it looks here, so a remembered reply is the very one that would
- * be made again. The dearest questions, for a common name or a large entity, are also the most
- * often asked. Thread-safe.
+ * The recent replies from the newest epoch, by their URL. A snapshot never changes, and each
+ * request learns its epoch before it looks here, so a cached reply is exactly the one that would be
+ * made again. The most expensive queries, for a common name or a large entity, are also the most
+ * frequent. Thread-safe.
  */
 public final class ResponseCache {
   /** About what an entry takes beside its URL and its body. */

@@ -33,7 +33,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** Takes the analysts' rulings, and lists what has become of them. */
+/** Takes the analysts' decision events, and lists what has become of them. */
 public final class DecisionEndpoints implements AutoCloseable {
   private static final int MAX_BYTES = 64 << 10;
   private static final int AUTHOR_LENGTH = 256;
@@ -48,7 +48,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private final AuditTrail audit;
   private final BoundedThreadPool tickets = new BoundedThreadPool("tickets", 4);
 
-  /** A ruling that has no ticket yet. */
+  /** A decision event that has no ticket yet. */
   private record DecisionDraft(Decision decision, boolean revokes, String author, String note) {}
 
   public DecisionEndpoints(

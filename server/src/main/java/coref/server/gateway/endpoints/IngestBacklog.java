@@ -24,7 +24,7 @@ final class IngestBacklog {
 
   synchronized long weight(Cut published) {
     long waiting = appender.backlog(published);
-    // The log is taken up in order, so those that wait are the newest.
+    // The log is processed in order, so those that wait are the newest.
     while (!taken.isEmpty() && takenMentions - taken.peek().mentions >= waiting) {
       AcceptedWork oldest = taken.remove();
       takenMentions -= oldest.mentions;

@@ -37,7 +37,10 @@ public final class IngestEndpoint implements AutoCloseable {
   private static final int DECISION_HEADROOM = 10_000;
   private static final String GATEWAY = "Coref-Gateway";
 
-  /** Tells a client whether a backlog of zero speaks of the mentions that it sent. */
+  /**
+   * Identifies this run of the gateway, so that a client knows whether a backlog of zero covers the
+   * mentions that it sent.
+   */
   private final String gateway = UUID.randomUUID().toString();
 
   private final Deployment deployment;

@@ -59,7 +59,7 @@ public final class QueryEndpoints {
   private final ResponseCache cache;
   private final AtomicLong asked = new AtomicLong();
 
-  /** Long pages have a line of their own, so that they cannot keep the others waiting. */
+  /** Long pages have a queue of their own, so that they cannot keep the other queries waiting. */
   private final AdmissionQueue longPages = new AdmissionQueue(32, Duration.ofSeconds(4));
 
   private final AdmissionQueue others = new AdmissionQueue(MAX_CONCURRENT, Duration.ofSeconds(1));
@@ -102,7 +102,7 @@ public final class QueryEndpoints {
   }
 
   /**
-   * Answers with up to so many items from the cursor's snapshot, or without one from the newest.
+   * Answers with up to this many items from the cursor's snapshot, or without one from the newest.
    */
   <T> CompletableFuture<ApiResponse> answer(
       ApiRequest request,

@@ -13,8 +13,8 @@ import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
 
 /**
- * Runs the questions that need the model. A giant's summary takes time and memory to unpack, so
- * they wait in a line of their own, and give way to the other queries.
+ * Runs the queries that need the model. A very large entity's summary takes time and memory to
+ * unpack, so they have a queue of their own, and a lower priority than the other queries.
  */
 public final class ScoringExecutor implements AutoCloseable {
   private static final int MAX_CONCURRENT = 4;

@@ -25,7 +25,7 @@ record ValidatedMentions(List<List<LogEntry>> appends, boolean bulk) {
 
   private static final int ORDINARY_BYTES_IN_BULK = 256;
 
-  /** The partitions of so many bytes are appended together. */
+  /** The partitions of this many bytes are appended together. */
   private static final int PARTITIONED_BYTES = 2 << 20;
 
   private static final int MAX_ERRORS = 100;
