@@ -32,8 +32,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Keeps five voters, spread over the zones, and forgets members that are gone. It acts only beside
- * ZooKeeper's leader, and each change names the version that it replaces, so under a deposed leader it
- * changes no voter.
+ * ZooKeeper's leader, and each change names the version that it replaces, so under a deposed leader
+ * it changes no voter.
  */
 final class EnsembleReconfigurer {
   private static final Logger LOG = LoggerFactory.getLogger(EnsembleReconfigurer.class);
