@@ -58,12 +58,16 @@ final class SparkWorkerMain {
             "--webui-port",
             SparkSettings.port(node, NodePort.WORKER_PAGES),
             "--cores",
-            String.valueOf(node.cores()),
+            String.valueOf(node.cores() * count(node, "task-slots-per-core")),
             "--memory",
             ExecutorJvm.heapMb(node) + "m",
             "--work-dir",
             JvmOptions.executorsFolder(node).toString(),
             masters));
+  }
+
+  static int count(NodeConfig node, String name) {
+    return node.setting("spark.coref." + name).map(Integer::parseInt).orElse(1);
   }
 
   private static String awaitMaster(NodeConfig node) throws InterruptedException {
