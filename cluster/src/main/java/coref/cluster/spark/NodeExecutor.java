@@ -14,7 +14,6 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledThreadPoolExecutor;
-import java.util.concurrent.Semaphore;
 
 /** What a task finds in the executor that it runs in. */
 final class NodeExecutor {
@@ -25,16 +24,11 @@ final class NodeExecutor {
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(
           1, new ThreadFactoryBuilder().setDaemon(true).setNameFormat("stall-guard").build());
-
-  /** The other task slots only fetch their inputs and write their outputs meanwhile. */
-  private final Semaphore computing;
-
   private volatile long firstAttempt;
 
   private NodeExecutor(NodeConfig node, TaskEnvironment environment) {
     this.node = node;
     this.environment = environment;
-    computing = new Semaphore(node.cores() * SparkWorkerMain.count(node, "computing-per-core"));
     timer.setRemoveOnCancelPolicy(true);
     // Now, so that it does not inherit the priority of a task.
     timer.prestartCoreThread();
@@ -62,7 +56,6 @@ final class NodeExecutor {
     } else if (attempt > firstAttempt) {
       ThreadPriority.EXECUTOR.apply();
     }
-    computing.acquireUninterruptibly();
     Future<?> guard = TaskWatchdog.watchThisThread(timer);
     try {
       ShardTask.Result result =
@@ -74,7 +67,6 @@ final class NodeExecutor {
       return new ShardRunner.Result(writes, result.packets(), result.counters());
     } finally {
       guard.cancel(false);
-      computing.release();
     }
   }
 }

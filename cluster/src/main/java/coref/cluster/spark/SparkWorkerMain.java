@@ -58,16 +58,12 @@ final class SparkWorkerMain {
             "--webui-port",
             SparkSettings.port(node, NodePort.WORKER_PAGES),
             "--cores",
-            String.valueOf(node.cores() * count(node, "task-slots-per-core")),
+            String.valueOf(node.cores()),
             "--memory",
             ExecutorJvm.heapMb(node) + "m",
             "--work-dir",
             JvmOptions.executorsFolder(node).toString(),
             masters));
-  }
-
-  static int count(NodeConfig node, String name) {
-    return node.setting("spark.coref." + name).map(Integer::parseInt).orElse(1);
   }
 
   private static String awaitMaster(NodeConfig node) throws InterruptedException {
