@@ -1,5 +1,6 @@
 package coref.cli;
 
+import static com.tngtech.archunit.lang.syntax.ArchRuleDefinition.noClasses;
 import static com.tngtech.archunit.library.dependencies.SlicesRuleDefinition.slices;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
@@ -9,7 +10,13 @@ import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
 import java.io.IOException;
+import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -66,6 +73,43 @@ final class ArchitectureTest {
   @Test
   void noPackagesDependOnEachOtherInACircle() {
     slices().matching("coref.(**)").should().beFreeOfCycles().check(CLASSES);
+  }
+
+  @Test
+  void tablesAreDeclaredOnlyInTheSchema() {
+    noClasses()
+        .that()
+        .resideOutsideOfPackage("coref.inference.schema")
+        .and()
+        .doNotHaveSimpleName("TableHeader") // It reads their descriptions from files.
+        .should()
+        .callConstructor(Table.class, int.class, String.class, Table.Kind.class)
+        .check(CLASSES);
+  }
+
+  @Test
+  void noTwoTablesOrChannelsShareANumber() throws IllegalAccessException {
+    List<Table> tables = constants(InferenceTables.class, Table.class);
+    tables.addAll(constants(IndexTables.class, Table.class));
+    for (InferenceTables of : List.of(InferenceTables.of(0), InferenceTables.of(1))) {
+      tables.addAll(List.of(of.assignments(), of.entities(), of.pages(), of.keys()));
+    }
+    assertThat(tables).contains(IndexTables.HISTORY).extracting(Table::id).doesNotHaveDuplicates();
+    assertThat(constants(MessageChannels.class, Integer.class))
+        .isNotEmpty()
+        .doesNotHaveDuplicates()
+        .allMatch(channel -> channel < Exchange.CHANNELS);
+  }
+
+  private static <T> List<T> constants(Class<?> owner, Class<T> type)
+      throws IllegalAccessException {
+    List<T> values = new ArrayList<>();
+    for (Field field : owner.getFields()) {
+      if (type.isInstance(field.get(null))) {
+        values.add(type.cast(field.get(null)));
+      }
+    }
+    return values;
   }
 
   /** Nested types may share a name, since they are read with their outer type. */

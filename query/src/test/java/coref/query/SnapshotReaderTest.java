@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.IndexTables;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
@@ -16,7 +17,6 @@ import coref.query.index.EntityChange;
 import coref.query.index.EntityChange.Destination;
 import coref.query.index.EntityChange.Kind;
 import coref.query.index.EntityPreview;
-import coref.query.index.EntityProfile;
 import coref.query.index.NamePostingList;
 import coref.query.index.PassPosition;
 import coref.query.index.SearchName;
@@ -68,7 +68,7 @@ class SnapshotReaderTest {
       }
       SnapshotReader reader = corpus.publish();
       Map<Long, List<Mention>> expected = corpus.entities();
-      assertThat(corpus.rowLengths(EntityProfile.TABLE)).hasSameSizeAs(expected.keySet());
+      assertThat(corpus.rowLengths(IndexTables.PROFILES)).hasSameSizeAs(expected.keySet());
       expected.forEach((id, members) -> checkEntity(reader, id, members, 1 + random.nextInt(60)));
       for (String name : NAMES) {
         checkSearch(
@@ -233,7 +233,7 @@ class SnapshotReaderTest {
     for (String name : List.of("Maria Ada Okafor", "Maria Okafor")) {
       assertThat(reader.search(new SearchRequest(name, null, Map.of(), 10)).join()).isEmpty();
     }
-    assertThat(corpus.rowLengths(NamePostingList.HEADS)).hasSize(1);
+    assertThat(corpus.rowLengths(IndexTables.POSTING_HEADS)).hasSize(1);
   }
 
   @Test
@@ -329,7 +329,7 @@ class SnapshotReaderTest {
         .allMatch(change -> change.into().size() <= ChangeHistory.MAX_SHARES);
     assertThat(all.stream().flatMap(change -> change.into().stream()).distinct().count())
         .isEqualTo(size - 1);
-    assertThat(corpus.rowLengths(ChangeHistory.TABLE)).allMatch(length -> length < 32 << 10);
+    assertThat(corpus.rowLengths(IndexTables.HISTORY)).allMatch(length -> length < 32 << 10);
   }
 
   private void move(long entity, String... mentions) {

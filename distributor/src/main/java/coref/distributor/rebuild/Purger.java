@@ -5,7 +5,6 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
-import coref.inference.stages.admission.DetectCommonValuesStage;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.store.BlobStore;
 import coref.store.snapshot.ErasureState;
@@ -32,7 +31,7 @@ public final class Purger {
 
   /** They lie in the record's files and hold hashes of values, but the service can do without. */
   private static final Set<Table> OMITTED =
-      Set.of(DetectCommonValuesStage.SKETCHES, InferenceTables.UNSETTLED);
+      Set.of(InferenceTables.VALUE_SKETCHES, InferenceTables.UNSETTLED);
 
   private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;

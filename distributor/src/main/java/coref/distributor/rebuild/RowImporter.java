@@ -7,6 +7,7 @@ import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
@@ -26,11 +27,6 @@ import java.util.List;
 final class RowImporter {
   static final String BAD_ASSIGNMENTS = "bad_assignments";
 
-  private static final int ASSIGNMENTS = 60;
-  private static final int REDIRECTS = 61;
-  private static final int DECISION_STATES = 62;
-  private static final int QUARANTINE = 63;
-
   private RowImporter() {}
 
   /** Sends each line to the shard of its key. */
@@ -44,14 +40,24 @@ final class RowImporter {
       switch (kind) {
         case ASSIGNMENTS -> {
           String id = in.string();
-          exchange.send(ASSIGNMENTS, ShardLookup.keyOf(id)).string(id).fixed64(in.fixed64());
+          exchange
+              .send(MessageChannels.IMPORTED_ASSIGNMENTS, ShardLookup.keyOf(id))
+              .string(id)
+              .fixed64(in.fixed64());
         }
         case QUARANTINE -> {
           String id = in.string();
-          exchange.send(QUARANTINE, ShardLookup.keyOf(id)).string(id).string(in.string());
+          exchange
+              .send(MessageChannels.IMPORTED_QUARANTINE, ShardLookup.keyOf(id))
+              .string(id)
+              .string(in.string());
         }
-        case REDIRECTS -> exchange.send(REDIRECTS, in.fixed64()).fixed64(in.fixed64());
-        case DECISIONS -> exchange.send(DECISION_STATES, DecisionStore.FIRST_KEY).bytes(in.bytes());
+        case REDIRECTS ->
+            exchange.send(MessageChannels.IMPORTED_REDIRECTS, in.fixed64()).fixed64(in.fixed64());
+        case DECISIONS ->
+            exchange
+                .send(MessageChannels.IMPORTED_DECISION_STATES, DecisionStore.FIRST_KEY)
+                .bytes(in.bytes());
         default -> throw new IllegalArgumentException(kind + " are bodies of mentions");
       }
     }
@@ -65,16 +71,19 @@ final class RowImporter {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
       exchange.forEachKey(
-          ASSIGNMENTS,
+          MessageChannels.IMPORTED_ASSIGNMENTS,
           in -> new ImportedAssignment(in.string(), in.fixed64()),
           (key, lines) -> lines.forEach(line -> assign(line, lookup, shard, counters)));
       exchange.forEach(
-          REDIRECTS, (retired, in) -> ShardLookup.redirect(retired, in.fixed64(), shard));
+          MessageChannels.IMPORTED_REDIRECTS,
+          (retired, in) -> ShardLookup.redirect(retired, in.fixed64(), shard));
       exchange.forEach(
-          QUARANTINE, (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));
+          MessageChannels.IMPORTED_QUARANTINE,
+          (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));
       List<DecisionState> verdicts = new ArrayList<>();
       exchange.forEach(
-          DECISION_STATES, (docket, in) -> verdicts.add(DecisionState.fromRow(in.bytes())));
+          MessageChannels.IMPORTED_DECISION_STATES,
+          (docket, in) -> verdicts.add(DecisionState.fromRow(in.bytes())));
       counters.addPayload(
           new ByteWriter().varint(DecisionStages.restore(verdicts, shard)).toBytes());
     }

@@ -8,6 +8,7 @@ import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.Model;
@@ -36,11 +37,6 @@ final class FalseMergeDetector {
 
   /** Two mentions contradict each other if, alone, they would lose this much by being together. */
   private static final long CONTRADICTION_LOSS = 5L * FixedPoint.NAT;
-
-  // No other stage runs between these, so their channel numbers cannot collide with any other.
-  private static final int ON_PAGE = 0;
-  private static final int HANDLES = 1;
-  private static final int BODIES = 2;
 
   private FalseMergeDetector() {}
 
@@ -95,13 +91,13 @@ final class FalseMergeDetector {
     private static void request(LargeEntity entity, long place, Exchange exchange) {
       long[] handles = entity.members.handles();
       if (place < handles.length) {
-        exchange.send(HANDLES, handles[(int) place]).fixed64(entity.id);
+        exchange.send(MessageChannels.SAMPLED_HANDLES, handles[(int) place]).fixed64(entity.id);
         return;
       }
       place -= handles.length;
       for (EntityMembers.MemberPage page : entity.members.pages()) {
         if (place < page.size()) {
-          exchange.send(ON_PAGE, page.id()).fixed64(entity.id).varint(place);
+          exchange.send(MessageChannels.SAMPLED_PAGES, page.id()).fixed64(entity.id).varint(place);
           return;
         }
         place -= page.size();
@@ -115,12 +111,16 @@ final class FalseMergeDetector {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       exchange.forEach(
-          HANDLES, (handle, in) -> exchange.send(HANDLES, handle).fixed64(in.fixed64()));
+          MessageChannels.SAMPLED_HANDLES,
+          (handle, in) ->
+              exchange.send(MessageChannels.SAMPLED_HANDLES, handle).fixed64(in.fixed64()));
       exchange.forEach(
-          ON_PAGE,
+          MessageChannels.SAMPLED_PAGES,
           (page, in) -> {
             long entity = in.fixed64();
-            exchange.send(HANDLES, lookup.page(page)[(int) in.varint()]).fixed64(entity);
+            exchange
+                .send(MessageChannels.SAMPLED_HANDLES, lookup.page(page)[(int) in.varint()])
+                .fixed64(entity);
           });
     }
   }
@@ -130,10 +130,10 @@ final class FalseMergeDetector {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEach(
-          HANDLES,
+          MessageChannels.SAMPLED_HANDLES,
           (handle, in) ->
               exchange
-                  .send(BODIES, in.fixed64())
+                  .send(MessageChannels.SAMPLED_BODIES, in.fixed64())
                   .bytes(shard.get(InferenceTables.MENTIONS, handle)));
     }
   }
@@ -147,7 +147,7 @@ final class FalseMergeDetector {
       Model model = models.load(modelAddress);
       List<SuspectedFalseMerge> suspects = new ArrayList<>();
       exchange.forEachKey(
-          BODIES,
+          MessageChannels.SAMPLED_BODIES,
           in -> ShardLookup.mentionOf(in.bytes()),
           (entity, mentions) -> {
             double discord = contradictionRate(mentions.stream().map(model::summarize).toList());

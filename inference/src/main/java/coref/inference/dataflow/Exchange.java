@@ -10,11 +10,12 @@ import java.util.function.Function;
 
 /**
  * One task's view of the shuffle: the messages that its shard received from the stage before, and
- * those that it sends to the stage after. Channels keep kinds of message apart: below 32 for
- * inference, 32 to 63 for the store.
+ * those that it sends to the stage after. Channels keep kinds of message apart; {@code
+ * MessageChannels} lists them.
  */
 public final class Exchange {
-  private static final int CHANNELS = 64;
+  public static final int CHANNELS = 64;
+
   private static final int PACKET_BYTES = 1 << 20;
 
   /** A decoded message, and what a stage makes of it, take about this many times its bytes. */

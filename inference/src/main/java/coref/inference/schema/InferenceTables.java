@@ -49,6 +49,37 @@ public record InferenceTables(Table assignments, Table entities, Table pages, Ta
   /** The handles of the mentions that this pass erases, with empty rows. */
   public static final Table ERASING = new Table(25, "erasing", Kind.SCRATCH);
 
+  /** The state of each decision, newest first. */
+  public static final Table DECISION_STATES = new Table(8, "verdicts", Kind.PACKED);
+
+  /** The keys of the contradicted decisions, with empty rows. */
+  public static final Table CONTRADICTED_DECISIONS = new Table(9, "contradicted", Kind.PACKED);
+
+  /** A hash of a mention's id to the keys of the decisions on it. Two mentions may share a row. */
+  public static final Table DECISIONS_BY_MENTION = new Table(10, "decided", Kind.PACKED);
+
+  /**
+   * The keys of the decisions that a salvage has left to be rechecked, with empty rows. The first
+   * pass after it rechecks all, since the score is inexact until then.
+   */
+  public static final Table STALE_DECISIONS = new Table(26, "stale decisions", Kind.PACKED);
+
+  /** Handle to constraints, for each mention that was ever decided on. */
+  public static final Table CONSTRAINTS = new Table(11, "ties", Kind.PACKED);
+
+  /** Handle to its constraints in the snapshot before, if this epoch changed them. */
+  public static final Table PREVIOUS_CONSTRAINTS = new Table(12, "retied", Kind.SCRATCH);
+
+  /** The epoch's decision events, until they are sent to the shard that stores decisions. */
+  public static final Table PENDING_DECISIONS = new Table(13, "rulings", Kind.SCRATCH);
+
+  /** Value to a sketch of who has it. No score depends on it, so it may be lost or cleared. */
+  public static final Table VALUE_SKETCHES = new Table(14, "bearers", Kind.PACKED);
+
+  /** The handles of the mentions whose sub-entities the next epoch takes apart. */
+  public static final Table MENTIONS_TO_EXPAND = new Table(15, "unsealing", Kind.PACKED);
+
+  /** The two generations have the ids 16 to 23. */
   public static InferenceTables of(int generation) {
     int first = 16 + 4 * generation;
     return new InferenceTables(

@@ -1,7 +1,11 @@
 package coref.inference.schema;
 
-/** The kinds of message. Each is laid out beside the code that reads it. */
+/**
+ * Every kind of message between stages. To find the stage that sends one and the stage that reads
+ * it, look for the uses of its constant. The numbers are below 64, and are never stored.
+ */
 public final class MessageChannels {
+  // Admitting, attaching and the rounds.
   public static final int MENTIONS = 0;
   public static final int NEW_MENTIONS = 1;
   public static final int REVISIONS = 2;
@@ -15,15 +19,56 @@ public final class MessageChannels {
   public static final int PAGE_REMOVALS = 10;
   public static final int PAGE_MOVES = 11;
   public static final int REDIRECT_REMOVALS = 12;
-  public static final int VALUE_SKETCHES = 13;
-  public static final int PAGES_TO_EXPAND = 14;
-  public static final int MENTIONS_TO_EXPAND = 15;
-  public static final int EXTRACTED_MENTIONS = 22;
-  public static final int EXTRACTED_ENTITIES = 23;
-  public static final int WORDS = 24;
-  public static final int PENDING_PROBES = 29;
-  public static final int BLOCK_MEMBERS = 30;
-  public static final int SUSPECTS = 31;
+  public static final int PAGES_TO_EXPAND = 13;
+  public static final int MENTIONS_TO_EXPAND = 14;
+  public static final int PENDING_PROBES = 15;
+
+  // Fitting the model.
+  public static final int VALUE_SKETCHES = 16;
+  public static final int WORDS = 17;
+
+  // The idle search.
+  public static final int BLOCK_MEMBERS = 18;
+  public static final int SUSPECTS = 19;
+
+  // Decisions.
+  public static final int DECISION_EVENTS = 20;
+  public static final int MENTIONS_TO_RECHECK = 21;
+  public static final int MENTIONS_TO_LOCATE = 22;
+  public static final int LOCATED_MENTIONS = 23;
+  public static final int MENTION_REQUESTS = 24;
+  public static final int ENTITY_REQUESTS = 25;
+  public static final int QUARANTINED_MENTIONS = 26;
+  public static final int MISSING_MENTIONS = 27;
+  public static final int ERASED_MENTIONS = 28;
+  public static final int CONSTRAINTS = 29;
+  public static final int EXTRACTED_MENTIONS = 30;
+  public static final int EXTRACTED_ENTITIES = 31;
+
+  // The query index.
+  public static final int PROFILE_DELTAS = 32;
+  public static final int POSTING_DELTAS = 33;
+  public static final int INDEXED_NAMES = 34;
+  public static final int MENTION_FLOWS = 35;
+
+  // Restoring an export.
+  public static final int IMPORTED_ASSIGNMENTS = 36;
+  public static final int IMPORTED_REDIRECTS = 37;
+  public static final int IMPORTED_DECISION_STATES = 38;
+  public static final int IMPORTED_QUARANTINE = 39;
+
+  // Repairing the record after a loss.
+  public static final int REPAIR_PAGES = 40;
+  public static final int REPAIR_MEMBERS = 41;
+  public static final int REPAIR_TYPES = 42;
+  public static final int REPAIR_LOST = 43;
+  public static final int REPAIR_EVICTIONS = 44;
+  public static final int REPAIR_NOT_ALONE = 45;
+
+  // Looking for false merges after a batch job.
+  public static final int SAMPLED_PAGES = 46;
+  public static final int SAMPLED_HANDLES = 47;
+  public static final int SAMPLED_BODIES = 48;
 
   private MessageChannels() {}
 }

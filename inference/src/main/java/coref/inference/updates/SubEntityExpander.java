@@ -3,7 +3,6 @@ package coref.inference.updates;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Table;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.EntityMembers.MemberPage;
 import coref.inference.schema.InferenceTables;
@@ -27,8 +26,6 @@ import java.util.List;
  * EntityUpdates}, and need no stage of their own.
  */
 public final class SubEntityExpander {
-  /** The handles of the marked mentions. */
-  private static final Table MARKED = new Table(15, "unsealing", Table.Kind.PACKED);
 
   /** For one entity at a time, since its home is sent each of them. */
   private static final int MAX_MENTIONS = 1 << 14;
@@ -120,7 +117,7 @@ public final class SubEntityExpander {
   /** The marked mentions of a shard, ascending. */
   public static LongSortedSet marked(Shard shard) {
     LongSortedSet handles = new LongRBTreeSet();
-    shard.scan(MARKED, (handle, row) -> handles.add(handle));
+    shard.scan(InferenceTables.MENTIONS_TO_EXPAND, (handle, row) -> handles.add(handle));
     return handles;
   }
 
@@ -145,12 +142,12 @@ public final class SubEntityExpander {
    */
   public static void clear(Shard shard) {
     if (!marked(shard).isEmpty()) {
-      shard.clear(MARKED);
+      shard.clear(InferenceTables.MENTIONS_TO_EXPAND);
     }
   }
 
   public static void unmark(long handle, Shard shard) {
-    shard.delete(MARKED, handle);
+    shard.delete(InferenceTables.MENTIONS_TO_EXPAND, handle);
   }
 
   /** Passes marks on from pages to their mentions, and stores those that have arrived. */
@@ -163,6 +160,7 @@ public final class SubEntityExpander {
           }
         });
     exchange.forEach(
-        MessageChannels.MENTIONS_TO_EXPAND, (handle, in) -> shard.put(MARKED, handle, new byte[1]));
+        MessageChannels.MENTIONS_TO_EXPAND,
+        (handle, in) -> shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, new byte[1]));
   }
 }

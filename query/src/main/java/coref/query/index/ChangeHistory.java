@@ -5,11 +5,11 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteWriter;
 import coref.query.index.EntityChange.Kind;
-import coref.store.snapshot.TableFamily;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -31,8 +31,6 @@ import java.util.Map;
  * epoch, the kind and the row's number.
  */
 public final class ChangeHistory {
-  public static final Table TABLE =
-      new Table(TableFamily.HISTORY_TABLE, "history", Table.Kind.PACKED);
 
   public static final int ROW_BITS = 16;
   public static final int ROW_CHANGES = 512;
@@ -42,8 +40,6 @@ public final class ChangeHistory {
 
   /** A row ends with the change that reaches this. */
   private static final int ROW_BYTES = 16 << 10;
-
-  private static final int FLOWS = 40;
 
   private final Shard shard;
   private final MentionFlows flows = new MentionFlows();
@@ -55,8 +51,8 @@ public final class ChangeHistory {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Map<Long, byte[]> rows = new LinkedHashMap<>();
-      shard.scan(TABLE, (key, row) -> rows.put(key, row) == null);
-      rows.forEach((key, row) -> shard.put(TABLE, key, row));
+      shard.scan(IndexTables.HISTORY, (key, row) -> rows.put(key, row) == null);
+      rows.forEach((key, row) -> shard.put(IndexTables.HISTORY, key, row));
     }
   }
 
@@ -81,7 +77,8 @@ public final class ChangeHistory {
       bySource.forEach(
           (from, targets) ->
               targets.forEach(
-                  (to, mentions) -> exchange.send(FLOWS, from).key(to).varint(mentions)));
+                  (to, mentions) ->
+                      exchange.send(MessageChannels.MENTION_FLOWS, from).key(to).varint(mentions)));
     }
 
     private List<EntityChange.Destination> from(long entity) {
@@ -95,7 +92,8 @@ public final class ChangeHistory {
   ChangeHistory(Shard shard, Exchange exchange, long epoch) {
     this.shard = shard;
     this.epoch = epoch;
-    exchange.forEach(FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
+    exchange.forEach(
+        MessageChannels.MENTION_FLOWS, (from, in) -> flows.add(from, in.key(), in.varint()));
   }
 
   public static long keyOf(Sharding sharding, int shard, long epoch, Kind kind, int row) {
@@ -139,7 +137,7 @@ public final class ChangeHistory {
       for (int i = 0; i < ROW_CHANGES && row.size() < ROW_BYTES && left.hasNext(); i++) {
         left.next().writeTo(row);
       }
-      shard.put(TABLE, key++, row.toBytes());
+      shard.put(IndexTables.HISTORY, key++, row.toBytes());
     }
   }
 }

@@ -8,6 +8,7 @@ import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.Hashes;
@@ -24,8 +25,6 @@ import java.util.Map;
  * FuzzyNameIndex}.
  */
 record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) implements Stage {
-  static final int PROFILE_DELTAS = 32;
-  static final int POSTING_DELTAS = 33;
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -113,9 +112,10 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
     }
 
     private void send(long entity, ProfileDelta mentions, SearchName name) {
-      mentions.writeTo(exchange.send(PROFILE_DELTAS, entity));
+      mentions.writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
       long list = NamePostingList.keyOf(name, mentions.spelling().type());
-      NamePostingDelta.of(entity, mentions).writeTo(exchange.send(POSTING_DELTAS, list));
+      NamePostingDelta.of(entity, mentions)
+          .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, list));
     }
   }
 }

@@ -2,8 +2,8 @@ package coref.query.index;
 
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.IndexTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
@@ -19,7 +19,6 @@ import java.util.Map;
  * text. Another one takes over when a mention brings it and it then has the higher count.
  */
 public final class EntityProfile {
-  public static final Table TABLE = new Table(33, "profiles", Table.Kind.PACKED);
 
   private static final int OVERFLOWED = 2;
 
@@ -35,7 +34,7 @@ public final class EntityProfile {
   public EntityProfile(RowReader rows, long entity) {
     this.entity = entity;
     this.terms = new TermCounts(rows, entity);
-    byte[] row = rows.get(TABLE, entity);
+    byte[] row = rows.get(IndexTables.PROFILES, entity);
     if (row == null) {
       previewAttributes = new ArrayList<>();
       return;
@@ -124,9 +123,9 @@ public final class EntityProfile {
     }
     terms.save(shard, row);
     if (size > 0) {
-      shard.put(TABLE, entity, row.toBytes());
+      shard.put(IndexTables.PROFILES, entity, row.toBytes());
     } else {
-      shard.delete(TABLE, entity);
+      shard.delete(IndexTables.PROFILES, entity);
     }
   }
 }

@@ -6,7 +6,8 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.MessageChannels;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
@@ -23,9 +24,6 @@ import java.util.Set;
  * {@link NamePostingList}.
  */
 public final class FuzzyNameIndex {
-  static final Table TABLE = new Table(35, "lexicon", Table.Kind.GROUPED_TEXT);
-
-  private static final int NAMES = 34;
 
   /** The most rows that one scan reads. Past it, variants of a very common name go unseen. */
   private static final int MAX_SCANNED = 2048;
@@ -36,14 +34,18 @@ public final class FuzzyNameIndex {
     for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
       byte[] rest = indexKey.rest(name).getBytes(UTF_8);
       for (int place : indexKey.prefixes(name)) {
-        exchange.send(NAMES, indexKey.key(place, name.key(type))).bytes(rest);
+        exchange
+            .send(MessageChannels.INDEXED_NAMES, indexKey.key(place, name.key(type)))
+            .bytes(rest);
       }
     }
   }
 
   static void receive(Shard shard, Exchange exchange) {
     exchange.forEachKey(
-        NAMES, ByteReader::bytes, (key, rests) -> shard.put(TABLE, key, rests.get(0)));
+        MessageChannels.INDEXED_NAMES,
+        ByteReader::bytes,
+        (key, rests) -> shard.put(IndexTables.FUZZY_NAMES, key, rests.get(0)));
   }
 
   /** The names under the anchor that are like this one: the keys of their lists, with scores. */
@@ -70,7 +72,7 @@ public final class FuzzyNameIndex {
     boolean scan(NameIndexKey.PrefixRange range) {
       int[] seen = {0};
       rows.scan(
-          TABLE,
+          IndexTables.FUZZY_NAMES,
           indexKey.key(range.first(), 0),
           indexKey.key(range.last(), -1),
           (key, row) -> {

@@ -6,6 +6,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ResolutionState;
@@ -18,16 +19,11 @@ import coref.model.codec.ByteWriter;
  * state between two passes, so the {@link ChangeHistory} is written from this, after the last.
  */
 final class MultiPassChanges {
-  /** Handle to one more than the id of the mention's entity then, or 0 if it is new. */
-  private static final Table ENTITIES = new Table(42, "origins", Table.Kind.PACKED);
-
-  /** Entity id to its size then. */
-  private static final Table SIZES = new Table(43, "old sizes", Table.Kind.PACKED);
 
   private MultiPassChanges() {}
 
   static void noteSize(Shard shard, long entity, long size) {
-    putIfAbsent(shard, SIZES, entity, size);
+    putIfAbsent(shard, IndexTables.PREVIOUS_SIZES, entity, size);
   }
 
   private static void putIfAbsent(Shard shard, Table table, long key, long number) {
@@ -45,7 +41,7 @@ final class MultiPassChanges {
           (handle, row) -> {
             MentionChange change = MentionChange.fromRow(row);
             long entity = change.before() == null ? EntityIds.NONE : change.before().entity();
-            putIfAbsent(shard, ENTITIES, handle, entity + 1);
+            putIfAbsent(shard, IndexTables.PREVIOUS_ENTITIES, handle, entity + 1);
             return true;
           });
     }
@@ -58,7 +54,7 @@ final class MultiPassChanges {
       ShardLookup lookup = new ShardLookup(shard, resolution);
       ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
       shard.scan(
-          ENTITIES,
+          IndexTables.PREVIOUS_ENTITIES,
           (handle, row) -> {
             long origin = new ByteReader(row).varint() - 1;
             if (origin != EntityIds.NONE && !lookup.isErased(handle)) {
@@ -66,7 +62,7 @@ final class MultiPassChanges {
             }
             return true;
           });
-      shard.clear(ENTITIES);
+      shard.clear(IndexTables.PREVIOUS_ENTITIES);
       flows.send(exchange);
     }
   }
@@ -77,7 +73,7 @@ final class MultiPassChanges {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ChangeHistory history = new ChangeHistory(shard, exchange, epoch);
       shard.scan(
-          SIZES,
+          IndexTables.PREVIOUS_SIZES,
           (entity, row) -> {
             long before = new ByteReader(row).varint();
             long now = new EntityProfile(shard, entity).size();
@@ -86,7 +82,7 @@ final class MultiPassChanges {
             }
             return true;
           });
-      shard.clear(SIZES);
+      shard.clear(IndexTables.PREVIOUS_SIZES);
       history.save();
     }
   }

@@ -3,7 +3,7 @@ package coref.query.index;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -22,8 +22,6 @@ import java.util.List;
  * long the list. A very long list also has a {@link TermIndex}.
  */
 public final class NamePostingList {
-  public static final Table HEADS = new Table(34, "namesakes", Table.Kind.PACKED);
-  static final Table TAILS = new Table(36, "more namesakes", Table.Kind.GROUPED);
 
   static final int HEAD_SIZE = 16;
 
@@ -59,7 +57,7 @@ public final class NamePostingList {
   public NamePostingList(RowReader rows, long key) {
     this.rows = rows;
     this.key = key;
-    byte[] row = rows.get(HEADS, key);
+    byte[] row = rows.get(IndexTables.POSTING_HEADS, key);
     if (row != null) {
       ByteReader in = new ByteReader(row);
       long header = in.varint();
@@ -100,7 +98,7 @@ public final class NamePostingList {
       if (found.size() >= most && position > from) {
         return new PostingRange(found, position, true);
       }
-      addOwn(rows.get(TAILS, tailKey(position)), found);
+      addOwn(rows.get(IndexTables.POSTING_TAILS, tailKey(position)), found);
     }
     return new PostingRange(found, positions.next(), true);
   }
@@ -192,19 +190,19 @@ public final class NamePostingList {
 
   private void save(Shard shard) {
     if (head.isEmpty()) {
-      shard.delete(HEADS, key);
+      shard.delete(IndexTables.POSTING_HEADS, key);
       return;
     }
     ByteWriter row = new ByteWriter(32).varint(tailSize << 1 | (indexed ? 1 : 0));
     head.forEach(posting -> posting.writeTo(row));
-    shard.put(HEADS, key, row.toBytes());
+    shard.put(IndexTables.POSTING_HEADS, key, row.toBytes());
   }
 
   private List<NamePosting> startOfTail() {
     List<NamePosting> found = new ArrayList<>();
     if (tailSize > 0) {
       rows.scan(
-          TAILS,
+          IndexTables.POSTING_TAILS,
           tailKey(START),
           tailKey(END - 1),
           (position, row) -> {
@@ -242,7 +240,7 @@ public final class NamePostingList {
   }
 
   private List<TailEntry> tailRow(long entity) {
-    return decode(rows.get(TAILS, tailKey(position(entity))));
+    return decode(rows.get(IndexTables.POSTING_TAILS, tailKey(position(entity))));
   }
 
   private static List<TailEntry> decode(byte[] row) {
@@ -261,9 +259,9 @@ public final class NamePostingList {
     ByteWriter row = new ByteWriter(32);
     entries.forEach(entry -> entry.posting.writeTo(row.fixed(entry.tag, Short.BYTES)));
     if (entries.isEmpty()) {
-      shard.delete(TAILS, tailKey(position(entity)));
+      shard.delete(IndexTables.POSTING_TAILS, tailKey(position(entity)));
     } else {
-      shard.put(TAILS, tailKey(position(entity)), row.toBytes());
+      shard.put(IndexTables.POSTING_TAILS, tailKey(position(entity)), row.toBytes());
     }
   }
 }

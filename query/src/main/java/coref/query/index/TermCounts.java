@@ -3,7 +3,7 @@ package coref.query.index;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -20,7 +20,6 @@ import java.util.Arrays;
  * its bits. So neither a row nor the chance of a false match grows with the entity.
  */
 final class TermCounts {
-  static final Table OVERFLOW = new Table(32, "overflow terms", Table.Kind.PACKED);
   static final int MAX_INLINE = 256;
 
   private static final int FINGERPRINT = (1 << 23) - 1;
@@ -111,9 +110,12 @@ final class TermCounts {
     for (long key : keys) {
       long count = changed.get(key);
       if (count == 0) {
-        shard.delete(OVERFLOW, key);
+        shard.delete(IndexTables.OVERFLOW_TERMS, key);
       } else {
-        shard.put(OVERFLOW, key, count == 1 ? ONCE : new ByteWriter(10).varint(count).toBytes());
+        shard.put(
+            IndexTables.OVERFLOW_TERMS,
+            key,
+            count == 1 ? ONCE : new ByteWriter(10).varint(count).toBytes());
       }
     }
   }
@@ -145,7 +147,7 @@ final class TermCounts {
     if (changed != null && changed.containsKey(key)) {
       return changed.get(key);
     }
-    byte[] row = rows.get(OVERFLOW, key);
+    byte[] row = rows.get(IndexTables.OVERFLOW_TERMS, key);
     return row == null ? 0 : row.length == 0 ? 1 : new ByteReader(row).varint();
   }
 

@@ -7,7 +7,7 @@ import coref.inference.dataflow.MemoryBudget;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
-import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
 import coref.model.codec.Hashes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
@@ -24,7 +24,6 @@ import it.unimi.dsi.fastutil.longs.LongSortedSet;
  * indexed are under a code of their own, and are candidates in every search.
  */
 final class TermIndex {
-  static final Table TABLE = new Table(37, "term index", Table.Kind.GROUPED);
 
   private static final int UNKNOWN_TERMS = 0;
   private static final int MAX_SCANNED = 1024;
@@ -61,7 +60,8 @@ final class TermIndex {
     }
     for (int i = 0; terms.length > 1 && i < terms.length; i++) {
       long first = firstKey(list, code(terms[i]));
-      rarest.sorted.removeIf((long position) -> rows.get(TABLE, first | position) == null);
+      rarest.sorted.removeIf(
+          (long position) -> rows.get(IndexTables.TERM_INDEX, first | position) == null);
     }
     found.addAll(rarest.sorted);
     long next = Math.min(rarest.next, unknown.next);
@@ -72,7 +72,7 @@ final class TermIndex {
     LongSortedSet found = new LongRBTreeSet();
     long first = firstKey(list, code);
     rows.scan(
-        TABLE,
+        IndexTables.TERM_INDEX,
         first | from,
         first | (END - 1),
         (key, row) -> found.add(key - first) && found.size() <= MAX_SCANNED);
@@ -109,7 +109,7 @@ final class TermIndex {
       LongArrays.radixSort(sorted, 0, keys.size());
       for (int i = 0; i < keys.size(); i++) {
         if (i == 0 || sorted[i] != sorted[i - 1]) {
-          shard.put(TABLE, sorted[i], EMPTY);
+          shard.put(IndexTables.TERM_INDEX, sorted[i], EMPTY);
         }
       }
     }

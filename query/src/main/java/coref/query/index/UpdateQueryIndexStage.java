@@ -4,6 +4,7 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.MessageChannels;
 
 /**
  * The query index's second stage: applies what {@link EmitIndexDeltasStage} sent. It sends nothing.
@@ -14,7 +15,7 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
     updateProfiles(shard, exchange);
     TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
     exchange.forEachKey(
-        EmitIndexDeltasStage.POSTING_DELTAS,
+        MessageChannels.POSTING_DELTAS,
         NamePostingDelta::readFrom,
         (key, postings) -> new NamePostingList(shard, key).update(shard, postings, terms));
     terms.save(shard);
@@ -24,7 +25,7 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
   private void updateProfiles(Shard shard, Exchange exchange) {
     ChangeHistory history = new ChangeHistory(shard, exchange, epoch);
     exchange.forEachKey(
-        EmitIndexDeltasStage.PROFILE_DELTAS,
+        MessageChannels.PROFILE_DELTAS,
         ProfileDelta::readFrom,
         (entity, contributions) -> {
           EntityProfile profile = new EntityProfile(shard, entity);

@@ -1,5 +1,6 @@
 package coref.query.shard;
 
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
@@ -28,8 +29,8 @@ public record ChangeHistoryQuery(long key) implements ShardQuery<ChangeHistoryQu
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
-    byte[] row = shard.rows().get(ChangeHistory.TABLE, key);
-    boolean more = row != null && shard.rows().get(ChangeHistory.TABLE, key + 1) != null;
+    byte[] row = shard.rows().get(IndexTables.HISTORY, key);
+    boolean more = row != null && shard.rows().get(IndexTables.HISTORY, key + 1) != null;
     out.bytes(row == null ? new byte[0] : row).varint(more ? 1 : 0);
   }
 

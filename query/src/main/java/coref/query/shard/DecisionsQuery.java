@@ -2,6 +2,7 @@ package coref.query.shard;
 
 import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionState.Status;
@@ -96,7 +97,9 @@ public record DecisionsQuery(long key, DecisionFilter filter, int limit)
     }
     LongArrayList keys = new LongArrayList();
     Table table =
-        filter.status == Status.CONTRADICTED ? DecisionStore.CONTRADICTED : DecisionStore.STATES;
+        filter.status == Status.CONTRADICTED
+            ? InferenceTables.CONTRADICTED_DECISIONS
+            : InferenceTables.DECISION_STATES;
     store
         .rows()
         .scan(

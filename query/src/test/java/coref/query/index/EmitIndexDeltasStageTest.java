@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Packet;
 import coref.inference.dataflow.Sharding;
+import coref.inference.schema.MessageChannels;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +30,7 @@ class EmitIndexDeltasStageTest {
     List<ProfileDelta> received = new ArrayList<>();
     new Exchange(0, new Sharding(1), sent)
         .forEachKey(
-            EmitIndexDeltasStage.PROFILE_DELTAS,
+            MessageChannels.PROFILE_DELTAS,
             ProfileDelta::readFrom,
             (entity, all) -> received.addAll(all));
     long city = AttributeTerms.of("city", "City 3");

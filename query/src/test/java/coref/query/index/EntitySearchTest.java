@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.IndexTables;
 import coref.model.mentions.Mention;
 import coref.query.ScriptedCorpus;
 import coref.query.SearchRequest;
@@ -214,7 +215,7 @@ class EntitySearchTest {
       corpus.put(new Mention(mention.id(), null, PERSON, "Ann Lee", Map.of(), null), entity);
     }
     corpus.publish();
-    assertThat(corpus.rowLengths(NamePostingList.HEADS)).hasSize(1);
+    assertThat(corpus.rowLengths(IndexTables.POSTING_HEADS)).hasSize(1);
   }
 
   @Test
@@ -317,10 +318,10 @@ class EntitySearchTest {
     SnapshotReader reader = corpus.publish();
     for (Table table :
         List.of(
-            EntityProfile.TABLE,
-            TermCounts.OVERFLOW,
-            NamePostingList.HEADS,
-            NamePostingList.TAILS)) {
+            IndexTables.PROFILES,
+            IndexTables.OVERFLOW_TERMS,
+            IndexTables.POSTING_HEADS,
+            IndexTables.POSTING_TAILS)) {
       assertThat(corpus.rowLengths(table)).allMatch(length -> length < 2000);
     }
     assertThat(ids(reader, "Wei Wang", PERSON, Map.of())).hasSize(10).startsWith(entity(777));
@@ -373,14 +374,14 @@ class EntitySearchTest {
       }
       checkNarrowing(corpus.publish(), random);
     }
-    assertThat(corpus.rowLengths(TermIndex.TABLE)).isNotEmpty();
+    assertThat(corpus.rowLengths(IndexTables.TERM_INDEX)).isNotEmpty();
     for (String id : List.copyOf(corpus.mentions.keySet())) {
       corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity(0));
     }
     corpus.publish();
-    assertThat(corpus.rowLengths(NamePostingList.HEADS)).hasSize(1);
-    assertThat(corpus.rowLengths(NamePostingList.TAILS)).isEmpty();
-    assertThat(corpus.rowLengths(TermCounts.OVERFLOW)).isEmpty();
+    assertThat(corpus.rowLengths(IndexTables.POSTING_HEADS)).hasSize(1);
+    assertThat(corpus.rowLengths(IndexTables.POSTING_TAILS)).isEmpty();
+    assertThat(corpus.rowLengths(IndexTables.OVERFLOW_TERMS)).isEmpty();
   }
 
   private void checkNarrowing(SnapshotReader reader, Random random) {
@@ -436,7 +437,7 @@ class EntitySearchTest {
       SnapshotReader reader = large.publish();
       for (int shard = 0; shard < large.workers.sharding().shards(); shard++) {
         List<Long> keys = new ArrayList<>();
-        large.workers.rows(shard).scan(FuzzyNameIndex.TABLE, (key, row) -> keys.add(key));
+        large.workers.rows(shard).scan(IndexTables.FUZZY_NAMES, (key, row) -> keys.add(key));
         assertThat(keys).as("of the 50 rows of the word").hasSizeLessThan(25);
       }
       for (int i = 16; i < 800; i += 16) {

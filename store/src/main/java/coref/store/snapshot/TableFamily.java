@@ -1,6 +1,7 @@
 package coref.store.snapshot;
 
 import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import java.util.List;
 
@@ -20,15 +21,12 @@ public enum TableFamily {
   /** What finds and describes entities for analysts. */
   DIRECTORY;
 
-  /** The id of the one table that the query index writes and that belongs to the record. */
-  public static final int HISTORY_TABLE = 40;
-
   private static final int FIRST_OF_DIRECTORY = 32;
   private static final List<TableFamily> ALL = List.of(values());
 
   /** The family of the table with this id. */
   public static TableFamily of(int table) {
-    if (table >= FIRST_OF_DIRECTORY && table != HISTORY_TABLE) {
+    if (table >= FIRST_OF_DIRECTORY && table != IndexTables.HISTORY.id()) {
       return DIRECTORY;
     }
     return isOfGeneration(table, 0)

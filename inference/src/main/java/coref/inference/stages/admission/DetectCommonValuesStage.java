@@ -5,8 +5,8 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
 import coref.inference.dataflow.Workers;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ShardLookup;
@@ -45,8 +45,6 @@ import java.util.stream.Stream;
  * @param growth that size over the one that the model was made for, or 1 if that is more
  */
 public record DetectCommonValuesStage(long before, long mentions, double growth) implements Stage {
-  /** Value to its {@link History}. No score depends on it, so it may be lost or cleared. */
-  public static final Table SKETCHES = new Table(14, "bearers", Table.Kind.PACKED);
 
   /** One mention in this many is sampled. A value is found at about 64 mentions. */
   private static final int SAMPLING_INTERVAL = 4;
@@ -164,7 +162,7 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
         MessageChannels.VALUE_SKETCHES,
         PartialSketch::read,
         (value, sent) -> {
-          byte[] stored = shard.get(SKETCHES, value);
+          byte[] stored = shard.get(InferenceTables.VALUE_SKETCHES, value);
           History past = History.fromRow(stored);
           ValueSketch sample = past.sample;
           long lowest = Math.min(past.lowest.orElse(0), surplus(sample, before));
@@ -179,7 +177,7 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
               new History(sample, underrated ? OptionalLong.of(lowest) : OptionalLong.empty())
                   .toRow();
           if (!Arrays.equals(row, stored)) {
-            shard.put(SKETCHES, value, row);
+            shard.put(InferenceTables.VALUE_SKETCHES, value, row);
           }
         });
     report(common, shard, counters);
@@ -221,7 +219,7 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
       public void run(Shard shard, Exchange exchange, Counters counters) {
         List<long[]> common = new ArrayList<>();
         shard.scan(
-            SKETCHES,
+            InferenceTables.VALUE_SKETCHES,
             (value, row) -> {
               History history = History.fromRow(row);
               if (history.lowest.isPresent()) {

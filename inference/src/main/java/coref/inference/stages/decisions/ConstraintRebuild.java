@@ -5,6 +5,7 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
@@ -21,11 +22,11 @@ final class ConstraintRebuild {
   record SendConstraintsStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      shard.clear(DecisionStore.BY_MENTION);
-      shard.clear(DecisionStore.CONTRADICTED);
+      shard.clear(InferenceTables.DECISIONS_BY_MENTION);
+      shard.clear(InferenceTables.CONTRADICTED_DECISIONS);
       DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
       shard.scan(
-          DecisionStore.STATES,
+          InferenceTables.DECISION_STATES,
           (key, row) -> {
             DecisionState state = DecisionState.fromRow(row);
             writer.index(key, state);
@@ -44,7 +45,7 @@ final class ConstraintRebuild {
      */
     private static void send(String id, DecisionState state, Exchange exchange) {
       long[] ties = state.inForce() ? new long[] {state.decision().constraintEnd(id)} : new long[0];
-      exchange.send(DecisionStages.CONSTRAINTS, ShardLookup.keyOf(id)).string(id).longs(ties);
+      exchange.send(MessageChannels.CONSTRAINTS, ShardLookup.keyOf(id)).string(id).longs(ties);
     }
   }
 
@@ -54,7 +55,7 @@ final class ConstraintRebuild {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
       Long2ObjectMap<LongArrayList> ties = new Long2ObjectRBTreeMap<>();
       exchange.forEach(
-          DecisionStages.CONSTRAINTS,
+          MessageChannels.CONSTRAINTS,
           (key, in) ->
               ties.computeIfAbsent(lookup.handleOf(in.string()), absent -> new LongArrayList(1))
                   .addAll(LongArrayList.wrap(in.longs())));

@@ -3,6 +3,7 @@ package coref.inference.stages.decisions;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Workers;
+import coref.inference.schema.InferenceTables;
 import java.util.List;
 
 /** Runs the stages that bring the {@link DecisionStore} up to date, and names their counters. */
@@ -16,7 +17,10 @@ public final class DecisionStages {
   /** Mentions whose decisions are judged again. */
   public static final String RECHECKED = "summoned";
 
-  /** Positive if any {@linkplain DecisionStore#STALE stale} decisions wait to be rechecked. */
+  /**
+   * Positive if any {@linkplain InferenceTables#STALE_DECISIONS stale} decisions wait to be
+   * rechecked.
+   */
   public static final String STALE = "stale_decisions";
 
   /** The change in the number of decisions that stand. */
@@ -27,18 +31,6 @@ public final class DecisionStages {
 
   /** The most that one pass can recheck. One decision concerns two components, which always fit. */
   public static final int MAX_RECHECKED = 3 * MustLinkComponents.MAX_DEGREE_SUM / 2;
-
-  // The channels.
-  static final int EVENTS_TO_STORE = 16;
-  static final int MENTIONS_TO_RECHECK = 17;
-  static final int TO_LOCATE = 18;
-  static final int LOCATED = 19;
-  static final int MENTION_REQUESTS = 20;
-  static final int ENTITY_REQUESTS = 21;
-  static final int QUARANTINED = 25;
-  static final int MISSING = 26;
-  static final int ERASED = 28;
-  static final int CONSTRAINTS = 31;
 
   private DecisionStages() {}
 
@@ -61,7 +53,7 @@ public final class DecisionStages {
   /** Counts {@link #STALE} on one shard. */
   public static void countStale(Shard shard, Counters counters) {
     shard.scan(
-        DecisionStore.STALE,
+        InferenceTables.STALE_DECISIONS,
         (key, row) -> {
           counters.add(STALE, 1);
           return false;

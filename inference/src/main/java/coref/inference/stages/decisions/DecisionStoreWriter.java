@@ -2,6 +2,7 @@ package coref.inference.stages.decisions;
 
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
+import coref.inference.schema.InferenceTables;
 import coref.inference.stages.decisions.DecisionState.Status;
 import coref.model.Decision;
 import coref.model.codec.ByteWriter;
@@ -17,8 +18,8 @@ final class DecisionStoreWriter {
   private final Counters counters;
 
   /**
-   * The rows of {@link DecisionStore#BY_MENTION} that are being changed. A mention with many
-   * decisions has a long row.
+   * The rows of {@link InferenceTables#DECISIONS_BY_MENTION} that are being changed. A mention with
+   * many decisions has a long row.
    */
   private final Map<Long, LongSortedSet> lists = new HashMap<>();
 
@@ -43,7 +44,7 @@ final class DecisionStoreWriter {
     long key = find(after.decision());
     if (key < 0) {
       key = DecisionStore.LAST_KEY - ticket;
-      while (shard.get(DecisionStore.STATES, key) != null) {
+      while (shard.get(InferenceTables.DECISION_STATES, key) != null) {
         key--; // Only if tickets were given out again, as after a restore from a backup.
       }
       list(key, after.decision());
@@ -62,7 +63,7 @@ final class DecisionStoreWriter {
   }
 
   void replace(long key, DecisionState before, DecisionState after) {
-    shard.put(DecisionStore.STATES, key, after.toRow());
+    shard.put(InferenceTables.DECISION_STATES, key, after.toRow());
     count(key, before, after);
   }
 
@@ -72,8 +73,8 @@ final class DecisionStoreWriter {
         .statesOn(mention)
         .forEach(
             (key, state) -> {
-              shard.delete(DecisionStore.STATES, key);
-              shard.delete(DecisionStore.STALE, key);
+              shard.delete(InferenceTables.DECISION_STATES, key);
+              shard.delete(InferenceTables.STALE_DECISIONS, key);
               count(key, state, DecisionState.none(state.decision()));
               state.decision().mentions().forEach(id -> listOf(id).remove((long) key));
             });
@@ -88,9 +89,9 @@ final class DecisionStoreWriter {
             after.status() == Status.CONTRADICTED, before.status() == Status.CONTRADICTED);
     counters.add(DecisionStages.CONTRADICTED, contradicted);
     if (contradicted > 0) {
-      shard.put(DecisionStore.CONTRADICTED, key, new byte[0]);
+      shard.put(InferenceTables.CONTRADICTED_DECISIONS, key, new byte[0]);
     } else if (contradicted < 0) {
-      shard.delete(DecisionStore.CONTRADICTED, key);
+      shard.delete(InferenceTables.CONTRADICTED_DECISIONS, key);
     }
   }
 
@@ -98,7 +99,7 @@ final class DecisionStoreWriter {
     lists.forEach(
         (row, keys) ->
             shard.put(
-                DecisionStore.BY_MENTION,
+                InferenceTables.DECISIONS_BY_MENTION,
                 row,
                 new ByteWriter().longs(keys.toLongArray()).toBytes()));
   }

@@ -6,6 +6,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -17,7 +18,7 @@ record LocateMentionsStage(int generation) implements Stage {
     static List<LocatedMention> receive(Exchange exchange) {
       List<LocatedMention> all = new ArrayList<>();
       exchange.forEach(
-          DecisionStages.LOCATED,
+          MessageChannels.LOCATED_MENTIONS,
           (docket, in) ->
               all.add(
                   new LocatedMention(in.string(), in.fixed64(), in.varint() == 1, in.fixed64())));
@@ -29,25 +30,26 @@ record LocateMentionsStage(int generation) implements Stage {
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEach(
-        DecisionStages.TO_LOCATE, (key, in) -> locate(in.string(), lookup, shard, exchange));
+        MessageChannels.MENTIONS_TO_LOCATE,
+        (key, in) -> locate(in.string(), lookup, shard, exchange));
   }
 
   private static void locate(String id, ShardLookup lookup, Shard shard, Exchange exchange) {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
     if (lookup.isErased(handle)) {
-      exchange.send(DecisionStages.ERASED, DecisionStore.FIRST_KEY).string(id);
+      exchange.send(MessageChannels.ERASED_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     } else if (lookup.isQuarantined(handle)) {
       // It stays alone. The row of constraints has its decisions judged again when it is released.
       MentionConstraints.replace(shard, handle, new long[0]);
-      exchange.send(DecisionStages.QUARANTINED, DecisionStore.FIRST_KEY).string(id);
+      exchange.send(MessageChannels.QUARANTINED_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     } else if (assignment == null) {
       // A gateway lets no unknown mention through, but a salvage may have given this one up since.
-      exchange.send(DecisionStages.MISSING, DecisionStore.FIRST_KEY).string(id);
+      exchange.send(MessageChannels.MISSING_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     } else {
       boolean person = lookup.mention(handle).type() == Mention.Type.PERSON;
       exchange
-          .send(DecisionStages.LOCATED, DecisionStore.FIRST_KEY)
+          .send(MessageChannels.LOCATED_MENTIONS, DecisionStore.FIRST_KEY)
           .string(id)
           .fixed64(handle)
           .varint(person ? 1 : 0)

@@ -3,8 +3,7 @@ package coref.inference.stages.decisions;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Table;
-import coref.inference.dataflow.Table.Kind;
+import coref.inference.schema.InferenceTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -12,21 +11,13 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /** The constraints in each mention's summary, kept at the mention's shard. */
 public final class MentionConstraints {
-  /** Handle to constraints, for each mention that was ever decided on. */
-  private static final Table CONSTRAINTS = new Table(11, "ties", Kind.PACKED);
-
-  /**
-   * Handle to its constraints in the last snapshot, for each mention whose constraints this epoch
-   * changed.
-   */
-  static final Table PREVIOUS_CONSTRAINTS = new Table(12, "retied", Kind.SCRATCH);
 
   private static final long[] NONE = {};
 
   private MentionConstraints() {}
 
   public static long[] current(RowReader rows, long handle) {
-    byte[] row = rows.get(CONSTRAINTS, handle);
+    byte[] row = rows.get(InferenceTables.CONSTRAINTS, handle);
     return row == null ? NONE : new ByteReader(row).longs();
   }
 
@@ -34,17 +25,18 @@ public final class MentionConstraints {
    * The constraints that the mention had when this epoch began, or null if it has left them alone.
    */
   public static long[] previous(RowReader rows, long handle) {
-    byte[] row = rows.get(PREVIOUS_CONSTRAINTS, handle);
+    byte[] row = rows.get(InferenceTables.PREVIOUS_CONSTRAINTS, handle);
     return row == null ? null : new ByteReader(row).longs();
   }
 
   /** Returns the constraints that these replace. */
   public static long[] replace(Shard shard, long handle, long[] ties) {
     long[] old = current(shard, handle);
-    if (shard.get(PREVIOUS_CONSTRAINTS, handle) == null) {
-      shard.put(PREVIOUS_CONSTRAINTS, handle, new ByteWriter().longs(old).toBytes());
+    if (shard.get(InferenceTables.PREVIOUS_CONSTRAINTS, handle) == null) {
+      shard.put(
+          InferenceTables.PREVIOUS_CONSTRAINTS, handle, new ByteWriter().longs(old).toBytes());
     }
-    shard.put(CONSTRAINTS, handle, new ByteWriter().longs(ties).toBytes());
+    shard.put(InferenceTables.CONSTRAINTS, handle, new ByteWriter().longs(ties).toBytes());
     return old;
   }
 
@@ -54,7 +46,7 @@ public final class MentionConstraints {
    * pay for a move that breaks another.
    */
   public static long[] release(Shard shard, long handle, Counters counters) {
-    if (shard.get(CONSTRAINTS, handle) == null) {
+    if (shard.get(InferenceTables.CONSTRAINTS, handle) == null) {
       return NONE;
     }
     counters.add(DecisionStages.RELEASED, 1);
@@ -64,9 +56,12 @@ public final class MentionConstraints {
 
   /** Replaces the constraints of all of the shard's mentions, in a rebuild. */
   static void replaceAll(Shard shard, Long2ObjectMap<LongArrayList> ties) {
-    shard.clear(CONSTRAINTS);
+    shard.clear(InferenceTables.CONSTRAINTS);
     ties.forEach(
         (handle, ends) ->
-            shard.put(CONSTRAINTS, handle, new ByteWriter().longs(ends.toLongArray()).toBytes()));
+            shard.put(
+                InferenceTables.CONSTRAINTS,
+                handle,
+                new ByteWriter().longs(ends.toLongArray()).toBytes()));
   }
 }

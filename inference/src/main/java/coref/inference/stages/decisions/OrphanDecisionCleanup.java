@@ -7,13 +7,14 @@ import coref.inference.dataflow.Stage;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
 import coref.model.codec.ByteReader;
 
 /**
  * The three stages that delete each decision on a mention that was lost, and find the others that
- * the loss may have made {@linkplain DecisionStore#STALE stale}. A rebuild must follow.
+ * the loss may have made {@linkplain InferenceTables#STALE_DECISIONS stale}. A rebuild must follow.
  */
 final class OrphanDecisionCleanup {
   private OrphanDecisionCleanup() {}
@@ -22,11 +23,11 @@ final class OrphanDecisionCleanup {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       shard.scan(
-          DecisionStore.STATES,
+          InferenceTables.DECISION_STATES,
           (key, row) -> {
             for (String id : DecisionState.fromRow(row).decision().mentions()) {
               exchange
-                  .send(DecisionStages.TO_LOCATE, ShardLookup.keyOf(id))
+                  .send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id))
                   .string(id)
                   .fixed64(key);
             }
@@ -40,12 +41,12 @@ final class OrphanDecisionCleanup {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       exchange.forEach(
-          DecisionStages.TO_LOCATE,
+          MessageChannels.MENTIONS_TO_LOCATE,
           (key, in) -> {
             long handle = lookup.handleOf(in.string());
             boolean lost = shard.get(InferenceTables.MENTIONS, handle) == null;
             exchange
-                .send(DecisionStages.LOCATED, in.fixed64())
+                .send(MessageChannels.LOCATED_MENTIONS, in.fixed64())
                 .fixed64(lost ? EntityIds.NONE : lookup.assignment(handle).entity());
           });
     }
@@ -56,7 +57,7 @@ final class OrphanDecisionCleanup {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
       exchange.forEachKey(
-          DecisionStages.LOCATED,
+          MessageChannels.LOCATED_MENTIONS,
           ByteReader::fixed64,
           (key, entities) -> {
             DecisionState state = new DecisionStore(shard).state(key);
@@ -65,9 +66,9 @@ final class OrphanDecisionCleanup {
               if (state.isActive()) {
                 lost.add("decision", decision.kind().label(), decision.first(), decision.second());
               }
-              shard.delete(DecisionStore.STATES, key);
+              shard.delete(InferenceTables.DECISION_STATES, key);
             } else if (isStale(state, entities.get(0).equals(entities.get(1)))) {
-              shard.put(DecisionStore.STALE, key, new byte[0]);
+              shard.put(InferenceTables.STALE_DECISIONS, key, new byte[0]);
             }
           });
       lost.addTo(counters);

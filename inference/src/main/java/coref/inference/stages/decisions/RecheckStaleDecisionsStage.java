@@ -4,13 +4,15 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
- * Takes as many {@linkplain DecisionStore#STALE stale} decisions as can be rechecked at one time,
- * and hands their mentions to {@link LocateMentionsStage}. It counts those that are left.
+ * Takes as many {@linkplain InferenceTables#STALE_DECISIONS stale} decisions as can be rechecked at
+ * one time, and hands their mentions to {@link LocateMentionsStage}. It counts those that are left.
  */
 record RecheckStaleDecisionsStage() implements Stage {
   /** Leaves room for the two components of one more decision. */
@@ -21,19 +23,23 @@ record RecheckStaleDecisionsStage() implements Stage {
   public void run(Shard shard, Exchange exchange, Counters counters) {
     MustLinkComponents components = new MustLinkComponents(new DecisionStore(shard));
     LongList keys = new LongArrayList();
-    shard.scan(DecisionStore.STALE, (key, row) -> keys.add(key));
+    shard.scan(InferenceTables.STALE_DECISIONS, (key, row) -> keys.add(key));
     for (long key : keys) {
       if (components.mentions().size() < ENOUGH_MENTIONS) {
-        byte[] row = shard.get(DecisionStore.STATES, key);
+        byte[] row = shard.get(InferenceTables.DECISION_STATES, key);
         if (row != null) {
           DecisionState.fromRow(row).decision().mentions().forEach(components::add);
         }
-        shard.delete(DecisionStore.STALE, key);
+        shard.delete(InferenceTables.STALE_DECISIONS, key);
       }
     }
     components
         .mentions()
-        .forEach(id -> exchange.send(DecisionStages.TO_LOCATE, ShardLookup.keyOf(id)).string(id));
+        .forEach(
+            id ->
+                exchange
+                    .send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id))
+                    .string(id));
     DecisionStages.countStale(shard, counters);
   }
 }

@@ -1,6 +1,7 @@
 package coref.inference.stages.decisions;
 
 import coref.inference.dataflow.Exchange;
+import coref.inference.schema.MessageChannels;
 import java.util.function.Consumer;
 
 /**
@@ -16,19 +17,19 @@ public record RegroupRequest(long handle, long[] constraints, int group, long ce
    */
   public record EntityRequest(long entity, long center) {
     void send(Exchange exchange) {
-      exchange.send(DecisionStages.ENTITY_REQUESTS, entity).fixed64(center);
+      exchange.send(MessageChannels.ENTITY_REQUESTS, entity).fixed64(center);
     }
 
     public static void receive(Exchange exchange, Consumer<EntityRequest> reader) {
       exchange.forEach(
-          DecisionStages.ENTITY_REQUESTS,
+          MessageChannels.ENTITY_REQUESTS,
           (entity, in) -> reader.accept(new EntityRequest(entity, in.fixed64())));
     }
   }
 
   void send(Exchange exchange) {
     exchange
-        .send(DecisionStages.MENTION_REQUESTS, handle)
+        .send(MessageChannels.MENTION_REQUESTS, handle)
         .longs(constraints)
         .varint(group)
         .fixed64(center);
@@ -36,7 +37,7 @@ public record RegroupRequest(long handle, long[] constraints, int group, long ce
 
   public static void receive(Exchange exchange, Consumer<RegroupRequest> reader) {
     exchange.forEach(
-        DecisionStages.MENTION_REQUESTS,
+        MessageChannels.MENTION_REQUESTS,
         (handle, in) ->
             reader.accept(new RegroupRequest(handle, in.longs(), in.count(), in.fixed64())));
   }

@@ -4,6 +4,7 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.DecisionEvent.Attribution;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
 import coref.model.Decision;
@@ -31,10 +32,12 @@ record ResolveConstraintsStage() implements Stage {
   public void run(Shard shard, Exchange exchange, Counters counters) {
     List<LocatedMention> mentions = LocatedMention.receive(exchange);
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
-    exchange.forEach(DecisionStages.ERASED, (docket, in) -> writer.deleteAllOn(in.string()));
-    exchange.forEach(DecisionStages.MISSING, (docket, in) -> revokeAllOn(in.string(), writer));
+    exchange.forEach(
+        MessageChannels.ERASED_MENTIONS, (docket, in) -> writer.deleteAllOn(in.string()));
+    exchange.forEach(
+        MessageChannels.MISSING_MENTIONS, (docket, in) -> revokeAllOn(in.string(), writer));
     List<String> ids = new ArrayList<>(mentions.stream().map(LocatedMention::id).toList());
-    exchange.forEach(DecisionStages.QUARANTINED, (docket, in) -> ids.add(in.string()));
+    exchange.forEach(MessageChannels.QUARANTINED_MENTIONS, (docket, in) -> ids.add(in.string()));
     List<ActiveDecision> standing = activeOn(ids, writer.store());
     ConstraintResolver resolver =
         new ConstraintResolver(mentions, standing.stream().map(ActiveDecision::decision).toList());

@@ -4,8 +4,8 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteWriter;
 
@@ -14,7 +14,6 @@ import coref.model.codec.ByteWriter;
  * revised, and of all that it erased.
  */
 public record SendDecisionsStage() implements Stage {
-  private static final Table WAITING = new Table(13, "rulings", Table.Kind.SCRATCH);
 
   /** Keeps a decision event at the shard that read it, until the search is over. */
   public static void keep(DecisionEvent event, Shard shard, Counters counters) {
@@ -22,26 +21,28 @@ public record SendDecisionsStage() implements Stage {
     event.writeTo(row);
     long key =
         shard.sharding().firstKey(shard.index()) + counters.get(DecisionStages.DECISION_EVENTS);
-    shard.put(WAITING, key, row.toBytes());
+    shard.put(InferenceTables.PENDING_DECISIONS, key, row.toBytes());
     counters.add(DecisionStages.DECISION_EVENTS, 1);
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     shard.scan(
-        WAITING,
+        InferenceTables.PENDING_DECISIONS,
         (key, row) -> {
           exchange
-              .send(DecisionStages.EVENTS_TO_STORE, DecisionStore.FIRST_KEY)
+              .send(MessageChannels.DECISION_EVENTS, DecisionStore.FIRST_KEY)
               .raw(row, 0, row.length);
           return true;
         });
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
     shard.scan(
-        MentionConstraints.PREVIOUS_CONSTRAINTS,
+        InferenceTables.PREVIOUS_CONSTRAINTS,
         (handle, row) -> {
           int channel =
-              lookup.isErased(handle) ? DecisionStages.ERASED : DecisionStages.MENTIONS_TO_RECHECK;
+              lookup.isErased(handle)
+                  ? MessageChannels.ERASED_MENTIONS
+                  : MessageChannels.MENTIONS_TO_RECHECK;
           exchange.send(channel, DecisionStore.FIRST_KEY).string(lookup.idAt(handle));
           return true;
         });

@@ -4,6 +4,7 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent.Attribution;
 import java.util.ArrayList;
@@ -25,9 +26,9 @@ record StoreDecisionsStage() implements Stage {
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
     MustLinkComponents components = new MustLinkComponents(writer.store());
     exchange.forEach(
-        DecisionStages.MENTIONS_TO_RECHECK, (docket, in) -> addIfFits(in.string(), components));
+        MessageChannels.MENTIONS_TO_RECHECK, (docket, in) -> addIfFits(in.string(), components));
     exchange.forEach(
-        DecisionStages.ERASED,
+        MessageChannels.ERASED_MENTIONS,
         (docket, in) -> {
           for (DecisionState state : writer.store().statesOn(in.string()).values()) {
             state.decision().mentions().forEach(id -> addIfFits(id, components));
@@ -35,7 +36,7 @@ record StoreDecisionsStage() implements Stage {
         });
     List<DecisionEvent> rulings = new ArrayList<>();
     exchange.forEach(
-        DecisionStages.EVENTS_TO_STORE, (docket, in) -> rulings.add(DecisionEvent.readFrom(in)));
+        MessageChannels.DECISION_EVENTS, (docket, in) -> rulings.add(DecisionEvent.readFrom(in)));
     rulings.sort(Comparator.comparingLong(event -> event.attribution().ticket()));
     for (int i = 0; i < rulings.size() && !isFull(components); i++) {
       store(rulings.get(i), writer, components);
@@ -43,7 +44,11 @@ record StoreDecisionsStage() implements Stage {
     writer.finish();
     components
         .mentions()
-        .forEach(id -> exchange.send(DecisionStages.TO_LOCATE, ShardLookup.keyOf(id)).string(id));
+        .forEach(
+            id ->
+                exchange
+                    .send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id))
+                    .string(id));
     counters.add(DecisionStages.RECHECKED, components.mentions().size());
   }
 

@@ -12,6 +12,7 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
+import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
@@ -48,13 +49,6 @@ import java.util.TreeMap;
  */
 public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     implements Serializable {
-  // The channels. These stages run by themselves, so the numbers are free.
-  private static final int PAGES = 0;
-  private static final int MEMBERS = 1;
-  private static final int TYPES = 2;
-  private static final int LOST = 3;
-  private static final int EVICTIONS = 4;
-  private static final int NOT_ALONE = 5;
 
   /** Returns counters whose notes are the parts of a {@link LossList}. */
   public Counters run(Workers workers) {
@@ -75,7 +69,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
   private void sendIfDamaged(long[] handles, long entity, Shard shard, Exchange exchange) {
     for (long handle : handles) {
       if (damaged.contains(shard.sharding().shardOf(handle))) {
-        exchange.send(MEMBERS, handle).fixed64(entity);
+        exchange.send(MessageChannels.REPAIR_MEMBERS, handle).fixed64(entity);
       }
     }
   }
@@ -108,7 +102,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
           (entity, row) -> {
             for (EntityMembers.MemberPage page :
                 EntityMembers.readFrom(new ByteReader(row)).pages()) {
-              exchange.send(PAGES, page.id()).fixed64(entity);
+              exchange.send(MessageChannels.REPAIR_PAGES, page.id()).fixed64(entity);
             }
             return true;
           });
@@ -161,7 +155,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
             return true;
           });
       exchange.forEach(
-          PAGES,
+          MessageChannels.REPAIR_PAGES,
           (page, in) -> {
             long entity = in.fixed64();
             byte[] row = shard.get(repair.tables().pages(), page);
@@ -178,7 +172,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, repair.tables());
       exchange.forEach(
-          MEMBERS,
+          MessageChannels.REPAIR_MEMBERS,
           (handle, in) -> {
             long entity = in.fixed64();
             Assignment stored = lookup.assignment(handle);
@@ -204,7 +198,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
               repair.assignNewEntity(handle, shard, lost);
             } else if (damaged || told.add(assignment.entity())) {
               exchange
-                  .send(TYPES, assignment.entity())
+                  .send(MessageChannels.REPAIR_TYPES, assignment.entity())
                   .varint(Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON ? 1 : 0)
                   .varint(lookup.isQuarantined(handle) ? 1 : 0)
                   .varint(damaged ? 1 : 0)
@@ -224,7 +218,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
           repair.tables().assignments(),
           (handle, row) -> {
             if (shard.get(InferenceTables.MENTIONS, handle) == null) {
-              exchange.send(LOST, Assignment.fromRow(row).entity());
+              exchange.send(MessageChannels.REPAIR_LOST, Assignment.fromRow(row).entity());
               orphans.add(handle);
             }
             return true;
@@ -250,7 +244,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
-          TYPES,
+          MessageChannels.REPAIR_TYPES,
           in ->
               new MemberReport(in.varint() == 1, in.varint() == 1, in.varint() == 1, in.fixed64()),
           (entity, members) -> {
@@ -263,14 +257,15 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
                     .thenComparingLong(MemberReport::handle));
             for (MemberReport member : members) {
               if (member.person != members.get(0).person) {
-                exchange.send(EVICTIONS, member.handle);
+                exchange.send(MessageChannels.REPAIR_EVICTIONS, member.handle);
               } else if (member.quarantined && members.size() > 1) {
-                exchange.send(NOT_ALONE, member.handle);
+                exchange.send(MessageChannels.REPAIR_NOT_ALONE, member.handle);
               }
             }
           });
       Long2LongMap counts = new Long2LongRBTreeMap();
-      exchange.forEach(LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
+      exchange.forEach(
+          MessageChannels.REPAIR_LOST, (entity, in) -> counts.mergeLong(entity, 1, Long::sum));
       LossList lost = new LossList();
       counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
       lost.addTo(counters);
@@ -281,10 +276,12 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
-      exchange.forEach(EVICTIONS, (handle, in) -> repair.assignNewEntity(handle, shard, lost));
+      exchange.forEach(
+          MessageChannels.REPAIR_EVICTIONS,
+          (handle, in) -> repair.assignNewEntity(handle, shard, lost));
       lost.addTo(counters);
       exchange.forEach(
-          NOT_ALONE,
+          MessageChannels.REPAIR_NOT_ALONE,
           (handle, in) -> {
             String error =
                 QuarantineEntry.fromRow(shard.get(InferenceTables.QUARANTINE, handle)).error();

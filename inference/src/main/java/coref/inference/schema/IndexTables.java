@@ -1,0 +1,42 @@
+package coref.inference.schema;
+
+import coref.inference.dataflow.Table;
+import coref.inference.dataflow.Table.Kind;
+
+/**
+ * The tables of the query index, whose ids are 32 to 63. The module {@code query} writes and reads
+ * them. They are declared beside {@link InferenceTables} because all tables share one range of ids.
+ */
+public final class IndexTables {
+  /** The counts of those attribute terms of an entity for which its profile has no room. */
+  public static final Table OVERFLOW_TERMS = new Table(32, "overflow terms", Kind.PACKED);
+
+  /** Entity id to what search results show of the entity. */
+  public static final Table PROFILES = new Table(33, "profiles", Kind.PACKED);
+
+  /** Name to the first part of the list of the entities that have it. */
+  public static final Table POSTING_HEADS = new Table(34, "namesakes", Kind.PACKED);
+
+  /** The names, under keys by which similar ones are found. */
+  public static final Table FUZZY_NAMES = new Table(35, "lexicon", Kind.GROUPED_TEXT);
+
+  /** The rest of each long list of entities with one name. */
+  public static final Table POSTING_TAILS = new Table(36, "more namesakes", Kind.GROUPED);
+
+  /** Attribute term to the positions in a very long list whose entities have it. */
+  public static final Table TERM_INDEX = new Table(37, "term index", Kind.GROUPED);
+
+  /** The feed of changes to entities. Unlike the other tables here, it cannot be made again. */
+  public static final Table HISTORY = new Table(40, "history", Kind.PACKED);
+
+  /**
+   * During an epoch of several passes: handle to one more than the id of the mention's entity
+   * before the epoch, or 0 if it is new.
+   */
+  public static final Table PREVIOUS_ENTITIES = new Table(42, "origins", Kind.PACKED);
+
+  /** During an epoch of several passes: entity id to its size before the epoch. */
+  public static final Table PREVIOUS_SIZES = new Table(43, "old sizes", Kind.PACKED);
+
+  private IndexTables() {}
+}
