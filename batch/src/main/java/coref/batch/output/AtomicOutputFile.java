@@ -1,20 +1,17 @@
 package coref.batch.output;
 
 import coref.model.mentions.BadInputException;
+import coref.store.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.LinkOption;
 import java.nio.file.Path;
-import java.nio.file.StandardCopyOption;
 import java.util.List;
 
 /** A file that appears whole or not at all. */
 public final class AtomicOutputFile {
-  public interface Content {
-    void writeTo(OutputStream out) throws IOException;
-  }
 
   private AtomicOutputFile() {}
 
@@ -33,22 +30,14 @@ public final class AtomicOutputFile {
     }
   }
 
-  public static void write(Path file, Content content) throws IOException {
+  public static void write(Path file, DurableFiles.Content content) throws IOException {
     // A device, a pipe or a link, such as /dev/stdout, must not be replaced.
-    boolean inPlace = Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS);
-    String partial = "." + file.getFileName() + "." + ProcessHandle.current().pid() + ".partial";
-    Path target = inPlace ? file : file.resolveSibling(partial);
-    try {
-      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(target), 1 << 16)) {
+    if (Files.exists(file) && !Files.isRegularFile(file, LinkOption.NOFOLLOW_LINKS)) {
+      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(file), 1 << 16)) {
         content.writeTo(out);
       }
-      if (!inPlace) {
-        Files.move(target, file, StandardCopyOption.ATOMIC_MOVE);
-      }
-    } finally {
-      if (!inPlace) {
-        Files.deleteIfExists(target);
-      }
+    } else {
+      DurableFiles.writeAtomically(file, content);
     }
   }
 }

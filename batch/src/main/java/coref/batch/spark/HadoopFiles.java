@@ -1,8 +1,8 @@
 package coref.batch.spark;
 
-import coref.batch.output.AtomicOutputFile;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import coref.store.DurableFiles;
 import java.io.BufferedOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
@@ -103,7 +103,7 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
   }
 
   /** Writes a new file, which may be empty. */
-  HadoopFile write(String path, AtomicOutputFile.Content content) throws IOException {
+  HadoopFile write(String path, DurableFiles.Content content) throws IOException {
     FileSystem system = system(path);
     try (OutputStream out = new BufferedOutputStream(system.create(new Path(path)), 1 << 16)) {
       content.writeTo(out);

@@ -1,9 +1,9 @@
 package coref.batch.spark;
 
-import coref.batch.output.AtomicOutputFile;
 import coref.batch.spark.HadoopFiles.HadoopFile;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import coref.store.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Serializable;
@@ -53,7 +53,7 @@ record StagedOutput(HadoopFiles files, String destination, String folder)
   }
 
   /** Writes a file that nobody sees unless it is committed. */
-  HadoopFile write(AtomicOutputFile.Content content) throws IOException {
+  HadoopFile write(DurableFiles.Content content) throws IOException {
     return files.write(folder + "/" + UUID.randomUUID(), content);
   }
 

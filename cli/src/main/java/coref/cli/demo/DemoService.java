@@ -8,17 +8,16 @@ import coref.cluster.node.LocalCluster.Settings;
 import coref.server.client.CorefClient;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.UUID;
-import java.util.stream.Stream;
 
 /** The demo's processes and its temporary folder. None of them outlives it, even after Ctrl-C. */
 final class DemoService implements AutoCloseable {
@@ -78,11 +77,7 @@ final class DemoService implements AutoCloseable {
       for (NodeConfig node : cluster == null ? List.<NodeConfig>of() : cluster.nodes()) {
         cluster.kill(node);
       }
-      try (Stream<Path> files = Files.walk(folder)) {
-        for (Path file : files.sorted(Comparator.reverseOrder()).toList()) {
-          Files.deleteIfExists(file);
-        }
-      }
+      DurableFiles.deleteTree(folder);
     } catch (IOException | InterruptedException e) {
       System.err.println("Could not clean up " + folder + ": " + e);
     }

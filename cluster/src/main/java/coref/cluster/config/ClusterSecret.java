@@ -3,6 +3,7 @@ package coref.cluster.config;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.model.mentions.BadInputException;
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

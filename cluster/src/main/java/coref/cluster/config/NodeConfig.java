@@ -7,6 +7,7 @@ import static coref.distributor.EpochLoop.Settings.parseIdleDelay;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.BadInputException;
+import coref.store.DurableFiles;
 import java.io.FileNotFoundException;
 import java.io.IOException;
 import java.io.Serializable;

@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.config.ClusterSecret;
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
@@ -14,6 +13,7 @@ import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.model.mentions.BadInputException;
+import coref.store.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;

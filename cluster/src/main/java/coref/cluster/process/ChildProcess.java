@@ -3,9 +3,9 @@ package coref.cluster.process;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.ClusterMembers;
+import coref.store.DurableFiles;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;

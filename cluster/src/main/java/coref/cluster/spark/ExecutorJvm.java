@@ -1,9 +1,9 @@
 package coref.cluster.spark;
 
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.JvmOptions;
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Files;

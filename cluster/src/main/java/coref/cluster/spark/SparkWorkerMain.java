@@ -2,11 +2,11 @@ package coref.cluster.spark;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.ChildMain;
 import coref.cluster.process.JvmOptions;
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

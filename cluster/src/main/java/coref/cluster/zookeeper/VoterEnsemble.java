@@ -1,10 +1,10 @@
 package coref.cluster.zookeeper;
 
 import com.google.common.collect.Maps;
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.Comparator;

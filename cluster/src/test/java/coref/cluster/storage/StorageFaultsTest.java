@@ -8,7 +8,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.LedgerIds;
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
@@ -17,6 +16,7 @@ import coref.cluster.placement.ShardPlacement;
 import coref.cluster.placement.ZoneWarnings;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.VoterEnsemble;
+import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;

@@ -7,13 +7,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.FolderLedgerManager;
 import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;

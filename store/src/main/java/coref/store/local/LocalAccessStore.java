@@ -1,6 +1,7 @@
 package coref.store.local;
 
 import coref.store.AccessStore;
+import coref.store.DurableFiles;
 import coref.store.log.LogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -27,7 +28,7 @@ final class LocalAccessStore implements AccessStore {
     Path usersFile = folder.resolve(USERS);
     users =
         Files.exists(usersFile) ? new Versioned(0, Files.readAllBytes(usersFile)) : Versioned.NONE;
-    for (long number : DurableFileOps.numbers(folder, "audit")) {
+    for (long number : DurableFiles.numbers(folder, "audit")) {
       Path file = folder.resolve(number + ".audit");
       try {
         auditFiles.add(LogFile.recover(file));
@@ -56,7 +57,7 @@ final class LocalAccessStore implements AccessStore {
       return false;
     }
     appendAudit(auditRecord);
-    DurableFileOps.replace(folder.resolve(USERS), bytes);
+    DurableFiles.replace(folder.resolve(USERS), bytes);
     users = new Versioned(expectedVersion + 1, bytes);
     return true;
   }

@@ -1,6 +1,7 @@
 package coref.store.local;
 
 import coref.store.BlobStore;
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
@@ -23,7 +24,7 @@ final class LocalBlobStore implements BlobStore {
 
   LocalBlobStore(Path folder) throws IOException {
     this.folder = folder;
-    for (String name : DurableFileOps.names(folder, "[0-9]+-[0-9]+\\.blob")) {
+    for (String name : DurableFiles.names(folder, "[0-9]+-[0-9]+\\.blob")) {
       String[] parts = name.split("[-.]", -1);
       ListedBlob blob = new ListedBlob(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
       blobs.put(blob.id(), blob);
@@ -37,8 +38,8 @@ final class LocalBlobStore implements BlobStore {
     Path stored = fileOf(blob);
     try {
       linkOrCopy(file, stored);
-      DurableFileOps.sync(stored);
-      DurableFileOps.sync(folder);
+      DurableFiles.sync(stored);
+      DurableFiles.sync(folder);
     } catch (IOException e) {
       Files.deleteIfExists(stored);
       throw e;

@@ -2,6 +2,7 @@ package coref.store.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.store.DurableFiles;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
@@ -33,10 +34,10 @@ final class LocalEpochPointer implements EpochPointer {
       throws IOException {
     this.purges = purges;
     this.folder = folder;
-    long[] epochs = DurableFileOps.numbers(folder, "manifest");
+    long[] epochs = DurableFiles.numbers(folder, "manifest");
     if (epochs.length > 0) {
       // A process that was killed may have renamed a manifest and not synced it.
-      DurableFileOps.sync(folder);
+      DurableFiles.sync(folder);
       latest = read(epochs[epochs.length - 1]);
       // A crash while retiring may have left older ones, beyond a gap.
       int first = epochs.length - 1;
@@ -46,7 +47,7 @@ final class LocalEpochPointer implements EpochPointer {
       oldest = epochs[first];
     } else if (mayBeNew) {
       latest = Manifest.empty(shards, System.currentTimeMillis());
-      DurableFileOps.replace(fileOf(0), latest.toBytes());
+      DurableFiles.replace(fileOf(0), latest.toBytes());
     } else {
       throw new IOException(folder + " has lost its manifests. Restore the folder from a backup");
     }
@@ -98,7 +99,7 @@ final class LocalEpochPointer implements EpochPointer {
       throw new DeposedException(
           "epoch " + next.epoch() + " does not follow the newest, " + latest.epoch());
     }
-    DurableFileOps.replace(fileOf(next.epoch()), next.toBytes());
+    DurableFiles.replace(fileOf(next.epoch()), next.toBytes());
     if (next.epoch() > latest.epoch() + 1) {
       oldest = next.epoch();
     }
@@ -108,12 +109,12 @@ final class LocalEpochPointer implements EpochPointer {
   @Override
   public synchronized void retireBefore(long epoch) throws IOException {
     long first = Math.max(oldest, Math.min(epoch, latest.epoch()));
-    for (long retained : DurableFileOps.numbers(folder, "manifest")) {
+    for (long retained : DurableFiles.numbers(folder, "manifest")) {
       if (retained < first) {
         Files.delete(fileOf(retained));
       }
     }
-    DurableFileOps.sync(folder);
+    DurableFiles.sync(folder);
     oldest = first;
   }
 
@@ -164,7 +165,7 @@ final class LocalEpochPointer implements EpochPointer {
   @Override
   public synchronized void requestRefit() throws IOException {
     long requests = Math.max(refitRequests, latest.refitRequests()) + 1;
-    DurableFileOps.replace(refitFile(), (requests + "\n").getBytes(UTF_8));
+    DurableFiles.replace(refitFile(), (requests + "\n").getBytes(UTF_8));
     refitRequests = requests;
   }
 
@@ -176,7 +177,7 @@ final class LocalEpochPointer implements EpochPointer {
   @Override
   public synchronized void requestRetry() throws IOException {
     long requests = Math.max(retryRequests, latest.resolution().quarantine().retryRequests()) + 1;
-    DurableFileOps.replace(retryFile(), (requests + "\n").getBytes(UTF_8));
+    DurableFiles.replace(retryFile(), (requests + "\n").getBytes(UTF_8));
     retryRequests = requests;
   }
 
@@ -187,7 +188,7 @@ final class LocalEpochPointer implements EpochPointer {
 
   @Override
   public synchronized long nextTicket() throws IOException {
-    DurableFileOps.replace(ticketFile(), (tickets + 1 + "\n").getBytes(UTF_8));
+    DurableFiles.replace(ticketFile(), (tickets + 1 + "\n").getBytes(UTF_8));
     return ++tickets;
   }
 

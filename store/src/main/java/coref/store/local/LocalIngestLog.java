@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import coref.store.DurableFiles;
 import coref.store.ThreadPools;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -47,7 +48,7 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
     this.folder = folder;
     this.fileBytes = fileBytes;
     nextStream = firstUnused;
-    for (long stream : DurableFileOps.numbers(folder, "log")) {
+    for (long stream : DurableFiles.numbers(folder, "log")) {
       streams.put(stream, LogFile.recover(fileOf(stream)));
       nextStream = Math.max(nextStream, stream + 1);
     }

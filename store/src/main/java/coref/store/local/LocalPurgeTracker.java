@@ -2,6 +2,7 @@ package coref.store.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.store.DurableFiles;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;
@@ -25,9 +26,9 @@ final class LocalPurgeTracker implements PurgeTracker {
   LocalPurgeTracker(Path service, LocalBlobStore blobs) throws IOException {
     this.service = service;
     this.blobs = blobs;
-    this.counters = DurableFileOps.createFolder(service.resolve("epochs").resolve("erasures"));
+    this.counters = DurableFiles.createFolder(service.resolve("epochs").resolve("erasures"));
     // A killed process leaves the segments that it was writing, and no purge would find them.
-    for (String name : DurableFileOps.names(cache(), ".*\\.tmp")) {
+    for (String name : DurableFiles.names(cache(), ".*\\.tmp")) {
       Files.delete(cache().resolve(name));
     }
   }
@@ -55,14 +56,14 @@ final class LocalPurgeTracker implements PurgeTracker {
   /** The cache has hard links to blobs, which would keep the bytes of the deleted ones. */
   @Override
   public synchronized void markCollected(ErasureState state) throws IOException {
-    for (String name : DurableFileOps.names(cache(), "[0-9]+-.*\\.segment")) {
+    for (String name : DurableFiles.names(cache(), "[0-9]+-.*\\.segment")) {
       Path link = cache().resolve(name);
       if (!blobs.isStoredAs(Long.parseLong(name.substring(0, name.indexOf('-'))), link)) {
         Files.deleteIfExists(link);
       }
     }
     for (Path folder : List.of(cache(), service.resolve("blobs"), service.resolve("log"))) {
-      DurableFileOps.sync(folder);
+      DurableFiles.sync(folder);
     }
     write(COLLECTED, state.rewritten());
   }
@@ -81,7 +82,7 @@ final class LocalPurgeTracker implements PurgeTracker {
   public void forgetNode(String node) {}
 
   private Path cache() throws IOException {
-    return DurableFileOps.createFolder(service.resolve("segments"));
+    return DurableFiles.createFolder(service.resolve("segments"));
   }
 
   private long read(String counter) throws IOException {
@@ -89,6 +90,6 @@ final class LocalPurgeTracker implements PurgeTracker {
   }
 
   private void write(String counter, long value) throws IOException {
-    DurableFileOps.replace(counters.resolve(counter), (value + "\n").getBytes(UTF_8));
+    DurableFiles.replace(counters.resolve(counter), (value + "\n").getBytes(UTF_8));
   }
 }

@@ -2,6 +2,7 @@ package coref.store.local;
 
 import coref.store.AccessStore;
 import coref.store.BlobStore;
+import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -25,11 +26,11 @@ public final class LocalStorage implements Storage {
 
   private LocalStorage(Path folder, int shards, FolderLock lock) throws IOException {
     this.lock = lock;
-    this.access = new LocalAccessStore(DurableFileOps.createFolder(folder.resolve("access")));
-    this.blobs = new LocalBlobStore(DurableFileOps.createFolder(folder.resolve("blobs")));
+    this.access = new LocalAccessStore(DurableFiles.createFolder(folder.resolve("access")));
+    this.blobs = new LocalBlobStore(DurableFiles.createFolder(folder.resolve("blobs")));
     this.pointer =
         new LocalEpochPointer(
-            DurableFileOps.createFolder(folder.resolve("epochs")),
+            DurableFiles.createFolder(folder.resolve("epochs")),
             shards,
             blobs.list().isEmpty(),
             new LocalPurgeTracker(folder, blobs));
@@ -38,7 +39,7 @@ public final class LocalStorage implements Storage {
         pointer.latest().cut().streams().keySet().stream().mapToLong(id -> id + 1).max().orElse(0);
     this.log =
         new LocalIngestLog(
-            DurableFileOps.createFolder(folder.resolve("log")), firstUnused, LOG_FILE_BYTES);
+            DurableFiles.createFolder(folder.resolve("log")), firstUnused, LOG_FILE_BYTES);
   }
 
   /**
@@ -47,7 +48,7 @@ public final class LocalStorage implements Storage {
    * @param shards how many a new folder gets. An existing one keeps its own number
    */
   public static LocalStorage open(Path folder, int shards) throws IOException {
-    FolderLock lock = new FolderLock(DurableFileOps.createFolder(folder));
+    FolderLock lock = new FolderLock(DurableFiles.createFolder(folder));
     try {
       return new LocalStorage(folder, shards, lock);
     } catch (IOException | RuntimeException e) {

@@ -2,6 +2,7 @@ package coref.store.local;
 
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coref.store.DurableFiles;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -58,12 +59,12 @@ final class LogFile {
 
   static LogFile create(Path path) throws IOException {
     Files.createFile(path);
-    DurableFileOps.sync(path.getParent());
+    DurableFiles.sync(path.getParent());
     return new LogFile(path);
   }
 
   static LogFile recover(Path path) throws IOException {
-    DurableFileOps.sync(path);
+    DurableFiles.sync(path);
     LogFile file = new LogFile(path);
     try (InputStream in = file.openAt(0)) {
       for (LogEntry batch; (batch = readEntry(in, file.bytes())) != null; ) {

@@ -28,6 +28,7 @@ final class FsyncTest {
   private static final String WRITE = "jdk.FileWrite";
   private static final String SYNC = "jdk.FileForce";
   private static final String DONE = "coref.Done";
+  private static final String RANDOM_PART = "\\.[0-9a-f-]{36}";
 
   @Name(DONE)
   private static final class DoneEvent extends Event {}
@@ -64,7 +65,7 @@ final class FsyncTest {
             return null;
           };
       assertThat(callsBeforeTheEndOf(publish))
-          .endsWith("write epochs/next.tmp", "sync epochs/next.tmp", "sync epochs");
+          .endsWith("write epochs/.1.manifest.tmp", "sync epochs/.1.manifest.tmp", "sync epochs");
     }
   }
 
@@ -89,7 +90,8 @@ final class FsyncTest {
       }
       String path = event.getString("path");
       if (path != null && Path.of(path).startsWith(folder)) {
-        calls.add((type.equals(SYNC) ? "sync " : "write ") + folder.relativize(Path.of(path)));
+        String name = folder.relativize(Path.of(path)).toString().replaceAll(RANDOM_PART, "");
+        calls.add((type.equals(SYNC) ? "sync " : "write ") + name);
       }
     }
     return calls;

@@ -5,6 +5,7 @@ import static coref.store.StorageContract.idsBetween;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.store.DurableFiles;
 import coref.store.log.Cut;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -73,7 +74,7 @@ final class LocalIngestLogTest {
       log.appender().append(batch("e")).get();
       log.appender().append(batch("f")).get();
       log.trim(published);
-      assertThat(DurableFileOps.numbers(folder, "log")).containsExactly(2, 3);
+      assertThat(DurableFiles.numbers(folder, "log")).containsExactly(2, 3);
       assertThat(idsBetween(log, published, log.cut(published))).containsExactly("e", "f");
     }
   }

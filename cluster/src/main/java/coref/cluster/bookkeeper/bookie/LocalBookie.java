@@ -4,7 +4,6 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.Bookies;
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobBookie;
@@ -14,6 +13,7 @@ import coref.cluster.patches.bookkeeper.BookieStorage;
 import coref.cluster.patches.bookkeeper.FolderLedgerManager;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.util.ArrayList;

@@ -5,9 +5,9 @@ import static java.nio.file.StandardOpenOption.WRITE;
 
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
 import coref.store.DiskReserve;
+import coref.store.DurableFiles;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;

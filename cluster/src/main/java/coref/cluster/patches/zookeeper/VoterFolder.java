@@ -2,11 +2,11 @@ package coref.cluster.patches.zookeeper;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.cluster.config.DurableFiles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;

@@ -1,4 +1,4 @@
-package coref.cluster.config;
+package coref.store;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
