@@ -37,6 +37,14 @@ The price is visibility. Dividing a package makes some of its members public: th
 `package-info.java` in each. It earned its place at once. A feature written between the rehearsal of the moves and the moves themselves
 had tied `stages.admission` and `stages.fitting` into a circle (`2e0eb8e8`).
 
+Every table and every channel is now declared in `inference.schema`, and the test also keeps their numbers apart. Gathering them showed that
+ten channels shared a number with another, which was safe only while their stages never ran side by side. The tables of the query index are
+declared there too, although only `query` uses them: all tables share one range of ids, and one list is worth more than that boundary.
+
+Three helpers wrote files atomically, and `DurableFiles` now does it for all. So `resolve` syncs its output, and `serve`'s manifests can
+be read only by their owner. `ThreadPools` makes the threads of the store and rethrows their failures. We did not merge the gateway's
+`BoundedThreadPool` into it, which refuses work when it is full, or the client's `ParallelTasks`, which makes its caller wait.
+
 ## Libraries in place of our own code
 
 Hardware: a 32-core AMD EPYC VM, busy with other work, so these are CPU times and counts.
