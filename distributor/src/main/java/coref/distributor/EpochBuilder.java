@@ -376,10 +376,10 @@ final class EpochBuilder {
 
     /** A refit that switched tables between two passes would forget where mentions came from. */
     private RefitDiskSpace refitDiskSpace(PassPosition pass) {
-      RefitDiskSpace verdict = allowance().refit();
-      return pass == PassPosition.EARLIER && verdict == RefitDiskSpace.ENOUGH
+      RefitDiskSpace diskSpace = allowance().refit();
+      return pass == PassPosition.EARLIER && diskSpace == RefitDiskSpace.ENOUGH
           ? RefitDiskSpace.NOT_YET
-          : verdict;
+          : diskSpace;
     }
 
     private Result resolve(

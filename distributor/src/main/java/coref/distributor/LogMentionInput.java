@@ -22,7 +22,7 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 
 /** The mentions between two cuts of the ingest log, divided by entries. */
-record LogMentionInput(List<StreamRange> stretches) implements MentionInput.WithDecisions {
+record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDecisions {
   /** A stream's entries from first up to end, and how many mentions they hold. */
   record StreamRange(long stream, long first, long end, long mentions) implements Serializable {
     /** The entry at which to divide it, so that about this many of its mentions come before. */
@@ -54,7 +54,7 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
   }
 
   static LogMentionInput between(Cut previous, Cut cut) {
-    List<StreamRange> stretches = new ArrayList<>();
+    List<StreamRange> ranges = new ArrayList<>();
     cut.streams()
         .forEach(
             (stream, to) -> {
@@ -62,32 +62,32 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
               if (to.entries() > from.entries()) {
                 // At least one, so that a stretch is read whatever the log has counted.
                 long mentions = Math.max(1, to.mentions() - from.mentions());
-                stretches.add(new StreamRange(stream, from.entries(), to.entries(), mentions));
+                ranges.add(new StreamRange(stream, from.entries(), to.entries(), mentions));
               }
             });
-    return new LogMentionInput(stretches);
+    return new LogMentionInput(ranges);
   }
 
   boolean isEmpty() {
-    return stretches.isEmpty();
+    return ranges.isEmpty();
   }
 
   long mentions() {
-    return stretches.stream().mapToLong(StreamRange::mentions).sum();
+    return ranges.stream().mapToLong(StreamRange::mentions).sum();
   }
 
   long entries() {
-    return stretches.stream().mapToLong(stretch -> stretch.end - stretch.first).sum();
+    return ranges.stream().mapToLong(range -> range.end - range.first).sum();
   }
 
   /** The first entries of each stream, which are about one in so many. */
   LogMentionInput head(int oneIn) {
-    return new LogMentionInput(stretches.stream().map(stretch -> stretch.head(oneIn)).toList());
+    return new LogMentionInput(ranges.stream().map(range -> range.head(oneIn)).toList());
   }
 
   /** What {@link #head} leaves. */
   LogMentionInput tail(int oneIn) {
-    return new LogMentionInput(stretches.stream().map(stretch -> stretch.tail(oneIn)).toList());
+    return new LogMentionInput(ranges.stream().map(range -> range.tail(oneIn)).toList());
   }
 
   /**
@@ -104,13 +104,13 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
     int lowest = PARTITIONS * from / of;
     int highest = (PARTITIONS * to - 1) / of;
     return (WithDecisions)
-        (part, parts, mentions, rulings) -> {
-          for (StreamRange stretch : rangesOf(part, parts)) {
+        (part, parts, mentions, decisions) -> {
+          for (StreamRange range : rangesOf(part, parts)) {
             long[] entries =
-                LongStream.range(stretch.first, stretch.end)
+                LongStream.range(range.first, range.end)
                     .filter(
                         entry -> {
-                          int partition = partitionOf(stretch.stream, entry);
+                          int partition = partitionOf(range.stream, entry);
                           return lowest <= partition && partition <= highest;
                         })
                     .toArray();
@@ -118,16 +118,16 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
             Consumer<LogEntry> reader =
                 batch -> {
                   long size = batch.mentions();
-                  long[] place = {size * partitionOf(stretch.stream, read.nextLong())};
+                  long[] place = {size * partitionOf(range.stream, read.nextLong())};
                   BooleanSupplier ours =
                       () -> {
                         long index = place[0]++ * of / (size * PARTITIONS);
                         return from <= index && index < to;
                       };
-                  batch.forEach(onlyIf(ours, mentions), onlyIf(ours, rulings));
+                  batch.forEach(onlyIf(ours, mentions), onlyIf(ours, decisions));
                 };
             try {
-              TaskEnvironment.current().storage().log().read(stretch.stream, entries, reader);
+              TaskEnvironment.current().storage().log().read(range.stream, entries, reader);
             } catch (IOException e) {
               throw new UncheckedIOException(e);
             }
@@ -145,11 +145,11 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
 
   @Override
   public void read(
-      int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
+      int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
     IngestLog log = TaskEnvironment.current().storage().log();
     try {
       for (StreamRange range : rangesOf(part, parts)) {
-        log.read(range.stream, range.first, range.end, batch -> batch.forEach(mentions, rulings));
+        log.read(range.stream, range.first, range.end, batch -> batch.forEach(mentions, decisions));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
@@ -161,13 +161,13 @@ record LogMentionInput(List<StreamRange> stretches) implements MentionInput.With
     long total = mentions();
     List<StreamRange> own = new ArrayList<>();
     long before = 0;
-    for (StreamRange stretch : stretches) {
-      long first = stretch.entryAfter(total * part / parts - before);
-      long end = stretch.entryAfter(total * (part + 1) / parts - before);
+    for (StreamRange range : ranges) {
+      long first = range.entryAfter(total * part / parts - before);
+      long end = range.entryAfter(total * (part + 1) / parts - before);
       if (first < end) {
-        own.add(stretch.between(first, end));
+        own.add(range.between(first, end));
       }
-      before += stretch.mentions;
+      before += range.mentions;
     }
     return own;
   }

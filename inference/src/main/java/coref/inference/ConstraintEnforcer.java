@@ -28,11 +28,11 @@ final class ConstraintEnforcer {
    */
   static List<Counters> enforce(FusingWorkers workers, RoundContext context, Counters totals) {
     List<Counters> rounds = new ArrayList<>();
-    long news =
+    long pending =
         totals.get(DecisionStages.DECISION_EVENTS)
             + totals.get(DecisionStages.RELEASED)
             + totals.get(RemoveErasedMentionsStage.REMOVED);
-    if (news > 0) {
+    if (pending > 0) {
       totals.add(DecisionStages.storeDecisions(workers));
       long rechecked = totals.get(DecisionStages.RECHECKED);
       if (rechecked > DecisionStages.MAX_RECHECKED) {

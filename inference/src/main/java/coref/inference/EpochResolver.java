@@ -186,7 +186,7 @@ public final class EpochResolver {
       state = refitController.afterSearch(workers, previous, state, size, refit && !refitted);
     }
 
-    long restless =
+    long unsettled =
         totals.get(CounterNames.UNSETTLED)
             + (isWorthExpandingNow(totals, previous, review) ? 1 : 0);
     ResolutionState resolution =
@@ -198,9 +198,9 @@ public final class EpochResolver {
             previous.conflicts() + totals.get(CounterNames.CONFLICTS),
             state.model(),
             state.generation(),
-            restless,
+            unsettled,
             state.refit(),
-            restless == 0 && state.refit() == null
+            unsettled == 0 && state.refit() == null
                 ? size.mentions()
                 : previous.mentionsWhenSettled(),
             size.companies(),

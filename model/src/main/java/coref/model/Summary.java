@@ -372,8 +372,8 @@ public final class Summary {
     return sources.with(other.sources, sign);
   }
 
-  private SingleValuedFactor factorUnder(Weights source, int trait) {
-    return singleValued[trait].withCosts(source.disagreementCosts().get(trait));
+  private SingleValuedFactor factorUnder(Weights source, int field) {
+    return singleValued[field].withCosts(source.disagreementCosts().get(field));
   }
 
   /** Whether both have one commonest source. Their sum then has it too. */
@@ -382,8 +382,8 @@ public final class Summary {
     return sources == null || weights == other.weights;
   }
 
-  private boolean has(int trait) {
-    return singleValued[trait] != null && !singleValued[trait].isEmpty();
+  private boolean has(int field) {
+    return singleValued[field] != null && !singleValued[field].isEmpty();
   }
 
   private boolean sameType(Summary other) {

@@ -84,11 +84,11 @@ public final class TrainingSample {
     // Shards are ranges of the id's hash, and must not be ranges of this one.
     long id = Hashes.of(Hashes.of(mention.id()), UNIFORM);
     ParsedName name = ParsedName.of(mention);
-    long clan = clanOf(mention.type(), name);
+    long surnameBlock = surnameBlockOf(mention.type(), name);
     if (mention.type() == Mention.Type.PERSON) {
       variants.offer(whole.get(), name.words());
     }
-    if (uniform.wants(id) || surnameBlocks.wants(clan)) {
+    if (uniform.wants(id) || surnameBlocks.wants(surnameBlock)) {
       ByteWriter out = new ByteWriter(512);
       trimmed(whole.get()).writeTo(out);
       if (out.size() <= MAX_BYTES) {
@@ -99,23 +99,23 @@ public final class TrainingSample {
         long words =
             WordNormalizer.phoneticCode(
                 name.words().get(0) + name.words().get(name.words().size() - 1));
-        surnameBlocks.offer(clan, Hashes.of(clan, words) << 32 | id >>> 32, bytes);
+        surnameBlocks.offer(surnameBlock, Hashes.of(surnameBlock, words) << 32 | id >>> 32, bytes);
       }
     }
   }
 
-  private static long clanOf(Mention.Type type, ParsedName name) {
+  private static long surnameBlockOf(Mention.Type type, ParsedName name) {
     return Hashes.of(
         type.ordinal(), WordNormalizer.phoneticCode(name.surname(type == Mention.Type.PERSON)));
   }
 
-  /** Whether a sample with this {@link #clanLimit} wants the mention's surname. */
-  public static boolean isBelow(long clanLimit, Mention mention) {
-    return clanOf(mention.type(), ParsedName.of(mention)) < clanLimit;
+  /** Whether a sample with this {@link #surnameBlockLimit} wants the mention's surname. */
+  public static boolean isBelow(long surnameBlockLimit, Mention mention) {
+    return surnameBlockOf(mention.type(), ParsedName.of(mention)) < surnameBlockLimit;
   }
 
   /** It takes no surname with this hash or a higher one, whatever more is offered. */
-  public long clanLimit() {
+  public long surnameBlockLimit() {
     return surnameBlocks.limit();
   }
 
@@ -211,9 +211,9 @@ public final class TrainingSample {
   /** The fit of one type's weights to this sample. */
   WeightEstimator fit(Mention.Type type) {
     Map<Long, Mention> drawn = mentions(uniform, type);
-    Map<Long, Mention> byClan = mentions(surnameBlocks, type);
+    Map<Long, Mention> bySurnameBlock = mentions(surnameBlocks, type);
     Map<Long, Mention> all = new TreeMap<>(drawn);
-    all.putAll(byClan);
+    all.putAll(bySurnameBlock);
     List<SampledMention> observations = new ArrayList<>();
     all.forEach(
         (id, mention) ->
@@ -221,7 +221,7 @@ public final class TrainingSample {
                 new SampledMention(
                     Features.of(mention),
                     drawn.containsKey(id),
-                    uniform.isComplete() || byClan.containsKey(id))));
+                    uniform.isComplete() || bySurnameBlock.containsKey(id))));
     return new WeightEstimator(
         type == Mention.Type.PERSON, offered[type.ordinal()], observations, variants);
   }

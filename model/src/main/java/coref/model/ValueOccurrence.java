@@ -31,8 +31,9 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
     boolean identified =
         features.identifier() != null && !common.ignoresIdentifier(features, person);
     if (identified) {
-      long clan = Hashes.of(0, WordNormalizer.phoneticCode(features.name().surname(person)));
-      uses.add(new ValueOccurrence(CommonValues.identifierOf(features, person), clan, 0));
+      long surnameBlock =
+          Hashes.of(0, WordNormalizer.phoneticCode(features.name().surname(person)));
+      uses.add(new ValueOccurrence(CommonValues.identifierOf(features, person), surnameBlock, 0));
     }
     if (model == null) {
       return uses;

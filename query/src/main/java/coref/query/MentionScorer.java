@@ -62,9 +62,11 @@ public final class MentionScorer {
 
   /** Fails with an {@link EntityTooLargeException} rather than estimate the mention's own gain. */
   public CompletableFuture<Explanation> explain(ResolvedMention resolved) {
-    long[] ties = resolved.constraints().stream().mapToLong(tie -> tie).toArray();
+    long[] constraints =
+        resolved.constraints().stream().mapToLong(constraint -> constraint).toArray();
     return CompletableFuture.supplyAsync(
-            () -> model.summarize(resolved.effectiveMention()).withConstraints(ties), executor)
+            () -> model.summarize(resolved.effectiveMention()).withConstraints(constraints),
+            executor)
         .thenCompose(
             lone -> entityScores(lone, resolved.mention().type(), List.of(), resolved.entity()))
         .thenCompose(fits -> withMentions(fits, resolved.entity()));

@@ -24,9 +24,9 @@ public final class ShardState {
 
   /** Runs a stage on the shard as it is now. The messages are released afterwards. */
   public ShardRunner.Result run(Stage stage) throws IOException {
-    List<Packet> mail = received;
+    List<Packet> messages = received;
     received = List.of();
-    return runner.run(stage, writes, mail);
+    return runner.run(stage, writes, messages);
   }
 
   int index() {

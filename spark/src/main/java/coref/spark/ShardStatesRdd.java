@@ -50,12 +50,12 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
   ShardStatesRdd(
       RDD<ShardRunner> runners,
       List<WritesRdd> writes,
-      List<RDD<Tuple2<Integer, byte[]>>> mail,
+      List<RDD<Tuple2<Integer, byte[]>>> messages,
       IntFunction<byte[]> piggyback) {
     super(runners, ClassTag$.MODULE$.apply(ShardState.class));
     this.runners = runners;
     this.writes = new ArrayList<>(writes);
-    this.messages = new ArrayList<>(mail);
+    this.messages = new ArrayList<>(messages);
     this.piggyback = piggyback;
   }
 

@@ -187,9 +187,9 @@ public final class SparkWorkers implements Workers, AutoCloseable {
       routes.add(layout.route(task.bytesSent()));
       PacketBatches.decode(task.piggyback(), piggyback);
     }
-    List<RDD<Tuple2<Integer, byte[]>>> mail = new ArrayList<>();
+    List<RDD<Tuple2<Integer, byte[]>>> messages = new ArrayList<>();
     if (routes.contains(Delivery.DIRECT)) {
-      mail.add(select(output, layout.direct()));
+      messages.add(select(output, layout.direct()));
     }
     if (routes.contains(Delivery.RELAYED)) {
       JavaRDD<Tuple2<Integer, byte[]>> relays =
@@ -197,19 +197,19 @@ public final class SparkWorkers implements Workers, AutoCloseable {
                   select(output, layout.relays()).toJavaRDD(),
                   relay -> locations.apply(layout.grid().hostShardOf(relay)))
               .toJavaRDD();
-      mail.add(shuffle(relays.mapPartitionsToPair(new RelayFunction()), layout.shards()));
+      messages.add(shuffle(relays.mapPartitionsToPair(new RelayFunction()), layout.shards()));
     }
-    delivered = shardsWith(mail, piggyback);
+    delivered = shardsWith(messages, piggyback);
   }
 
   private JavaRDD<ShardState> shardsWith(
-      List<RDD<Tuple2<Integer, byte[]>>> mail, List<Packet> piggyback) {
+      List<RDD<Tuple2<Integer, byte[]>>> messages, List<Packet> piggyback) {
     Map<Integer, List<Packet>> byShard = piggyback.stream().collect(groupingBy(Packet::to));
     ShardStatesRdd shards =
         new ShardStatesRdd(
             runners,
             writes,
-            mail,
+            messages,
             shard -> PacketBatches.encode(byShard.getOrDefault(shard, List.of())));
     states.add(shards);
     return shards.toJavaRDD();

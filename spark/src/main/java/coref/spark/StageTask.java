@@ -40,12 +40,12 @@ record StageTask(
     List<Packet> piggyback = route == Delivery.PIGGYBACK ? result.sent() : List.of();
     reportAtEnd(shard, result, stageNanos, bytesSent, PacketBatches.encode(piggyback));
 
-    Iterator<Tuple2<Integer, byte[]>> mail =
+    Iterator<Tuple2<Integer, byte[]>> messages =
         PacketBatches.encode(
             route == Delivery.PIGGYBACK ? List.of() : result.sent(),
             route == Delivery.RELAYED ? layout::relayPartition : Packet::to);
     if (result.writes().length == 0) {
-      return mail;
+      return messages;
     }
     int partition = layout.writes().first() + shard.index();
     Iterator<Tuple2<Integer, byte[]>> writes =
@@ -53,12 +53,12 @@ record StageTask(
     return new Iterator<>() {
       @Override
       public boolean hasNext() {
-        return writes.hasNext() || mail.hasNext();
+        return writes.hasNext() || messages.hasNext();
       }
 
       @Override
       public Tuple2<Integer, byte[]> next() {
-        return writes.hasNext() ? writes.next() : mail.next();
+        return writes.hasNext() ? writes.next() : messages.next();
       }
     };
   }

@@ -61,9 +61,10 @@ final class NodeExecutor {
       ShardTask.Result result =
           task.run(environment, earlier.stream().map(StageWrites::new).toList(), received);
       byte[] writes = result.writes().bytes();
-      long mail = result.packets().stream().mapToLong(packet -> packet.bytes().length).sum();
+      long messageBytes =
+          result.packets().stream().mapToLong(packet -> packet.bytes().length).sum();
       // Spark is about to write them, and would fill the disk to its last byte.
-      DiskReserve.require(Path.of(node.dir()), writes.length + mail);
+      DiskReserve.require(Path.of(node.dir()), writes.length + messageBytes);
       return new ShardRunner.Result(writes, result.packets(), result.counters());
     } finally {
       guard.cancel(false);

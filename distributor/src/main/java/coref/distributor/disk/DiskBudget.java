@@ -101,12 +101,12 @@ public final class DiskBudget {
             ? 2.0 * slice
             : REFIT_SPACE_FACTOR * onDisk(base, TableFamily::isGeneration);
     refitFits = wanted <= spare;
-    RefitDiskSpace verdict = decideRefit(refit, wanted <= room);
-    long left = spare - (verdict == RefitDiskSpace.ENOUGH ? slice : 0);
+    RefitDiskSpace diskSpace = decideRefit(refit, wanted <= room);
+    long left = spare - (diskSpace == RefitDiskSpace.ENOUGH ? slice : 0);
     // Garbage that was tolerated while the disks had space must not keep a refit from running.
-    boolean refitWaits = verdict == RefitDiskSpace.NOT_YET && noSpaceSince != null;
+    boolean refitWaits = diskSpace == RefitDiskSpace.NOT_YET && noSpaceSince != null;
     return new Allowance(
-        verdict,
+        diskSpace,
         (left >> Math.min(failures, Long.SIZE - 1)) / replicationFactor,
         refitWaits ? 0 : room / (onDisk(base, family -> true) + 1));
   }

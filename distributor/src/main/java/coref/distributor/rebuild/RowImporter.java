@@ -80,12 +80,11 @@ final class RowImporter {
       exchange.forEach(
           MessageChannels.IMPORTED_QUARANTINE,
           (key, in) -> quarantine(lookup.handleOf(in.string()), in.string(), shard));
-      List<DecisionState> verdicts = new ArrayList<>();
+      List<DecisionState> states = new ArrayList<>();
       exchange.forEach(
           MessageChannels.IMPORTED_DECISION_STATES,
-          (docket, in) -> verdicts.add(DecisionState.fromRow(in.bytes())));
-      counters.addPayload(
-          new ByteWriter().varint(DecisionStages.restore(verdicts, shard)).toBytes());
+          (storeKey, in) -> states.add(DecisionState.fromRow(in.bytes())));
+      counters.addPayload(new ByteWriter().varint(DecisionStages.restore(states, shard)).toBytes());
     }
 
     /** It is tried again at the next request for a retry, like any other. */

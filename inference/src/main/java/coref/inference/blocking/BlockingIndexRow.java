@@ -34,9 +34,9 @@ public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
               : other.rank() - one.rank();
 
   /** The block in the row, which may be null, with the updates applied. */
-  public static BlockingIndexRow of(byte[] row, List<KeyUpdate> news) {
+  public static BlockingIndexRow of(byte[] row, List<KeyUpdate> updates) {
     List<KeyUpdate> listed =
-        new ArrayList<>(news.size() + (row == null ? 0 : row.length / POSTING_BYTES));
+        new ArrayList<>(updates.size() + (row == null ? 0 : row.length / POSTING_BYTES));
     long holders = 0;
     for (ByteReader in = new ByteReader(row == null ? NO_ROW : row); in.hasMore(); ) {
       long number = in.varint();
@@ -49,7 +49,7 @@ public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
       }
     }
     int stored = listed.size();
-    for (KeyUpdate update : news) {
+    for (KeyUpdate update : updates) {
       Operation kind = update.operation();
       holders += kind == Operation.REMOVE ? -1 : kind == Operation.UPSERT ? 0 : 1;
       int place = 0;
@@ -64,7 +64,7 @@ public record BlockingIndexRow(long size, List<KeyUpdate> listed) {
         listed.add(update);
       }
     }
-    if (!news.isEmpty() && listed.size() > 1) {
+    if (!updates.isEmpty() && listed.size() > 1) {
       listed.sort(LARGEST_FIRST);
     }
     return new BlockingIndexRow(Math.max(holders, listed.size()), listed);

@@ -81,9 +81,9 @@ public record BlockingKeyUpdates(
     }
   }
 
-  static int rank(List<MoveUnit> parts) {
+  static int rank(List<MoveUnit> units) {
     long size = 0;
-    for (MoveUnit unit : parts) {
+    for (MoveUnit unit : units) {
       size += unit.size();
     }
     return rank(size);

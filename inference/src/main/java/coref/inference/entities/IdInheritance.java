@@ -81,10 +81,10 @@ public final class IdInheritance {
       }
     }
     Long2ObjectMap<List<MovedMentions>> byPlace = byHandleOrPage(earlier, after);
-    for (int heir = 0; heir < after.size(); heir++) {
-      List<MoveUnit> parts = after.get(heir).units();
-      origins.add(originsOf(parts, byPlace));
-      for (IdClaim claim : claimsOn(heir, parts)) {
+    for (int successorIndex = 0; successorIndex < after.size(); successorIndex++) {
+      List<MoveUnit> units = after.get(successorIndex).units();
+      origins.add(originsOf(units, byPlace));
+      for (IdClaim claim : claimsOn(successorIndex, units)) {
         if (STRONGEST_FIRST.compare(claim, largest.get(claim.id)) < 0) {
           largest.put(claim.id, claim);
         }
@@ -111,7 +111,8 @@ public final class IdInheritance {
       return byPlace;
     }
     LongSet single = new LongOpenHashSet();
-    after.forEach(heir -> heir.units().forEach(unit -> single.add(unit.handle())));
+    after.forEach(
+        successorIndex -> successorIndex.units().forEach(unit -> single.add(unit.handle())));
     single.remove(EntityIds.NONE);
     for (MovedMentions moved : transfers) {
       long place = single.contains(moved.handle()) ? moved.handle() : moved.page();
@@ -121,9 +122,9 @@ public final class IdInheritance {
   }
 
   private List<MovedMentions> originsOf(
-      List<MoveUnit> parts, Long2ObjectMap<List<MovedMentions>> byPlace) {
-    List<MovedMentions> found = new ArrayList<>(parts.size());
-    for (MoveUnit unit : parts) {
+      List<MoveUnit> units, Long2ObjectMap<List<MovedMentions>> byPlace) {
+    List<MovedMentions> found = new ArrayList<>(units.size());
+    for (MoveUnit unit : units) {
       int first = found.size();
       if (!unit.isCollapsed()) {
         for (MovedMentions moved : byPlace.getOrDefault(unit.handle(), List.of())) {
@@ -148,54 +149,57 @@ public final class IdInheritance {
     return found;
   }
 
-  private Iterable<IdClaim> claimsOn(int heir, List<MoveUnit> parts) {
+  private Iterable<IdClaim> claimsOn(int successorIndex, List<MoveUnit> units) {
     Long2ObjectMap<IdClaim> claims = new Long2ObjectOpenHashMap<>(2);
-    for (MoveUnit unit : parts) {
+    for (MoveUnit unit : units) {
       // A new mention has no id to claim, nor has one whose entity is recorded separately.
       if (largest.containsKey(unit.entity())) {
-        claimOf(unit.entity(), heir, claims).size += unit.size();
+        claimOf(unit.entity(), successorIndex, claims).size += unit.size();
       }
     }
-    for (MovedMentions origin : origins.get(heir)) {
+    for (MovedMentions origin : origins.get(successorIndex)) {
       if (largest.containsKey(origin.from())) {
-        claimOf(origin.from(), heir, claims).published += origin.mentions();
+        claimOf(origin.from(), successorIndex, claims).published += origin.mentions();
       }
     }
     return claims.values();
   }
 
-  private IdClaim claimOf(long id, int heir, Long2ObjectMap<IdClaim> claims) {
+  private IdClaim claimOf(long id, int successorIndex, Long2ObjectMap<IdClaim> claims) {
     IdClaim claim =
         claims.computeIfAbsent(id, (long absent) -> new IdClaim(id, largest.get(id).entity));
-    claim.successor = heir;
+    claim.successor = successorIndex;
     return claim;
   }
 
   /** The entity whose id this one inherits, or null if it needs a {@link #revived} or new id. */
-  public StoredEntity predecessor(int heir) {
-    return winners[heir] == null ? null : winners[heir].entity;
+  public StoredEntity predecessor(int successorIndex) {
+    return winners[successorIndex] == null ? null : winners[successorIndex].entity;
   }
 
   /** The retired id that this entity gets back, or {@link EntityIds#NONE}. */
-  public long revived(int heir) {
-    return winners[heir] == null || winners[heir].entity != null
+  public long revived(int successorIndex) {
+    return winners[successorIndex] == null || winners[successorIndex].entity != null
         ? EntityIds.NONE
-        : winners[heir].id;
+        : winners[successorIndex].id;
   }
 
   /** What the entity's row has to list. The caller may change the list. */
-  public List<MovedMentions> movedMentions(int heir) {
+  public List<MovedMentions> movedMentions(int successorIndex) {
     List<MovedMentions> transfers = new ArrayList<>(0);
     if (origins.isEmpty()) {
       return transfers;
     }
     LongSet held = new LongOpenHashSet(0);
-    for (MovedMentions origin : origins.get(heir)) {
+    for (MovedMentions origin : origins.get(successorIndex)) {
       long from = origin.from();
-      if (winners[heir] == null || from != winners[heir].id) {
+      if (winners[successorIndex] == null || from != winners[successorIndex].id) {
         IdClaim claim = largest.get(from);
         boolean holdsId =
-            claim != null && claim.successor == heir && claim.isPublished() && held.add(from);
+            claim != null
+                && claim.successor == successorIndex
+                && claim.isPublished()
+                && held.add(from);
         transfers.add(
             new MovedMentions(from, origin.handle(), origin.page(), origin.mentions(), holdsId));
       }
@@ -204,8 +208,9 @@ public final class IdInheritance {
   }
 
   /** Whether the entity's row names other retired ids than its predecessor's does. */
-  public boolean holdsOtherIds(int heir) {
-    return !heldIn(movedMentions(heir)).equals(heldIn(predecessor(heir).movedMentions()));
+  public boolean holdsOtherIds(int successorIndex) {
+    return !heldIn(movedMentions(successorIndex))
+        .equals(heldIn(predecessor(successorIndex).movedMentions()));
   }
 
   private static LongSet heldIn(List<MovedMentions> transfers) {

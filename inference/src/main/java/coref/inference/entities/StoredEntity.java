@@ -88,10 +88,10 @@ public final class StoredEntity {
       boolean published,
       long epoch) {
     List<MoveUnit> mentions = new ArrayList<>(parts.size());
-    List<MoveUnit> sealed = new ArrayList<>(0);
+    List<MoveUnit> collapsed = new ArrayList<>(0);
     List<MemberPage> pages = new ArrayList<>(0);
     for (MoveUnit unit : parts) {
-      (unit.isCollapsed() ? sealed : mentions).add(unit);
+      (unit.isCollapsed() ? collapsed : mentions).add(unit);
       pages.addAll(unit.pages());
     }
     long[] handles = new long[mentions.size()];
@@ -106,7 +106,7 @@ public final class StoredEntity {
       out.varint(transfers.size());
       transfers.forEach(one -> one.writeTo(out));
     }
-    boolean summed = !sealed.isEmpty() || parts.size() >= SUMMED_FROM;
+    boolean summed = !collapsed.isEmpty() || parts.size() >= SUMMED_FROM;
     out.bytes(summed ? MoveUnit.pack(sum) : LEFT_OUT);
     ByteWriter packed = new ByteWriter();
     for (MoveUnit unit : mentions) {
@@ -118,8 +118,9 @@ public final class StoredEntity {
         out.bytes(unit.packed());
       }
     }
-    MoveUnit largest = sealed.stream().max(Comparator.comparingLong(MoveUnit::size)).orElse(null);
-    for (MoveUnit unit : sealed) {
+    MoveUnit largest =
+        collapsed.stream().max(Comparator.comparingLong(MoveUnit::size)).orElse(null);
+    for (MoveUnit unit : collapsed) {
       out.varint(unit.pages().size()).varint(unit.unpublished()).keys(unit.keys());
       packed.clear();
       if (unit != largest) {

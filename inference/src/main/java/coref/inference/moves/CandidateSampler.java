@@ -39,23 +39,23 @@ public final class CandidateSampler {
     this.excluded = new int[entities.units()];
   }
 
-  /** Where the moving units could go, by the blocks of {@code part}. Valid until the next call. */
-  List<OwnedEntity> candidatesFor(int part, IntList moving) {
+  /** Where the moving units could go, by the blocks of {@code unit}. Valid until the next call. */
+  List<OwnedEntity> candidatesFor(int unit, IntList moving) {
     begin();
     for (int i = 0; i < moving.size(); i++) {
       excluded[moving.getInt(i)] = draw;
     }
-    sampleBlocks(part);
+    sampleBlocks(unit);
     return best();
   }
 
   /** The entities of the units that come just before this one in its blocks. */
-  public List<OwnedEntity> precedingCandidates(int part) {
+  public List<OwnedEntity> precedingCandidates(int unit) {
     begin();
-    int[] blocks = index.blocksOf(part);
+    int[] blocks = index.blocksOf(unit);
     for (int i = 0; i < Math.min(blocks.length, MAX_BLOCKS); i++) {
       int[] members = index.members(blocks[i]);
-      int place = Arrays.binarySearch(members, part);
+      int place = Arrays.binarySearch(members, unit);
       voteRound++;
       for (int j = 1; j <= Math.min(place, DRAWS); j++) {
         vote(members[place - j], weight(members));
@@ -77,10 +77,10 @@ public final class CandidateSampler {
   }
 
   /** A unit that shares a key with this one, or the unit itself. */
-  int randomBlockNeighbour(int part) {
-    int[] blocks = index.blocksOf(part);
+  int randomBlockNeighbour(int unit) {
+    int[] blocks = index.blocksOf(unit);
     if (blocks.length == 0) {
-      return part;
+      return unit;
     }
     int[] members = index.members(blocks[random.nextInt(blocks.length)]);
     return members[random.nextInt(members.length)];
@@ -91,13 +91,13 @@ public final class CandidateSampler {
     draw++;
   }
 
-  private void sampleBlocks(int part) {
+  private void sampleBlocks(int unit) {
     if (!informed) {
       voteRound++;
       vote(random.nextInt(entities.units()), 1);
       return;
     }
-    int[] blocks = index.blocksOf(part);
+    int[] blocks = index.blocksOf(unit);
     for (int i = 0; i < Math.min(blocks.length, MAX_BLOCKS); i++) {
       int block = blocks[blocks.length <= MAX_BLOCKS ? i : random.nextInt(blocks.length)];
       int[] members = index.members(block);
@@ -114,9 +114,9 @@ public final class CandidateSampler {
     return 1f / Integer.SIZE * Integer.numberOfLeadingZeros(members.length);
   }
 
-  private void vote(int part, float weight) {
-    OwnedEntity entity = entities.entityOf(part);
-    if (excluded[part] == draw || entity.votedIn == voteRound) {
+  private void vote(int unit, float weight) {
+    OwnedEntity entity = entities.entityOf(unit);
+    if (excluded[unit] == draw || entity.votedIn == voteRound) {
       return;
     }
     if (entity.drawn != draw) {

@@ -14,40 +14,40 @@ public final class LocalBlockingIndex {
 
   public LocalBlockingIndex(OwnedEntities entities) {
     int postings = 0;
-    for (int part = 0; part < entities.units(); part++) {
-      postings += entities.unit(part).keys().length;
+    for (int unit = 0; unit < entities.units(); unit++) {
+      postings += entities.unit(unit).keys().length;
     }
     blockOfKey = new Long2IntOpenHashMap(postings);
     blockOfKey.defaultReturnValue(-1);
     blocksOf = new int[entities.units()][];
     int[] sizes = new int[postings];
-    for (int part = 0; part < blocksOf.length; part++) {
-      long[] keys = entities.unit(part).keys();
-      blocksOf[part] = new int[keys.length];
+    for (int unit = 0; unit < blocksOf.length; unit++) {
+      long[] keys = entities.unit(unit).keys();
+      blocksOf[unit] = new int[keys.length];
       for (int i = 0; i < keys.length; i++) {
         int known = blockOfKey.putIfAbsent(keys[i], blockOfKey.size());
-        blocksOf[part][i] = known < 0 ? blockOfKey.size() - 1 : known;
-        sizes[blocksOf[part][i]]++;
+        blocksOf[unit][i] = known < 0 ? blockOfKey.size() - 1 : known;
+        sizes[blocksOf[unit][i]]++;
       }
     }
     members = new int[blockOfKey.size()][];
-    for (int part = blocksOf.length - 1; part >= 0; part--) {
+    for (int unit = blocksOf.length - 1; unit >= 0; unit--) {
       int shared = 0;
-      for (int block : blocksOf[part]) {
+      for (int block : blocksOf[unit]) {
         if (members[block] == null && sizes[block] > 1) {
           members[block] = new int[sizes[block]];
         }
         if (members[block] != null) {
-          members[block][--sizes[block]] = part;
-          blocksOf[part][shared++] = block;
+          members[block][--sizes[block]] = unit;
+          blocksOf[unit][shared++] = block;
         }
       }
-      blocksOf[part] = Arrays.copyOf(blocksOf[part], shared);
+      blocksOf[unit] = Arrays.copyOf(blocksOf[unit], shared);
     }
   }
 
-  public int[] blocksOf(int part) {
-    return blocksOf[part];
+  public int[] blocksOf(int unit) {
+    return blocksOf[unit];
   }
 
   /** Ascending. */
@@ -55,8 +55,8 @@ public final class LocalBlockingIndex {
     return members[block];
   }
 
-  boolean holds(int part, int block) {
-    return Arrays.binarySearch(members[block], part) >= 0;
+  boolean holds(int unit, int block) {
+    return Arrays.binarySearch(members[block], unit) >= 0;
   }
 
   /** The key's block, or -1 if fewer than two units hold it. */

@@ -22,16 +22,16 @@ public record MentionMoves(
   /** At a temperature of 1, a destination that loses this much is never proposed. */
   private static final long PRUNING_LOSS = 7L * FixedPoint.NAT;
 
-  public boolean propose(int part, double temperature, Move move) {
-    IntList moving = IntList.of(part);
-    OwnedEntity home = entities.entityOf(part);
-    List<OwnedEntity> places = candidates.candidatesFor(part, moving);
+  public boolean propose(int unit, double temperature, Move move) {
+    IntList moving = IntList.of(unit);
+    OwnedEntity home = entities.entityOf(unit);
+    List<OwnedEntity> places = candidates.candidatesFor(unit, moving);
     int alone = places.size();
     int present = home.units.size() == 1 ? alone : places.indexOf(home);
     if ((present == alone && places.isEmpty()) || (present < 0 && temperature > 0)) {
       return false; // There is no destination, or the reverse move is impossible.
     }
-    Summary summary = present == alone ? home.summary : entities.summaryOf(part);
+    Summary summary = present == alone ? home.summary : entities.summaryOf(unit);
     long held = 0;
     if (present != alone) {
       held = home.summary.gainOfSubset(summary);

@@ -69,15 +69,15 @@ public final class OwnedEntities {
     return count;
   }
 
-  public MoveUnit unit(int part) {
-    return units.get(part);
+  public MoveUnit unit(int unit) {
+    return units.get(unit);
   }
 
   /** The sum of the entities' scores. */
   public long score() {
     long score = 0;
-    for (int part = 0; part < units(); part++) {
-      score += position[part] == 0 ? entityOf[part].summary.score() : 0;
+    for (int unit = 0; unit < units(); unit++) {
+      score += position[unit] == 0 ? entityOf[unit].summary.score() : 0;
     }
     return score;
   }
@@ -86,9 +86,9 @@ public final class OwnedEntities {
   public List<int[]> partition() {
     List<int[]> entities = new ArrayList<>(count);
     boolean[] listed = new boolean[units()];
-    for (int part = 0; part < listed.length; part++) {
-      if (!listed[part]) {
-        int[] members = entityOf[part].units.toIntArray();
+    for (int unit = 0; unit < listed.length; unit++) {
+      if (!listed[unit]) {
+        int[] members = entityOf[unit].units.toIntArray();
         Arrays.sort(members);
         for (int member : members) {
           listed[member] = true;
@@ -113,12 +113,12 @@ public final class OwnedEntities {
     return entities;
   }
 
-  public OwnedEntity entityOf(int part) {
-    return entityOf[part];
+  public OwnedEntity entityOf(int unit) {
+    return entityOf[unit];
   }
 
-  Summary summaryOf(int part) {
-    return units.get(part).summary();
+  Summary summaryOf(int unit) {
+    return units.get(unit).summary();
   }
 
   /** The summary of some units, for reading only: that of a single unit is not copied. */
@@ -134,9 +134,9 @@ public final class OwnedEntities {
   }
 
   /** A summary of one unit that may be added to. */
-  Summary copyOf(int part) {
+  Summary copyOf(int unit) {
     Summary copy = model.empty();
-    copy.add(summaryOf(part));
+    copy.add(summaryOf(unit));
     return copy;
   }
 
@@ -163,20 +163,20 @@ public final class OwnedEntities {
       target.summary.add(summary);
     }
     for (int i = 0; i < moved.size(); i++) {
-      int part = moved.getInt(i);
+      int unit = moved.getInt(i);
       int last = source.units.popInt();
-      if (last != part) {
-        source.units.set(position[part], last);
-        position[last] = position[part];
+      if (last != unit) {
+        source.units.set(position[unit], last);
+        position[last] = position[unit];
       }
-      addToEntity(part, target);
+      addToEntity(unit, target);
     }
     return target;
   }
 
-  private void addToEntity(int part, OwnedEntity entity) {
-    entityOf[part] = entity;
-    position[part] = entity.units.size();
-    entity.units.add(part);
+  private void addToEntity(int unit, OwnedEntity entity) {
+    entityOf[unit] = entity;
+    position[unit] = entity.units.size();
+    entity.units.add(unit);
   }
 }

@@ -36,22 +36,22 @@ public record SplitMergeMoves(
   private static final long MIN_SPLIT_CONFLICT = 2L * FixedPoint.NAT;
 
   /** Takes the unit and a neighbour: merges their entities, or splits the one that they share. */
-  public boolean proposeAtRandom(int part, double temperature, Move move) {
-    int other = candidates.randomBlockNeighbour(part);
-    OwnedEntity ours = entities.entityOf(part);
+  public boolean proposeAtRandom(int unit, double temperature, Move move) {
+    int other = candidates.randomBlockNeighbour(unit);
+    OwnedEntity ours = entities.entityOf(unit);
     OwnedEntity theirs = entities.entityOf(other);
-    if (other == part
+    if (other == unit
         || ours.summary.size() + (ours == theirs ? 0 : theirs.summary.size())
             > MAX_RANDOM_SPLIT_SIZE) {
       return false;
     }
     if (ours == theirs) {
-      split(part, other, temperature, move);
+      split(unit, other, temperature, move);
     } else {
       merge(ours, theirs, move);
       IntList union = new IntArrayList(ours.units);
       union.addAll(theirs.units);
-      move.logProposalRatio = allocate(union, part, other, temperature, theirs).logProbability;
+      move.logProposalRatio = allocate(union, unit, other, temperature, theirs).logProbability;
     }
     return true;
   }
@@ -92,8 +92,8 @@ public record SplitMergeMoves(
   }
 
   /** Proposes to split the unit's entity between the unit and the member least like it. */
-  public boolean proposeSplit(int part, Move move) {
-    OwnedEntity entity = entities.entityOf(part);
+  public boolean proposeSplit(int unit, Move move) {
+    OwnedEntity entity = entities.entityOf(unit);
     int size = entity.units.size();
     if (size < 3 || entity.summary.size() > MAX_SPLIT_SIZE) {
       return false;
@@ -102,7 +102,7 @@ public record SplitMergeMoves(
     long worst = -MIN_SPLIT_CONFLICT;
     for (int i = 0; i < Math.min(size, ANCHOR_CANDIDATES); i++) {
       int other = entity.units.getInt(size <= ANCHOR_CANDIDATES ? i : random.nextInt(size));
-      long gain = other == part ? 0 : entities.summaryOf(part).gain(entities.summaryOf(other));
+      long gain = other == unit ? 0 : entities.summaryOf(unit).gain(entities.summaryOf(other));
       work.addWork(1);
       if (gain < worst) {
         worst = gain;
@@ -110,15 +110,15 @@ public record SplitMergeMoves(
       }
     }
     if (rival >= 0) {
-      split(part, rival, 0, move);
+      split(unit, rival, 0, move);
     }
     return rival >= 0;
   }
 
-  private void split(int part, int other, double temperature, Move move) {
-    OwnedEntity entity = entities.entityOf(part);
+  private void split(int unit, int other, double temperature, Move move) {
+    OwnedEntity entity = entities.entityOf(unit);
     Allocation allocation =
-        allocate(new IntArrayList(entity.units), part, other, temperature, null);
+        allocate(new IntArrayList(entity.units), unit, other, temperature, null);
     work.countProposal(0);
     long delta = allocation.score - entity.summary.score();
     move.set(Move.Kind.SPLIT, allocation.second, null, delta, -allocation.logProbability);
@@ -134,17 +134,17 @@ public record SplitMergeMoves(
    * Allocates at random or, if {@code forced} is an entity, so that its units make the second side.
    */
   private Allocation allocate(
-      IntList parts, int first, int second, double temperature, OwnedEntity forced) {
-    parts.sort(null);
+      IntList units, int first, int second, double temperature, OwnedEntity forced) {
+    units.sort(null);
     List<Summary> sides = List.of(entities.copyOf(first), entities.copyOf(second));
     IntList withSecond = IntArrayList.of(second);
     double logChance = 0;
-    for (int i = 0; i < parts.size(); i++) {
-      int part = parts.getInt(i);
-      if (part == first || part == second) {
+    for (int i = 0; i < units.size(); i++) {
+      int unit = units.getInt(i);
+      if (unit == first || unit == second) {
         continue;
       }
-      Summary summary = entities.summaryOf(part);
+      Summary summary = entities.summaryOf(unit);
       work.addWork(2 * summary.size());
       long pull = sides.get(1).gain(summary) - sides.get(0).gain(summary);
       boolean goes = pull > 0;
@@ -153,12 +153,12 @@ public record SplitMergeMoves(
         goes =
             forced == null
                 ? random.nextDouble() < StrictMath.exp(logSigmoid(logOdds))
-                : entities.entityOf(part) == forced;
+                : entities.entityOf(unit) == forced;
         logChance += logSigmoid(goes ? logOdds : -logOdds);
       }
       sides.get(goes ? 1 : 0).add(summary);
       if (goes) {
-        withSecond.add(part);
+        withSecond.add(unit);
       }
     }
     return new Allocation(withSecond, sides.get(0).score() + sides.get(1).score(), logChance);

@@ -27,17 +27,17 @@ public record SubEntityMoves(
   private static final int MAX_RANDOM_BLOCK_SIZE = 32;
 
   /** Proposes one of the unit's sub-entities, to one of its candidates, both at random. */
-  public boolean proposeAtRandom(int part, Move move) {
-    int[] blocks = index.blocksOf(part);
+  public boolean proposeAtRandom(int unit, Move move) {
+    int[] blocks = index.blocksOf(unit);
     int block = blocks.length == 0 ? -1 : blocks[random.nextInt(blocks.length)];
     if (block < 0 || index.members(block).length > MAX_RANDOM_BLOCK_SIZE) {
       return false;
     }
-    OwnedEntity home = entities.entityOf(part);
+    OwnedEntity home = entities.entityOf(unit);
     IntList moving = unitsInBlock(home, block);
     int held = moving.size();
-    moving.removeIf(holder -> holder != part && random.nextDouble() < STAY_PROBABILITY);
-    List<OwnedEntity> places = candidates.candidatesFor(part, moving);
+    moving.removeIf(holder -> holder != unit && random.nextDouble() < STAY_PROBABILITY);
+    List<OwnedEntity> places = candidates.candidatesFor(unit, moving);
     boolean whole = moving.size() == home.units.size();
     if (whole ? places.isEmpty() : !places.contains(home)) {
       return false;
@@ -58,15 +58,15 @@ public record SubEntityMoves(
   }
 
   /** Proposes the first of the unit's sub-entities that would be better off elsewhere. */
-  public boolean proposeBetter(int part, Move move) {
-    OwnedEntity home = entities.entityOf(part);
+  public boolean proposeBetter(int unit, Move move) {
+    OwnedEntity home = entities.entityOf(unit);
     IntList tried = new IntArrayList();
-    for (int block : index.blocksOf(part)) {
+    for (int block : index.blocksOf(unit)) {
       IntList moving = unitsInBlock(home, block);
       boolean useful = moving.size() > 1 && moving.size() < home.units.size();
       if (useful && !tried.contains(moving.hashCode())) {
         tried.add(moving.hashCode());
-        if (proposeBest(moving, candidates.candidatesFor(part, moving), move) && move.delta > 0) {
+        if (proposeBest(moving, candidates.candidatesFor(unit, moving), move) && move.delta > 0) {
           return true;
         }
       }

@@ -27,12 +27,12 @@ record GreedyInitializer(OwnedEntities entities, CandidateSampler candidates, Wo
   }
 
   /** Looks for the best destination of a unit that is alone. */
-  Confidence propose(int part, Move move) {
-    Summary summary = entities.entityOf(part).summary;
+  Confidence propose(int unit, Move move) {
+    Summary summary = entities.entityOf(unit).summary;
     OwnedEntity best = null;
     long most = 0;
     long second = 0;
-    for (OwnedEntity place : candidates.precedingCandidates(part)) {
+    for (OwnedEntity place : candidates.precedingCandidates(unit)) {
       work.countProposal(Math.min(summary.size(), place.summary.size()));
       long gain = place.summary.gainAbove(summary, Math.max(0, most - MARGIN));
       second = Math.max(second, Math.min(most, gain));
@@ -44,7 +44,7 @@ record GreedyInitializer(OwnedEntities entities, CandidateSampler candidates, Wo
     if (most - second < MARGIN) {
       return best == null ? Confidence.NONE : Confidence.AMBIGUOUS;
     }
-    move.set(Move.Kind.MENTION, IntList.of(part), best, most, 0);
+    move.set(Move.Kind.MENTION, IntList.of(unit), best, most, 0);
     return Confidence.CLEAR;
   }
 }

@@ -31,7 +31,7 @@ final class PartitionCheckpoint {
   /** Restores each component that has not gained, and returns by how much that raised the score. */
   long revertLosses() {
     List<int[]> now = entities.partition();
-    Arrays.setAll(parent, part -> part);
+    Arrays.setAll(parent, unit -> unit);
     partition.forEach(this::connect);
     now.forEach(this::connect);
     long[] gains = new long[parent.length];
@@ -42,8 +42,8 @@ final class PartitionCheckpoint {
     for (int[] members : partition) {
       if (gains[root(members[0])] <= 0 && !isEntity(members)) {
         OwnedEntity restored = null;
-        for (int part : members) {
-          restored = entities.move(IntList.of(part), restored);
+        for (int unit : members) {
+          restored = entities.move(IntList.of(unit), restored);
         }
       }
     }
@@ -57,20 +57,20 @@ final class PartitionCheckpoint {
   private boolean isEntity(int[] members) {
     OwnedEntity entity = entities.entityOf(members[0]);
     return entity.units.size() == members.length
-        && Arrays.stream(members).allMatch(part -> entities.entityOf(part) == entity);
+        && Arrays.stream(members).allMatch(unit -> entities.entityOf(unit) == entity);
   }
 
   private void connect(int[] members) {
-    for (int part : members) {
-      parent[root(part)] = root(members[0]);
+    for (int unit : members) {
+      parent[root(unit)] = root(members[0]);
     }
   }
 
-  private int root(int part) {
-    while (parent[part] != part) {
-      parent[part] = parent[parent[part]];
-      part = parent[part];
+  private int root(int unit) {
+    while (parent[unit] != unit) {
+      parent[unit] = parent[parent[unit]];
+      unit = parent[unit];
     }
-    return part;
+    return unit;
   }
 }

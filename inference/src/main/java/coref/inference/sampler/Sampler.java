@@ -101,18 +101,18 @@ public final class Sampler {
     }
     IntList founders = IntArrayList.of(0);
     IntList doubtful = new IntArrayList();
-    for (int part = 1; part < entities.units(); part++) {
-      switch (initializer.propose(part, move)) {
+    for (int unit = 1; unit < entities.units(); unit++) {
+      switch (initializer.propose(unit, move)) {
         case CLEAR -> apply();
-        case AMBIGUOUS -> doubtful.add(part);
-        case NONE -> founders.add(part);
+        case AMBIGUOUS -> doubtful.add(unit);
+        case NONE -> founders.add(unit);
       }
     }
-    founders.forEach(part -> queue.onFormed(entities.entityOf(part)));
-    doubtful.forEach(part -> queue.onFormed(entities.entityOf(part)));
+    founders.forEach(unit -> queue.onFormed(entities.entityOf(unit)));
+    doubtful.forEach(unit -> queue.onFormed(entities.entityOf(unit)));
     for (int left = samplerSettings.sweeps(); left > 0; left--) {
       double temperature = temperature(left);
-      doubtful.forEach(part -> visit(part, temperature));
+      doubtful.forEach(unit -> visit(unit, temperature));
     }
     doubtful.forEach(queue::onAdded);
   }
@@ -132,8 +132,8 @@ public final class Sampler {
    * temperature).
    */
   public void sweep(double temperature) {
-    for (int part = 0; part < entities.units(); part++) {
-      visit(part, temperature);
+    for (int unit = 0; unit < entities.units(); unit++) {
+      visit(unit, temperature);
     }
   }
 
@@ -145,9 +145,9 @@ public final class Sampler {
   public void finishGreedily() {
     long size = 0;
     long largest = 0;
-    for (int part = 0; part < entities.units(); part++) {
-      size += entities.unit(part).size();
-      largest = Math.max(largest, entities.unit(part).size());
+    for (int unit = 0; unit < entities.units(); unit++) {
+      size += entities.unit(unit).size();
+      largest = Math.max(largest, entities.unit(unit).size());
     }
     hillClimb(size);
     if (samplerSettings.reheats() && entities.units() > 2 && largest <= MAX_REHEATED_UNIT) {
@@ -168,8 +168,8 @@ public final class Sampler {
   }
 
   /** Adds a unit to the work queue. */
-  public void enqueue(int part) {
-    queue.onAdded(part);
+  public void enqueue(int unit) {
+    queue.onAdded(unit);
   }
 
   public void enqueueAll() {
@@ -180,8 +180,8 @@ public final class Sampler {
    * Tries the moves by which an edge between two units' entities was scored: their merge, or else
    * moving the units with the key from either to the other. Returns whether a move was made.
    */
-  public boolean tryEdgeMoves(int part, int other, long key) {
-    OwnedEntity ours = entities.entityOf(part);
+  public boolean tryEdgeMoves(int unit, int other, long key) {
+    OwnedEntity ours = entities.entityOf(unit);
     OwnedEntity theirs = entities.entityOf(other);
     if (ours == theirs || !samplerSettings.subEntities()) {
       return false;
@@ -201,8 +201,8 @@ public final class Sampler {
     return samplerSettings.temperature() * sweepsLeft / samplerSettings.sweeps();
   }
 
-  private void visit(int part, double temperature) {
-    if (proposeAtRandom(part, temperature)) {
+  private void visit(int unit, double temperature) {
+    if (proposeAtRandom(unit, temperature)) {
       acceptOrReject(temperature);
     }
   }
@@ -225,15 +225,15 @@ public final class Sampler {
     return target;
   }
 
-  private boolean proposeAtRandom(int part, double temperature) {
+  private boolean proposeAtRandom(int unit, double temperature) {
     double kind = temperature > 0 && samplerSettings.subEntities() ? random.nextDouble() : 1;
     if (kind < GROUP_MOVES) {
-      return subEntities.proposeAtRandom(part, move);
+      return subEntities.proposeAtRandom(unit, move);
     }
     if (kind < 2 * GROUP_MOVES) {
-      return splitMerge.proposeAtRandom(part, temperature, move);
+      return splitMerge.proposeAtRandom(unit, temperature, move);
     }
-    return mentions.propose(part, temperature, move);
+    return mentions.propose(unit, temperature, move);
   }
 
   /**
@@ -241,10 +241,10 @@ public final class Sampler {
    */
   private boolean proposeFromQueue() {
     while (true) {
-      int part = queue.nextUnit();
+      int unit = queue.nextUnit();
       OwnedEntity entity;
-      if (part >= 0) {
-        if (mentions.propose(part, 0, move)) {
+      if (unit >= 0) {
+        if (mentions.propose(unit, 0, move)) {
           return true;
         }
       } else if ((entity = queue.nextToMerge()) != null) {
@@ -264,7 +264,7 @@ public final class Sampler {
   /** Proposes a split that is anchored at one unit, preferring a unit that has just joined. */
   private boolean proposeSplit(OwnedEntity entity) {
     IntList anchors = new IntArrayList(entity.units);
-    anchors.removeIf(part -> !queue.isNewlyPlaced(part));
+    anchors.removeIf(unit -> !queue.isNewlyPlaced(unit));
     if (anchors.isEmpty()) {
       anchors.addAll(entity.units);
     }

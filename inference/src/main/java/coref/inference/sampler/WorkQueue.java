@@ -36,10 +36,10 @@ final class WorkQueue {
    * Most lists are short or empty, so it fetches exponentially more of them at once, until one is
    * long.
    */
-  void onAdded(int part) {
-    newlyPlaced[part] = true;
-    add(part);
-    add(entities.entityOf(part));
+  void onAdded(int unit) {
+    newlyPlaced[unit] = true;
+    add(unit);
+    add(entities.entityOf(unit));
   }
 
   /** Queues whatever may gain by moving, now that this move was made. */
@@ -47,9 +47,9 @@ final class WorkQueue {
     add(source);
     add(target);
     for (int i = 0; i < Math.min(move.units.size(), SMALL_BLOCK); i++) {
-      int part = move.units.getInt(i);
-      newlyPlaced[part] = true;
-      for (int block : index.blocksOf(part)) {
+      int unit = move.units.getInt(i);
+      newlyPlaced[unit] = true;
+      for (int block : index.blocksOf(unit)) {
         int[] members = index.members(block);
         for (int j = 0; members.length <= SMALL_BLOCK && j < members.length; j++) {
           if (entities.entityOf(members[j]) != target) {
@@ -65,9 +65,9 @@ final class WorkQueue {
     if (units.isEmpty()) {
       return -1;
     }
-    int part = units.dequeueInt();
-    queued[part] = false;
-    return part;
+    int unit = units.dequeueInt();
+    queued[unit] = false;
+    return unit;
   }
 
   /** The next entity to try merging, or null. */
@@ -111,8 +111,8 @@ final class WorkQueue {
   /** Queues everything. */
   void enqueueAll() {
     thorough = true;
-    for (int part = 0; part < queued.length; part++) {
-      onAdded(part);
+    for (int unit = 0; unit < queued.length; unit++) {
+      onAdded(unit);
     }
   }
 
@@ -127,14 +127,14 @@ final class WorkQueue {
   }
 
   /** Whether the unit came to its entity during this search. */
-  boolean isNewlyPlaced(int part) {
-    return newlyPlaced[part];
+  boolean isNewlyPlaced(int unit) {
+    return newlyPlaced[unit];
   }
 
-  private void add(int part) {
-    if (!queued[part]) {
-      queued[part] = true;
-      units.enqueue(part);
+  private void add(int unit) {
+    if (!queued[unit]) {
+      queued[unit] = true;
+      units.enqueue(unit);
     }
   }
 

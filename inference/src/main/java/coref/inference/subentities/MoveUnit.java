@@ -78,13 +78,13 @@ public final class MoveUnit {
   }
 
   /** The keys of all the units, distinct and ascending. */
-  public static long[] keysOf(List<MoveUnit> parts) {
+  public static long[] keysOf(List<MoveUnit> units) {
     int count = 0;
-    for (MoveUnit unit : parts) {
+    for (MoveUnit unit : units) {
       count += unit.keys().length;
     }
     long[] keys = new long[count];
-    for (MoveUnit unit : parts) {
+    for (MoveUnit unit : units) {
       count -= unit.keys().length;
       System.arraycopy(unit.keys(), 0, keys, count, unit.keys().length);
     }

@@ -32,17 +32,17 @@ public final class SubEntityCollapser {
   private SubEntityCollapser() {}
 
   /** Whether an entity of these units is stored as it is. */
-  public static boolean areBelowLimit(List<MoveUnit> parts) {
-    int sealed = 0;
-    for (MoveUnit unit : parts) {
-      sealed += unit.isCollapsed() ? 1 : 0;
+  public static boolean areBelowLimit(List<MoveUnit> units) {
+    int collapsed = 0;
+    for (MoveUnit unit : units) {
+      collapsed += unit.isCollapsed() ? 1 : 0;
     }
-    return parts.size() <= MAX_UNITS && sealed <= MAX_SUB_ENTITIES;
+    return units.size() <= MAX_UNITS && collapsed <= MAX_SUB_ENTITIES;
   }
 
   /** Whether there was no room for another sub-entity, so that one may hold unrelated mentions. */
-  public static boolean isFull(List<MoveUnit> parts) {
-    return parts.stream().filter(MoveUnit::isCollapsed).count() >= MAX_SUB_ENTITIES;
+  public static boolean isFull(List<MoveUnit> units) {
+    return units.stream().filter(MoveUnit::isCollapsed).count() >= MAX_SUB_ENTITIES;
   }
 
   /**
@@ -51,12 +51,12 @@ public final class SubEntityCollapser {
    * @param pageWriter stores a page of handles, and returns its id
    */
   public static List<MoveUnit> collapse(
-      long entity, List<MoveUnit> parts, Model model, ToLongFunction<long[]> pageWriter) {
-    if (areBelowLimit(parts)) {
-      return parts;
+      long entity, List<MoveUnit> units, Model model, ToLongFunction<long[]> pageWriter) {
+    if (areBelowLimit(units)) {
+      return units;
     }
     // Large and well-described units go first, so that the sparse ones join them.
-    List<MoveUnit> ordered = new ArrayList<>(parts);
+    List<MoveUnit> ordered = new ArrayList<>(units);
     ordered.sort(
         Comparator.comparingLong(MoveUnit::size)
             .thenComparingInt(unit -> unit.keys().length)

@@ -18,9 +18,9 @@ import coref.model.codec.ByteReader;
  * @param otherKeys the keys of its other edges, which are looked at again in the next round
  */
 public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain, long[] otherKeys) {
-  public void send(long host, Exchange exchange) {
+  public void send(long center, Exchange exchange) {
     exchange
-        .send(MessageChannels.SUPER_ENTITY_MEMBERS, host)
+        .send(MessageChannels.SUPER_ENTITY_MEMBERS, center)
         .key(entity)
         .bytes(row)
         .keys(keys)
@@ -29,9 +29,9 @@ public record SuperEntityMember(long entity, byte[] row, long[] keys, long gain,
   }
 
   /** Sends it, and counts its mentions as moved if the center is on another shard. */
-  void sendAndCount(long host, Shard home, Exchange exchange, Counters counters) {
-    send(host, exchange);
-    if (home.sharding().shardOf(host) != home.index()) {
+  void sendAndCount(long center, Shard home, Exchange exchange, Counters counters) {
+    send(center, exchange);
+    if (home.sharding().shardOf(center) != home.index()) {
       counters.add(CounterNames.MOVED_MENTIONS, EntityMembers.readFrom(new ByteReader(row)).size());
     }
   }

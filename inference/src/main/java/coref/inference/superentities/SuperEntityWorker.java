@@ -101,8 +101,8 @@ public final class SuperEntityWorker {
   }
 
   /** Has the next epoch sample the collapsed mentions among these one by one. */
-  public void markForExpansion(List<MoveUnit> parts) {
-    long marked = SubEntityExpander.mark(parts, exchange);
+  public void markForExpansion(List<MoveUnit> units) {
+    long marked = SubEntityExpander.mark(units, exchange);
     expanded += marked;
     pagesMoved +=
         Long.signum(marked); // Like a move, a mark needs a further stage to reach the mentions.
@@ -132,61 +132,63 @@ public final class SuperEntityWorker {
       keyUpdates(entity.id(), group.center(), EntitySignature.UNKNOWN)
           .update(entity.units(), List.of(), NO_KEYS, ProbeScope.NONE);
     }
-    for (int heir = 0; heir < after.size(); heir++) {
-      record(group, inheritance, heir, after.get(heir));
+    for (int successor = 0; successor < after.size(); successor++) {
+      record(group, inheritance, successor, after.get(successor));
     }
   }
 
   private void record(
-      SuperEntity group, IdInheritance inheritance, int heir, UnpackedEntity unpacked) {
-    StoredEntity forebear = inheritance.predecessor(heir);
-    List<MoveUnit> parts = unpacked.units();
-    List<MoveUnit> old = forebear == null ? List.of() : forebear.units();
-    long revived = inheritance.revived(heir);
+      SuperEntity group, IdInheritance inheritance, int successor, UnpackedEntity unpacked) {
+    StoredEntity predecessor = inheritance.predecessor(successor);
+    List<MoveUnit> units = unpacked.units();
+    List<MoveUnit> old = predecessor == null ? List.of() : predecessor.units();
+    long revived = inheritance.revived(successor);
     if (revived != EntityIds.NONE) {
       EntityUpdates.removeRedirect(revived, exchange);
     }
     long id =
-        forebear != null
-            ? forebear.id()
-            : revived != EntityIds.NONE ? revived : allocateId(group.center(), parts.get(0));
+        predecessor != null
+            ? predecessor.id()
+            : revived != EntityIds.NONE ? revived : allocateId(group.center(), units.get(0));
     int joined = 0;
-    for (MoveUnit unit : parts) {
+    for (MoveUnit unit : units) {
       if (unit.entity() != id) {
         joined++;
         assign(unit, id);
       }
     }
-    boolean shrank = parts.size() - joined < old.size();
-    if (joined == 0 && !shrank && !group.rewrite() && !inheritance.holdsOtherIds(heir)) {
-      probe(forebear, group.center(), group.probeKeys());
+    boolean shrank = units.size() - joined < old.size();
+    if (joined == 0 && !shrank && !group.rewrite() && !inheritance.holdsOtherIds(successor)) {
+      probe(predecessor, group.center(), group.probeKeys());
       return;
     }
-    List<MovedMentions> transfers = inheritance.movedMentions(heir);
-    List<MoveUnit> sealed =
+    List<MovedMentions> transfers = inheritance.movedMentions(successor);
+    List<MoveUnit> collapsed =
         SubEntityCollapser.collapse(
-            id, parts, model, handles -> writePage(group, id, handles, transfers));
-    boolean published = forebear == null ? revived != EntityIds.NONE : forebear.published();
-    store(id, StoredEntity.row(sealed, unpacked.summary(), transfers, published, context.epoch()));
-    if (hasNewContradictions(forebear, unpacked) && SubEntityExpander.hidesContradictions(sealed)) {
-      markForExpansion(sealed);
+            id, units, model, handles -> writePage(group, id, handles, transfers));
+    boolean published = predecessor == null ? revived != EntityIds.NONE : predecessor.published();
+    store(
+        id, StoredEntity.row(collapsed, unpacked.summary(), transfers, published, context.epoch()));
+    if (hasNewContradictions(predecessor, unpacked)
+        && SubEntityExpander.hidesContradictions(collapsed)) {
+      markForExpansion(collapsed);
     }
     BlockingKeyUpdates keyUpdates = keyUpdates(id, group.center(), unpacked.summary().signature());
-    if (forebear != null) {
+    if (predecessor != null) {
       scheduleProbe(
           id,
           keyUpdates.update(
-              old, sealed, group.probeKeys(), probeScope(forebear, unpacked, shrank)));
+              old, collapsed, group.probeKeys(), probeScope(predecessor, unpacked, shrank)));
     } else {
-      scheduleProbe(id, keyUpdates.update(old, sealed, ALL_KEYS, ProbeScope.ALL));
+      scheduleProbe(id, keyUpdates.update(old, collapsed, ALL_KEYS, ProbeScope.ALL));
     }
   }
 
   /** Has an entity that did not change look for candidates, by those of the keys that it holds. */
-  public void probe(StoredEntity entity, long host, LongPredicate keys) {
-    List<MoveUnit> parts = entity.units();
-    BlockingKeyUpdates postings = keyUpdates(entity.id(), host, entity.summary().signature());
-    scheduleProbe(entity.id(), postings.update(parts, parts, keys, ProbeScope.NONE));
+  public void probe(StoredEntity entity, long center, LongPredicate keys) {
+    List<MoveUnit> units = entity.units();
+    BlockingKeyUpdates postings = keyUpdates(entity.id(), center, entity.summary().signature());
+    scheduleProbe(entity.id(), postings.update(units, units, keys, ProbeScope.NONE));
   }
 
   /** The first sampling is always followed by a round, but a round may be the epoch's last. */
@@ -221,24 +223,24 @@ public final class SuperEntityWorker {
     return attached && context.round() == 0 ? ProbeScope.NONE : ProbeScope.NEW;
   }
 
-  public BlockingKeyUpdates keyUpdates(long entity, long host, int signature) {
-    return new BlockingKeyUpdates(context, exchange, entity, host, signature);
+  public BlockingKeyUpdates keyUpdates(long entity, long center, int signature) {
+    return new BlockingKeyUpdates(context, exchange, entity, center, signature);
   }
 
   /** Records that new mentions have joined the center, with no search. */
-  public void attach(StoredEntity host, List<MoveUnit> mentions, UnpackedEntity joined) {
+  public void attach(StoredEntity center, List<MoveUnit> mentions, UnpackedEntity joined) {
     for (MoveUnit mention : mentions) {
-      assign(mention, host.id());
+      assign(mention, center.id());
       work.countMerge(1);
     }
-    gain += joined.summary().score() - host.summary().score();
+    gain += joined.summary().score() - center.summary().score();
     store(
-        host.id(),
+        center.id(),
         StoredEntity.row(
             joined.units(),
             joined.summary(),
-            host.movedMentions(),
-            host.published(),
+            center.movedMentions(),
+            center.published(),
             context.epoch()));
   }
 
@@ -277,10 +279,10 @@ public final class SuperEntityWorker {
   }
 
   /** An id on this shard that is not in use and was never retired. */
-  private long allocateId(long host, MoveUnit first) {
+  private long allocateId(long center, MoveUnit first) {
     long name = first.isCollapsed() ? first.pages().get(0).id() : first.handle();
     return EntityIds.allocate(
-        host,
+        center,
         context.seed(name),
         id ->
             shard.get(tables.entities(), id) == null

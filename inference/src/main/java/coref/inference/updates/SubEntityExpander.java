@@ -47,15 +47,15 @@ public final class SubEntityExpander {
   private SubEntityExpander() {}
 
   /** Whether many mentions contradict the sub-entity that they are collapsed in, in many ways. */
-  public static boolean hidesContradictions(List<MoveUnit> parts) {
-    return isContradictory(parts)
-        && parts.stream().mapToLong(unit -> unit.summary().conflictingValues()).sum()
-            >= MIN_CONFLICTING_VALUES + size(parts) / MENTIONS_PER_CONFLICTING_VALUE;
+  public static boolean hidesContradictions(List<MoveUnit> units) {
+    return isContradictory(units)
+        && units.stream().mapToLong(unit -> unit.summary().conflictingValues()).sum()
+            >= MIN_CONFLICTING_VALUES + size(units) / MENTIONS_PER_CONFLICTING_VALUE;
   }
 
-  private static boolean isContradictory(List<MoveUnit> parts) {
-    return parts.stream().mapToLong(unit -> unit.summary().conflictingMentions()).sum()
-        >= size(parts) / MENTIONS_PER_DATA_ERROR;
+  private static boolean isContradictory(List<MoveUnit> units) {
+    return units.stream().mapToLong(unit -> unit.summary().conflictingMentions()).sum()
+        >= size(units) / MENTIONS_PER_DATA_ERROR;
   }
 
   /**
@@ -63,8 +63,8 @@ public final class SubEntityExpander {
    * its sub-entities show. A very large entity always has the most sub-entities allowed, so their
    * number says nothing.
    */
-  public static boolean isDoubtfulAfterRefit(List<MoveUnit> parts) {
-    return isFull(parts) || (size(parts) > SubEntityCollapser.MAX_UNITS && isContradictory(parts));
+  public static boolean isDoubtfulAfterRefit(List<MoveUnit> units) {
+    return isFull(units) || (size(units) > SubEntityCollapser.MAX_UNITS && isContradictory(units));
   }
 
   /**
@@ -77,33 +77,33 @@ public final class SubEntityExpander {
     if (before.size() <= SubEntityCollapser.MAX_UNITS) {
       return List.of();
     }
-    List<MoveUnit> sealed = new ArrayList<>();
-    int heirs = 0;
-    for (UnpackedEntity heir : after) {
+    List<MoveUnit> collapsed = new ArrayList<>();
+    int successors = 0;
+    for (UnpackedEntity successor : after) {
       List<MoveUnit> inherited =
-          heir.units().stream()
+          successor.units().stream()
               .filter(unit -> unit.isCollapsed() && unit.entity() == before.id())
               .toList();
-      heirs += sealed.addAll(inherited) ? 1 : 0;
+      successors += collapsed.addAll(inherited) ? 1 : 0;
     }
-    return heirs > 1 && isFull(sealed) ? sealed : List.of();
+    return successors > 1 && isFull(collapsed) ? collapsed : List.of();
   }
 
-  private static boolean isFull(List<MoveUnit> parts) {
-    return SubEntityCollapser.isFull(parts) && size(parts) <= MAX_MENTIONS;
+  private static boolean isFull(List<MoveUnit> units) {
+    return SubEntityCollapser.isFull(units) && size(units) <= MAX_MENTIONS;
   }
 
-  private static long size(List<MoveUnit> parts) {
-    return parts.stream().mapToLong(MoveUnit::size).sum();
+  private static long size(List<MoveUnit> units) {
+    return units.stream().mapToLong(MoveUnit::size).sum();
   }
 
   /** Marks the collapsed mentions, of the most divided sub-entities first, and returns how many. */
-  public static long mark(List<MoveUnit> parts, Exchange exchange) {
+  public static long mark(List<MoveUnit> units, Exchange exchange) {
     Comparator<MoveUnit> mostDividedFirst =
         Comparator.comparingDouble(
             unit -> -(double) unit.summary().conflictingMentions() / unit.size());
     long marked = 0;
-    for (MoveUnit unit : parts.stream().sorted(mostDividedFirst).toList()) {
+    for (MoveUnit unit : units.stream().sorted(mostDividedFirst).toList()) {
       for (MemberPage page : unit.pages()) {
         if (marked + page.size() <= MAX_MENTIONS) {
           exchange.send(MessageChannels.PAGES_TO_EXPAND, page.id());

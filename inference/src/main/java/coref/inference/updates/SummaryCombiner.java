@@ -78,9 +78,9 @@ public final class SummaryCombiner {
           unit -> SummaryRevision.sendAddition(entity, unit.handle(), unit.summary(), exchange));
       return;
     }
-    List<MoveUnit> sealed =
+    List<MoveUnit> collapsed =
         SubEntityCollapser.collapse(entity, mentions, model, handles -> list(entity, handles));
-    SummaryRevision.sendCollapsed(entity, UnpackedEntity.of(sealed, model), exchange);
+    SummaryRevision.sendCollapsed(entity, UnpackedEntity.of(collapsed, model), exchange);
   }
 
   private long list(long entity, long[] handles) {

@@ -32,8 +32,8 @@ public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] 
   }
 
   /** Puts in sub-entities whose pages and assignments the sender has written. */
-  static void sendCollapsed(long entity, UnpackedEntity sealed, Exchange exchange) {
-    byte[] row = StoredEntity.row(sealed.units(), sealed.summary(), true, 0);
+  static void sendCollapsed(long entity, UnpackedEntity collapsed, Exchange exchange) {
+    byte[] row = StoredEntity.row(collapsed.units(), collapsed.summary(), true, 0);
     send(entity, false, EntityIds.NONE, EntityIds.NONE, row, exchange);
   }
 
@@ -53,39 +53,39 @@ public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] 
    */
   public static List<MoveUnit> remaining(
       StoredEntity entity, List<SummaryRevision> all, Model model, Exchange exchange) {
-    List<MoveUnit> parts = new ArrayList<>(entity.units());
+    List<MoveUnit> units = new ArrayList<>(entity.units());
     Long2ObjectMap<List<SummaryRevision>> byPage = new Long2ObjectOpenHashMap<>(0);
     for (SummaryRevision revision : all) {
       if (!revision.isRemoval) {
         continue;
       }
       if (revision.page == EntityIds.NONE) {
-        parts.removeIf(unit -> unit.handle() == revision.handle);
+        units.removeIf(unit -> unit.handle() == revision.handle);
       } else {
         byPage.computeIfAbsent(revision.page, (long page) -> new ArrayList<>()).add(revision);
         EntityUpdates.removeFromPage(revision.page, revision.handle, exchange);
       }
     }
-    parts.replaceAll(unit -> takeFromPages(unit, byPage, model));
-    parts.removeIf(unit -> unit.size() == 0);
-    return parts;
+    units.replaceAll(unit -> takeFromPages(unit, byPage, model));
+    units.removeIf(unit -> unit.size() == 0);
+    return units;
   }
 
   /** The units that are put in. Each single mention is assigned to the entity, on no page. */
   public static List<MoveUnit> added(
       StoredEntity stored, List<SummaryRevision> all, Model model, Exchange exchange) {
     long entity = stored.id();
-    List<MoveUnit> parts = new ArrayList<>();
+    List<MoveUnit> units = new ArrayList<>();
     for (SummaryRevision revision : all) {
       if (revision.handle == EntityIds.NONE) {
-        parts.addAll(new StoredEntity(entity, revision.summary, model, 0).units());
+        units.addAll(new StoredEntity(entity, revision.summary, model, 0).units());
       } else if (!revision.isRemoval) {
         long fresh = unpublishedIn(stored, revision.handle);
-        parts.add(MoveUnit.mention(entity, revision.handle, revision.unpack(model), fresh));
+        units.add(MoveUnit.mention(entity, revision.handle, revision.unpack(model), fresh));
         EntityUpdates.assign(revision.handle, new Assignment(entity, EntityIds.NONE), exchange);
       }
     }
-    return parts;
+    return units;
   }
 
   /** A mention that no snapshot has shown must not take the id from one that a snapshot has. */

@@ -68,14 +68,15 @@ final class NameBlockingKeys {
   NameBlockingKeys(ValueWords name, Weights weights) {
     this.weights = weights;
     boolean person = weights.person();
-    String clanWord = person ? name.last() : name.first();
-    surname = sound(clanWord, weights);
+    String surnameWord = person ? name.last() : name.first();
+    surname = sound(surnameWord, weights);
     String otherWord = person ? Nicknames.formal(name.first()) : heaviestAfterFirst(name);
     other = sound(otherWord, weights);
     // A company's later words come and go.
     String second = person ? otherWord : name.words[Math.min(1, name.words.length - 1)];
-    initials = Hashes.of(1, clanWord.charAt(0)) + Hashes.of(1, second.charAt(0));
-    int letters = clanWord.charAt(0) << 8 | (clanWord.length() > 1 ? clanWord.charAt(1) : 0);
+    initials = Hashes.of(1, surnameWord.charAt(0)) + Hashes.of(1, second.charAt(0));
+    int letters =
+        surnameWord.charAt(0) << 8 | (surnameWord.length() > 1 ? surnameWord.charAt(1) : 0);
     prefixKey = Kind.BEGINNING.key(other, letters, weights);
 
     long[] keys = new long[name.words.length];
@@ -92,7 +93,7 @@ final class NameBlockingKeys {
         rare || !person
             ? Kind.WORD.key(surname, 0, weights)
             : Kind.INITIAL.key(surname, otherWord.charAt(0), weights);
-    double nats = ValueWeighting.word(clanWord, weights) + (person ? ValueWeighting.INITIAL : 0);
+    double nats = ValueWeighting.word(surnameWord, weights) + (person ? ValueWeighting.INITIAL : 0);
     logSurnameEntities = weights.uniqueIdf() - nats;
     logNameEntities =
         weights.uniqueIdf() - (double) unitsOfWholeKey(name, person) / WeightedValue.PER_NAT;

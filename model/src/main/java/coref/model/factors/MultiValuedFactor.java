@@ -128,10 +128,10 @@ public final class MultiValuedFactor {
     int[] positions = bag.locate(theirs);
     for (int i = 0; i < positions.length; i++) {
       int token = theirs.tokenAt(i);
-      long tally = theirs.statsAt(i);
-      long rest = bag.statsOf(token, positions[i]) - (sign > 0 ? 0 : tally);
+      long stats = theirs.statsAt(i);
+      long rest = bag.statsOf(token, positions[i]) - (sign > 0 ? 0 : stats);
       if (rest != 0) {
-        long overlap = mean(rest) + mean(tally) - mean(rest + tally);
+        long overlap = mean(rest) + mean(stats) - mean(rest + stats);
         if (TokenEncoding.isField(token)) {
           sharedFields += overlap;
         } else {
@@ -160,8 +160,8 @@ public final class MultiValuedFactor {
   }
 
   /** Dividing doubles is faster than dividing longs, and gives the same on every JVM. */
-  private static long mean(long tally) {
-    return (long) ((double) (TokenBag.sum(tally) * WeightedValue.UNIT) / TokenBag.count(tally));
+  private static long mean(long stats) {
+    return (long) ((double) (TokenBag.sum(stats) * WeightedValue.UNIT) / TokenBag.count(stats));
   }
 
   /** The tokens of at most this many values, the heaviest first. */

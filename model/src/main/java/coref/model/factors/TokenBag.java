@@ -53,12 +53,12 @@ final class TokenBag {
     return count << SUM_BITS | sum;
   }
 
-  static long count(long tally) {
-    return tally >>> SUM_BITS;
+  static long count(long packedStats) {
+    return packedStats >>> SUM_BITS;
   }
 
-  static long sum(long tally) {
-    return tally & ((1L << SUM_BITS) - 1);
+  static long sum(long packedStats) {
+    return packedStats & ((1L << SUM_BITS) - 1);
   }
 
   /** A copy, with room for the new tokens of a mention or two. */
@@ -177,10 +177,10 @@ final class TokenBag {
     }
   }
 
-  private void append(int token, long tally) {
+  private void append(int token, long packedStats) {
     fields |= TokenEncoding.isField(token) ? 1L << token : 0;
     tokens[size] = token;
-    stats[size++] = tally;
+    stats[size++] = packedStats;
   }
 
   /** Merges in tokens that are not here, from the highest down. */
@@ -248,9 +248,9 @@ final class TokenBag {
     for (int position = 0; bag.size < bag.tokens.length; ) {
       int step = in.count();
       position += step >> 1;
-      long tally =
+      long packedStats =
           step % 2 == 1 ? whole.meanAt(position) : packStats(single ? 1 : in.varint(), in.varint());
-      bag.append(whole.tokens[position], tally);
+      bag.append(whole.tokens[position], packedStats);
     }
     return bag;
   }

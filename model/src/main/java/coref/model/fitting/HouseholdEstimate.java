@@ -99,13 +99,13 @@ record HouseholdEstimate(double relativeShare, double identifying) {
       if (!observation.inSurnameBlock() || !eligible.test(one)) {
         continue;
       }
-      long clan = Hashes.of(one.name().surname(weights.person()));
+      long surnameBlock = Hashes.of(one.name().surname(weights.person()));
       Features other = null;
       boolean byWhole = false;
       for (TokenizedField field : one.fields()) {
         for (long token : field.tokens()) {
           if (isRare(token, weights)) {
-            Features last = lastHolder.put(Hashes.of(clan, token), one);
+            Features last = lastHolder.put(Hashes.of(surnameBlock, token), one);
             if (last != null && (TokenizedField.isWhole(token) || !byWhole)) {
               other = last;
               byWhole = TokenizedField.isWhole(token);

@@ -95,7 +95,7 @@ final class NameFrequencyEstimator {
         continue;
       }
       List<Features> family =
-          families.computeIfAbsent(one.name().surname(true), clan -> new ArrayList<>());
+          families.computeIfAbsent(one.name().surname(true), surnameBlock -> new ArrayList<>());
       if (family.size() < PER_FAMILY) {
         for (Features other : family) {
           if (!one.birthDate().regionMatches(0, other.birthDate(), 0, 4)) {

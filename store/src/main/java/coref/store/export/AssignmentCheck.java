@@ -69,7 +69,7 @@ final class AssignmentCheck {
 
   /** Returns the decisions' share of the digest. */
   private long spillConstraints(int buckets) throws IOException {
-    SpillFiles ties = new SpillFiles(buckets, bucket -> workspace.file("ties", bucket));
+    SpillFiles constraints = new SpillFiles(buckets, bucket -> workspace.file("ties", bucket));
     long digest =
         export.readDecisions(
             decision ->
@@ -77,10 +77,10 @@ final class AssignmentCheck {
                     .filter(this::isInSlice)
                     .forEach(
                         id ->
-                            ties.add(
+                            constraints.add(
                                 Hashes.of(id),
                                 out -> out.string(id).fixed64(decision.constraintEnd(id)))));
-    ties.finish();
+    constraints.finish();
     return digest;
   }
 
@@ -89,12 +89,13 @@ final class AssignmentCheck {
   }
 
   private Map<String, LongArrayList> readConstraints(int bucket) throws IOException {
-    Map<String, LongArrayList> ties = new HashMap<>();
+    Map<String, LongArrayList> constraints = new HashMap<>();
     SpillFiles.read(
         workspace.file("ties", bucket),
-        in -> ties.computeIfAbsent(in.string(), id -> new LongArrayList(1)).add(in.fixed64()));
+        in ->
+            constraints.computeIfAbsent(in.string(), id -> new LongArrayList(1)).add(in.fixed64()));
     Files.delete(workspace.file("ties", bucket));
-    return ties;
+    return constraints;
   }
 
   private void pair(int bucket, Consumer<ExportedMember> consumer) throws IOException {
@@ -107,7 +108,7 @@ final class AssignmentCheck {
             throw invalid(id, "is assigned more than once");
           }
         });
-    Map<String, LongArrayList> ties = readConstraints(bucket);
+    Map<String, LongArrayList> constraints = readConstraints(bucket);
     SpillFiles.read(
         workspace.file("mentions", bucket),
         in -> {
@@ -122,13 +123,13 @@ final class AssignmentCheck {
           if (!isInSlice(mention.id())) {
             throw invalid(mention.id(), "does not belong to slice " + header.part());
           }
-          LongArrayList ends = ties.remove(mention.id());
+          LongArrayList ends = constraints.remove(mention.id());
           consumer.accept(
               new ExportedMember(entity, mention, ends == null ? new long[0] : ends.toLongArray()));
         });
-    if (!ties.isEmpty()) {
+    if (!constraints.isEmpty()) {
       throw invalid(
-          ties.keySet().iterator().next(), "has a decision, but is not among the mentions");
+          constraints.keySet().iterator().next(), "has a decision, but is not among the mentions");
     }
     entities.forEach(
         (id, entity) -> {

@@ -42,9 +42,9 @@ public record LogEntry(int mentions, byte[] bytes) {
     return new LogEntry(1, out.toBytes());
   }
 
-  public void forEach(Consumer<Mention> consumer, Consumer<DecisionEvent> rulings) {
+  public void forEach(Consumer<Mention> consumer, Consumer<DecisionEvent> decisions) {
     if (bytes.length > 0 && bytes[0] == 0) {
-      rulings.accept(
+      decisions.accept(
           DecisionEvent.readFrom(new ByteReader(Arrays.copyOfRange(bytes, 1, bytes.length))));
       return;
     }

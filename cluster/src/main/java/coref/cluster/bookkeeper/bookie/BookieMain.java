@@ -62,14 +62,14 @@ public final class BookieMain {
     if (!node.zone().isEmpty()) {
       ledgers.spreadOverZones(membership);
     }
-    Thread keeper = new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership));
-    keeper.setDaemon(true);
-    keeper.start();
+    Thread maintainer = new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership));
+    maintainer.setDaemon(true);
+    maintainer.start();
     Thread purger = new Thread(new DiskPurger(node, ledgers, bookie), "purger");
     purger.setDaemon(true);
     purger.start();
     BookieServer server = bookie.server();
-    while (server.isRunning() && keeper.isAlive() && purger.isAlive()) {
+    while (server.isRunning() && maintainer.isAlive() && purger.isAlive()) {
       Thread.sleep(CHECK_INTERVAL_MILLIS);
     }
     Runtime.getRuntime().halt(1);

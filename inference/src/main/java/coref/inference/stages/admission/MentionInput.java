@@ -17,7 +17,7 @@ public interface MentionInput extends Serializable {
 
   /** The same, with the analysts' decision events among them, if it has any. */
   default void read(
-      int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
+      int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
     read(part, parts, mentions);
   }
 
@@ -60,8 +60,8 @@ public interface MentionInput extends Serializable {
     record ByName(MentionInput input, NamePass namePass) implements WithDecisions {
       @Override
       public void read(
-          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
-        input.read(part, parts, mentions, rulings);
+          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
+        input.read(part, parts, mentions, decisions);
       }
     }
     return new ByName(this, namePass);
@@ -77,8 +77,8 @@ public interface MentionInput extends Serializable {
     record Recovering(MentionInput input, RecoveryPass recovery) implements WithDecisions {
       @Override
       public void read(
-          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
-        input.read(part, parts, mentions, rulings);
+          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
+        input.read(part, parts, mentions, decisions);
       }
     }
     return new Recovering(this, recovery);
@@ -87,13 +87,13 @@ public interface MentionInput extends Serializable {
   /** The mentions whose ids have these keys, and the decision events whose first mention has. */
   default MentionInput within(KeyRange keys) {
     return (WithDecisions)
-        (part, parts, mentions, rulings) -> {
+        (part, parts, mentions, decisions) -> {
           if (!keys.equals(KeyRange.NONE)) {
             read(
                 part,
                 parts,
                 onlyIf(mention -> keys.contains(keyOf(mention)), mentions),
-                onlyIf(event -> keys.contains(keyOf(event)), rulings));
+                onlyIf(event -> keys.contains(keyOf(event)), decisions));
           }
         };
   }
@@ -112,8 +112,8 @@ public interface MentionInput extends Serializable {
     record Beginning(MentionInput input, long expectedCorpus) implements WithDecisions {
       @Override
       public void read(
-          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings) {
-        input.read(part, parts, mentions, rulings);
+          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
+        input.read(part, parts, mentions, decisions);
       }
     }
     return new Beginning(this, expectedCorpus);
@@ -125,10 +125,10 @@ public interface MentionInput extends Serializable {
    */
   default MentionInput split(long index, long of) {
     return (WithDecisions)
-        (part, parts, mentions, rulings) -> {
+        (part, parts, mentions, decisions) -> {
           long[] dealt = {0};
           Predicate<Object> ours = item -> Math.floorMod(Hashes.of(part, dealt[0]++), of) == index;
-          read(part, parts, onlyIf(ours, mentions), onlyIf(ours, rulings));
+          read(part, parts, onlyIf(ours, mentions), onlyIf(ours, decisions));
         };
   }
 
@@ -143,7 +143,7 @@ public interface MentionInput extends Serializable {
   /** A source that may have decision events. */
   interface WithDecisions extends MentionInput {
     @Override
-    void read(int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> rulings);
+    void read(int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions);
 
     @Override
     default void read(int part, int parts, Consumer<Mention> consumer) {

@@ -24,46 +24,46 @@ final class HomeShards {
   /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */
   static final int GROUP = 4096;
 
-  private final List<NewMention> arrivals;
+  private final List<NewMention> newMentions;
   private final long[] homes;
   private final boolean[] hot;
 
-  HomeShards(List<NewMention> arrivals, RoundContext context, Sharding sharding) {
-    this.arrivals = arrivals;
-    this.homes = new long[arrivals.size()];
-    this.hot = new boolean[arrivals.size()];
+  HomeShards(List<NewMention> newMentions, RoundContext context, Sharding sharding) {
+    this.newMentions = newMentions;
+    this.homes = new long[newMentions.size()];
+    this.hot = new boolean[newMentions.size()];
     if (context.settings().placement() == InferenceSettings.PlacementStrategy.RANDOM) {
       Arrays.setAll(
           homes,
-          i -> RandomPlacementStage.randomOwner(arrivals.get(i).handle(), context, sharding));
+          i -> RandomPlacementStage.randomOwner(newMentions.get(i).handle(), context, sharding));
     } else {
       chooseByName(sharding.shards());
     }
   }
 
-  long of(int arrival) {
-    return homes[arrival];
+  long of(int index) {
+    return homes[index];
   }
 
   /** Whether its name and its further key are both hot, as those of a very large entity are. */
-  boolean isHot(int arrival) {
-    return hot[arrival];
+  boolean isHot(int index) {
+    return hot[index];
   }
 
   void sendAll(Exchange exchange) {
     for (int i = 0; i < homes.length; i++) {
-      arrivals.get(i).send(homes[i], exchange);
+      newMentions.get(i).send(homes[i], exchange);
     }
   }
 
   private void chooseByName(int shards) {
-    Arrays.setAll(homes, i -> arrivals.get(i).nameKey());
+    Arrays.setAll(homes, i -> newMentions.get(i).nameKey());
     long share = Math.max(GROUP, homes.length / 50);
     long limit = Math.max(4, share / shards);
     Long2IntOpenHashMap counts = count(homes);
     for (int i = 0; i < homes.length; i++) {
       if (counts.get(homes[i]) > limit) {
-        homes[i] = Hashes.of(homes[i], arrivals.get(i).secondaryKey());
+        homes[i] = Hashes.of(homes[i], newMentions.get(i).secondaryKey());
       }
     }
     counts = count(homes);
@@ -72,7 +72,7 @@ final class HomeShards {
       hot[i] = count > limit;
       if (hot[i]) {
         long pieces = 2 * Long.highestOneBit(Math.max(1, count * shards / share));
-        homes[i] = Hashes.of(homes[i], arrivals.get(i).handle() % pieces);
+        homes[i] = Hashes.of(homes[i], newMentions.get(i).handle() % pieces);
       }
       homes[i] = Sharding.key(homes[i]);
     }

@@ -45,51 +45,51 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
-    Long2ObjectMap<long[]> restless = unsettled(shard);
+    Long2ObjectMap<long[]> unsettled = unsettled(shard);
     LongSet reworked = new LongOpenHashSet();
     SubEntityExpander.clear(shard);
     exchange.forEachKey(
         MessageChannels.REVISIONS,
         SummaryRevision::read,
         (entity, revisions) -> {
-          restless.remove(entity);
+          unsettled.remove(entity);
           reworked.add(entity);
           revise(worker.load(entity), revisions, worker, exchange);
         });
     exchange.forEachKey(
         MessageChannels.SUPER_ENTITY_MEMBERS,
         SuperEntityMember::read,
-        (host, visits) -> {
-          long[] keys = restless.get(host);
-          if (reworked.contains(host) || (keys != null && keys.length == 0)) {
+        (center, members) -> {
+          long[] keys = unsettled.get(center);
+          if (reworked.contains(center) || (keys != null && keys.length == 0)) {
             // The entity has changed since these mentions were scored against it, so they are
             // clustered apart, and paired with it in the next round. That needs another key, since
             // entities that were sampled under one key are not paired.
-            long home = Sharding.colocatedKey(host, ~host);
-            resolve(home, visits.stream().map(SuperEntityMember::toNewMention).toList(), worker);
+            long home = Sharding.colocatedKey(center, ~center);
+            resolve(home, members.stream().map(SuperEntityMember::toNewMention).toList(), worker);
           } else {
-            restless.remove(host);
-            new MentionAttacher(host, visits, worker).run(keys == null ? new long[0] : keys);
+            unsettled.remove(center);
+            new MentionAttacher(center, members, worker).run(keys == null ? new long[0] : keys);
           }
         });
-    restless.long2ObjectEntrySet().forEach(e -> revisit(e.getLongKey(), e.getValue(), worker));
+    unsettled.long2ObjectEntrySet().forEach(e -> revisit(e.getLongKey(), e.getValue(), worker));
     exchange.forEachKey(
         MessageChannels.NEW_MENTIONS,
         NewMention::read,
-        (home, arrivals) -> resolve(home, arrivals, worker));
+        (home, newMentions) -> resolve(home, newMentions, worker));
     worker.report(counters);
   }
 
   /** The entities to look at again, and by which keys. */
   private Long2ObjectMap<long[]> unsettled(Shard shard) {
-    Long2ObjectMap<long[]> restless = new Long2ObjectRBTreeMap<>();
+    Long2ObjectMap<long[]> unsettled = new Long2ObjectRBTreeMap<>();
     shard.scan(
         InferenceTables.UNSETTLED,
         (entity, row) -> {
-          restless.put(entity, row.length == 0 ? RESAMPLE : new ByteReader(row).longs());
+          unsettled.put(entity, row.length == 0 ? RESAMPLE : new ByteReader(row).longs());
           return true;
         });
-    if (!restless.isEmpty()) {
+    if (!unsettled.isEmpty()) {
       shard.clear(InferenceTables.UNSETTLED);
     }
     if (review != null) {
@@ -100,11 +100,11 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
           first + review.first(span),
           first + review.last(span),
           (entity, row) -> {
-            restless.put(entity, RESAMPLE);
+            unsettled.put(entity, RESAMPLE);
             return true;
           });
     }
-    return restless;
+    return unsettled;
   }
 
   /** A revised mention starts alone, since it may have become someone else's. */
@@ -144,9 +144,9 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
         SuperEntity.of(id, List.of(entity), SuperEntityWorker.ALL_KEYS), Sampler::enqueueAll);
   }
 
-  private static void resolve(long home, List<NewMention> arrivals, SuperEntityWorker worker) {
-    List<MoveUnit> mentions = new ArrayList<>(arrivals.size());
-    arrivals.forEach(newMention -> mentions.add(newMention.toUnit(worker.model())));
+  private static void resolve(long home, List<NewMention> newMentions, SuperEntityWorker worker) {
+    List<MoveUnit> mentions = new ArrayList<>(newMentions.size());
+    newMentions.forEach(newMention -> mentions.add(newMention.toUnit(worker.model())));
     mentions.sort(Comparator.comparingLong(MoveUnit::handle));
     List<UnpackedEntity> singletons = Sampler.initializationOrder(mentions);
     worker.sample(

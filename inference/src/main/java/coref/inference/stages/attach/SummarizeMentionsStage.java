@@ -37,7 +37,7 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
     ShardLookup lookup = new ShardLookup(shard, context.tables());
-    List<NewMention> arrivals = new ArrayList<>();
+    List<NewMention> newMentions = new ArrayList<>();
     List<BlockingProbe> queries = new ArrayList<>();
     shard.scan(
         InferenceTables.CHANGES,
@@ -46,7 +46,7 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
             Mention mention = lookup.effectiveMention(handle);
             Summary summary = model.summarize(mention);
             NewSourceDetector.count(handle, mention, model, counters);
-            arrivals.add(NewMention.chargedTo(handle, summary, exchange.budget()));
+            newMentions.add(NewMention.chargedTo(handle, summary, exchange.budget()));
             if (context.attaching()) {
               queries.add(
                   new BlockingProbe(
@@ -55,13 +55,13 @@ public record SummarizeMentionsStage(RoundContext context) implements Stage {
           }
           return true;
         });
-    HomeShards partitioner = new HomeShards(arrivals, context, shard.sharding());
+    HomeShards partitioner = new HomeShards(newMentions, context, shard.sharding());
     if (!context.attaching()) {
       partitioner.sendAll(exchange);
       return;
     }
-    for (int i = 0; i < arrivals.size(); i++) {
-      NewMention newMention = arrivals.get(i);
+    for (int i = 0; i < newMentions.size(); i++) {
+      NewMention newMention = newMentions.get(i);
       shard.put(
           InferenceTables.PENDING_MENTIONS,
           newMention.handle(),

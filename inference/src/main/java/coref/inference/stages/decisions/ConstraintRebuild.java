@@ -44,8 +44,12 @@ final class ConstraintRebuild {
      * rechecked.
      */
     private static void send(String id, DecisionState state, Exchange exchange) {
-      long[] ties = state.inForce() ? new long[] {state.decision().constraintEnd(id)} : new long[0];
-      exchange.send(MessageChannels.CONSTRAINTS, ShardLookup.keyOf(id)).string(id).longs(ties);
+      long[] constraints =
+          state.inForce() ? new long[] {state.decision().constraintEnd(id)} : new long[0];
+      exchange
+          .send(MessageChannels.CONSTRAINTS, ShardLookup.keyOf(id))
+          .string(id)
+          .longs(constraints);
     }
   }
 
@@ -53,13 +57,14 @@ final class ConstraintRebuild {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
-      Long2ObjectMap<LongArrayList> ties = new Long2ObjectRBTreeMap<>();
+      Long2ObjectMap<LongArrayList> constraints = new Long2ObjectRBTreeMap<>();
       exchange.forEach(
           MessageChannels.CONSTRAINTS,
           (key, in) ->
-              ties.computeIfAbsent(lookup.handleOf(in.string()), absent -> new LongArrayList(1))
+              constraints
+                  .computeIfAbsent(lookup.handleOf(in.string()), absent -> new LongArrayList(1))
                   .addAll(LongArrayList.wrap(in.longs())));
-      MentionConstraints.replaceAll(shard, ties);
+      MentionConstraints.replaceAll(shard, constraints);
     }
   }
 }

@@ -76,10 +76,10 @@ public final class DecisionStages {
    * Enters an export's decision states as they are, at the decision store's shard, and returns
    * their highest ticket. A decision on mentions of two slices comes twice, and is entered once.
    */
-  public static long restore(List<DecisionState> verdicts, Shard shard) {
+  public static long restore(List<DecisionState> states, Shard shard) {
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, new Counters());
     long highest = 0;
-    for (DecisionState state : verdicts) {
+    for (DecisionState state : states) {
       writer.put(writer.stateOf(state.decision()), state, state.made().ticket());
       highest = Math.max(highest, Math.max(state.lastMade(), state.revoked().ticket()));
     }

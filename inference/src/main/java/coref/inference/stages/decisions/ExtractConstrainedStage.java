@@ -52,11 +52,11 @@ public record ExtractConstrainedStage(RoundContext context) implements Stage {
         });
     RegroupRequest.EntityRequest.receive(
         exchange,
-        escort -> {
-          byte[] row = shard.get(context.tables().entities(), escort.entity());
+        request -> {
+          byte[] row = shard.get(context.tables().entities(), request.entity());
           exchange
-              .send(MessageChannels.EXTRACTED_ENTITIES, escort.center())
-              .fixed64(escort.entity())
+              .send(MessageChannels.EXTRACTED_ENTITIES, request.center())
+              .fixed64(request.entity())
               .bytes(row);
         });
   }

@@ -19,7 +19,7 @@ record LocateMentionsStage(int generation) implements Stage {
       List<LocatedMention> all = new ArrayList<>();
       exchange.forEach(
           MessageChannels.LOCATED_MENTIONS,
-          (docket, in) ->
+          (storeKey, in) ->
               all.add(
                   new LocatedMention(in.string(), in.fixed64(), in.varint() == 1, in.fixed64())));
       return all;

@@ -30,13 +30,13 @@ public final class MentionConstraints {
   }
 
   /** Returns the constraints that these replace. */
-  public static long[] replace(Shard shard, long handle, long[] ties) {
+  public static long[] replace(Shard shard, long handle, long[] constraints) {
     long[] old = current(shard, handle);
     if (shard.get(InferenceTables.PREVIOUS_CONSTRAINTS, handle) == null) {
       shard.put(
           InferenceTables.PREVIOUS_CONSTRAINTS, handle, new ByteWriter().longs(old).toBytes());
     }
-    shard.put(InferenceTables.CONSTRAINTS, handle, new ByteWriter().longs(ties).toBytes());
+    shard.put(InferenceTables.CONSTRAINTS, handle, new ByteWriter().longs(constraints).toBytes());
     return old;
   }
 
@@ -55,9 +55,9 @@ public final class MentionConstraints {
   }
 
   /** Replaces the constraints of all of the shard's mentions, in a rebuild. */
-  static void replaceAll(Shard shard, Long2ObjectMap<LongArrayList> ties) {
+  static void replaceAll(Shard shard, Long2ObjectMap<LongArrayList> constraints) {
     shard.clear(InferenceTables.CONSTRAINTS);
-    ties.forEach(
+    constraints.forEach(
         (handle, ends) ->
             shard.put(
                 InferenceTables.CONSTRAINTS,

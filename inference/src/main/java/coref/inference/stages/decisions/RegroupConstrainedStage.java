@@ -56,7 +56,7 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     Long2ObjectMap<byte[]> rows = new Long2ObjectOpenHashMap<>();
     exchange.forEach(
         MessageChannels.EXTRACTED_ENTITIES,
-        (host, in) -> {
+        (center, in) -> {
           long id = in.fixed64();
           byte[] row = in.bytes();
           exchange.budget().reserve(row.length);
@@ -65,13 +65,13 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     exchange.forEachKey(
         MessageChannels.EXTRACTED_MENTIONS,
         ExtractedMention::read,
-        (host, lifted) -> regroup(host, lifted, rows, worker, exchange, work));
+        (center, lifted) -> regroup(center, lifted, rows, worker, exchange, work));
     worker.report(counters);
     CounterNames.add(work, counters);
   }
 
   private void regroup(
-      long host,
+      long center,
       List<ExtractedMention> lifted,
       Long2ObjectMap<byte[]> rows,
       SuperEntityWorker worker,
@@ -110,7 +110,11 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
       } else {
         worker.storeUnchanged(
             new SuperEntity(
-                host, List.of(large.entity), List.of(unpacked), true, SuperEntityWorker.ALL_KEYS));
+                center,
+                List.of(large.entity),
+                List.of(unpacked),
+                true,
+                SuperEntityWorker.ALL_KEYS));
       }
     }
     List<List<MoveUnit>> intact =
@@ -125,15 +129,15 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     intact.removeIf(List::isEmpty);
     List<UnpackedEntity> after = new ArrayList<>();
     if (!intact.isEmpty()) {
-      OwnedEntities one = search(intact, false, host, work);
-      OwnedEntities other = search(inPieces, true, host, work);
+      OwnedEntities one = search(intact, false, center, work);
+      OwnedEntities other = search(inPieces, true, center, work);
       after.addAll((other.score() > one.score() ? other : one).entities());
     }
     if (largest != null) {
       absorb(largest, after, unit -> true);
       after.add(largest);
     }
-    worker.storeUnchanged(new SuperEntity(host, before, after, true, SuperEntityWorker.ALL_KEYS));
+    worker.storeUnchanged(new SuperEntity(center, before, after, true, SuperEntityWorker.ALL_KEYS));
   }
 
   /** An entity that holds mentions which the decisions name. */
@@ -163,10 +167,10 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     return removed;
   }
 
-  private UnpackedEntity ownSum(List<MoveUnit> parts) {
+  private UnpackedEntity ownSum(List<MoveUnit> units) {
     Summary sum = context.model().empty();
-    parts.forEach(part -> sum.add(part.summary()));
-    return new UnpackedEntity(parts, sum, false);
+    units.forEach(unit -> sum.add(unit.summary()));
+    return new UnpackedEntity(units, sum, false);
   }
 
   /** Moves the candidates that gain by it into the entity, the best first. */
@@ -190,13 +194,13 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
   }
 
   private OwnedEntities search(
-      List<List<MoveUnit>> start, boolean anneal, long host, WorkCounter work) {
+      List<List<MoveUnit>> start, boolean anneal, long center, WorkCounter work) {
     Model model = context.model();
     OwnedEntities entities =
         new OwnedEntities(
-            model, start.stream().map(parts -> UnpackedEntity.of(parts, model)).toList());
+            model, start.stream().map(units -> UnpackedEntity.of(units, model)).toList());
     Sampler sampler =
-        new Sampler(entities, context.settings().samplerSettings(), context.seed(host), work);
+        new Sampler(entities, context.settings().samplerSettings(), context.seed(center), work);
     if (anneal) {
       sampler.anneal();
     } else {
@@ -213,17 +217,17 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
    */
   private static void tryOriginalEntities(
       List<List<MoveUnit>> start, OwnedEntities entities, Sampler sampler) {
-    Long2IntMap lastPart = new Long2IntOpenHashMap();
-    for (int part = 0; part < entities.units(); part++) {
-      lastPart.put(entities.unit(part).entity(), part);
+    Long2IntMap lastUnit = new Long2IntOpenHashMap();
+    for (int unit = 0; unit < entities.units(); unit++) {
+      lastUnit.put(entities.unit(unit).entity(), unit);
     }
     int first = 0;
-    for (List<MoveUnit> parts : start) {
+    for (List<MoveUnit> units : start) {
       for (long source :
-          parts.stream().mapToLong(MoveUnit::entity).distinct().limit(MAX_SOURCES).toArray()) {
-        sampler.tryEdgeMoves(first, lastPart.get(source), 0);
+          units.stream().mapToLong(MoveUnit::entity).distinct().limit(MAX_SOURCES).toArray()) {
+        sampler.tryEdgeMoves(first, lastUnit.get(source), 0);
       }
-      first += parts.size();
+      first += units.size();
     }
   }
 }

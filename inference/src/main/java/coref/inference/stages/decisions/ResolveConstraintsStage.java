@@ -33,16 +33,16 @@ record ResolveConstraintsStage() implements Stage {
     List<LocatedMention> mentions = LocatedMention.receive(exchange);
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
     exchange.forEach(
-        MessageChannels.ERASED_MENTIONS, (docket, in) -> writer.deleteAllOn(in.string()));
+        MessageChannels.ERASED_MENTIONS, (storeKey, in) -> writer.deleteAllOn(in.string()));
     exchange.forEach(
-        MessageChannels.MISSING_MENTIONS, (docket, in) -> revokeAllOn(in.string(), writer));
+        MessageChannels.MISSING_MENTIONS, (storeKey, in) -> revokeAllOn(in.string(), writer));
     List<String> ids = new ArrayList<>(mentions.stream().map(LocatedMention::id).toList());
-    exchange.forEach(MessageChannels.QUARANTINED_MENTIONS, (docket, in) -> ids.add(in.string()));
+    exchange.forEach(MessageChannels.QUARANTINED_MENTIONS, (storeKey, in) -> ids.add(in.string()));
     List<ActiveDecision> standing = activeOn(ids, writer.store());
     ConstraintResolver resolver =
         new ConstraintResolver(mentions, standing.stream().map(ActiveDecision::decision).toList());
-    Map<String, LongArrayList> ties = new LinkedHashMap<>();
-    mentions.forEach(mention -> ties.put(mention.id(), new LongArrayList(1)));
+    Map<String, LongArrayList> constraints = new LinkedHashMap<>();
+    mentions.forEach(mention -> constraints.put(mention.id(), new LongArrayList(1)));
     for (ActiveDecision one : standing) {
       Decision decision = one.decision;
       DecisionState before = writer.store().state(one.key);
@@ -52,12 +52,12 @@ record ResolveConstraintsStage() implements Stage {
         writer.replace(one.key, before, after);
       }
       for (String mention : decision.mentions()) {
-        if (after.inForce() && ties.containsKey(mention)) {
-          ties.get(mention).add(decision.constraintEnd(mention));
+        if (after.inForce() && constraints.containsKey(mention)) {
+          constraints.get(mention).add(decision.constraintEnd(mention));
         }
       }
     }
-    sendRequests(mentions, resolver, ties, exchange);
+    sendRequests(mentions, resolver, constraints, exchange);
   }
 
   /** No export would verify while a decision stands on a mention that it does not have. */
@@ -94,22 +94,22 @@ record ResolveConstraintsStage() implements Stage {
   private static void sendRequests(
       List<LocatedMention> mentions,
       ConstraintResolver resolver,
-      Map<String, LongArrayList> ties,
+      Map<String, LongArrayList> constraints,
       Exchange exchange) {
-    UnionFind hosts = new UnionFind(mentions.size());
+    UnionFind centers = new UnionFind(mentions.size());
     Long2IntMap entities = new Long2IntLinkedOpenHashMap();
     for (int i = 0; i < mentions.size(); i++) {
       entities.putIfAbsent(mentions.get(i).entity(), i);
-      hosts.union(i, entities.get(mentions.get(i).entity()));
-      hosts.union(i, resolver.groupOf(i));
+      centers.union(i, entities.get(mentions.get(i).entity()));
+      centers.union(i, resolver.groupOf(i));
     }
     for (int i = 0; i < mentions.size(); i++) {
       LocatedMention mention = mentions.get(i);
-      long host = mentions.get(hosts.find(i)).entity();
-      long[] ends = ties.get(mention.id()).toLongArray();
-      new RegroupRequest(mention.handle(), ends, resolver.groupOf(i), host).send(exchange);
+      long center = mentions.get(centers.find(i)).entity();
+      long[] ends = constraints.get(mention.id()).toLongArray();
+      new RegroupRequest(mention.handle(), ends, resolver.groupOf(i), center).send(exchange);
       if (entities.get(mention.entity()) == i) {
-        new RegroupRequest.EntityRequest(mention.entity(), host).send(exchange);
+        new RegroupRequest.EntityRequest(mention.entity(), center).send(exchange);
       }
     }
   }

@@ -26,20 +26,21 @@ record StoreDecisionsStage() implements Stage {
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
     MustLinkComponents components = new MustLinkComponents(writer.store());
     exchange.forEach(
-        MessageChannels.MENTIONS_TO_RECHECK, (docket, in) -> addIfFits(in.string(), components));
+        MessageChannels.MENTIONS_TO_RECHECK, (storeKey, in) -> addIfFits(in.string(), components));
     exchange.forEach(
         MessageChannels.ERASED_MENTIONS,
-        (docket, in) -> {
+        (storeKey, in) -> {
           for (DecisionState state : writer.store().statesOn(in.string()).values()) {
             state.decision().mentions().forEach(id -> addIfFits(id, components));
           }
         });
-    List<DecisionEvent> rulings = new ArrayList<>();
+    List<DecisionEvent> decisions = new ArrayList<>();
     exchange.forEach(
-        MessageChannels.DECISION_EVENTS, (docket, in) -> rulings.add(DecisionEvent.readFrom(in)));
-    rulings.sort(Comparator.comparingLong(event -> event.attribution().ticket()));
-    for (int i = 0; i < rulings.size() && !isFull(components); i++) {
-      store(rulings.get(i), writer, components);
+        MessageChannels.DECISION_EVENTS,
+        (storeKey, in) -> decisions.add(DecisionEvent.readFrom(in)));
+    decisions.sort(Comparator.comparingLong(event -> event.attribution().ticket()));
+    for (int i = 0; i < decisions.size() && !isFull(components); i++) {
+      store(decisions.get(i), writer, components);
     }
     writer.finish();
     components

@@ -72,9 +72,9 @@ public final class ModelFitter {
 
   /** One worker owns every mention. */
   public static int[] partition(Model model, List<Summary> mentions) {
-    List<MoveUnit> parts = new ArrayList<>(mentions.size());
-    mentions.forEach(mention -> parts.add(MoveUnit.newMention(parts.size(), mention)));
-    OwnedEntities entities = new OwnedEntities(model, Sampler.initializationOrder(parts));
+    List<MoveUnit> units = new ArrayList<>(mentions.size());
+    mentions.forEach(mention -> units.add(MoveUnit.newMention(units.size(), mention)));
+    OwnedEntities entities = new OwnedEntities(model, Sampler.initializationOrder(units));
     Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, 0, new WorkCounter());
     sampler.initialize();
     sampler.finishGreedily();

@@ -28,15 +28,16 @@ import java.util.List;
  * the shards of their ids.
  *
  * @param sources as {@link SourceClassifier#writeTo} writes them
- * @param clanLimits by source, those of the stored mentions' samples
+ * @param surnameBlockLimits by source, those of the stored mentions' samples
  */
-record SampleUnreadMentionsStage(MentionInput unread, byte[] sources, long[] clanLimits)
+record SampleUnreadMentionsStage(MentionInput unread, byte[] sources, long[] surnameBlockLimits)
     implements Stage {
   /** Runs both stages, and returns the counts of the words. */
   static WordCounts addTo(TrainingSampleBySource sample, MentionInput unread, Workers workers) {
     ByteWriter sources = new ByteWriter();
     sample.sources().writeTo(sources);
-    long[] limits = sample.samples().stream().mapToLong(TrainingSample::clanLimit).toArray();
+    long[] limits =
+        sample.samples().stream().mapToLong(TrainingSample::surnameBlockLimit).toArray();
     Stage read = new SampleUnreadMentionsStage(unread, sources.toBytes(), limits);
     Stage collect =
         new SampleBlocksStage(sources.toBytes()).then(new CountWordsStage.SumWordCountsStage());
@@ -75,7 +76,7 @@ record SampleUnreadMentionsStage(MentionInput unread, byte[] sources, long[] cla
     try {
       words.offer(mention);
       int source = sample.sources().of(mention);
-      if (TrainingSample.isBelow(clanLimits[source], mention)) {
+      if (TrainingSample.isBelow(surnameBlockLimits[source], mention)) {
         return false;
       }
       sample.samples().get(source).offer(mention);

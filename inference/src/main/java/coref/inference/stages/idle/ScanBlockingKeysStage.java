@@ -81,11 +81,11 @@ record ScanBlockingKeysStage(RoundContext context, Slice slice) implements Stage
   }
 
   private void collect(StoredEntity entity, List<BlockMember> holders, Exchange exchange) {
-    List<MoveUnit> parts = entity.units();
+    List<MoveUnit> units = entity.units();
     LongSet taken = new LongOpenHashSet(4);
-    int first = Math.floorMod(context.seed(entity.id()), parts.size());
-    for (int i = 0; i < parts.size(); i++) {
-      MoveUnit unit = parts.get((first + i) % parts.size());
+    int first = Math.floorMod(context.seed(entity.id()), units.size());
+    for (int i = 0; i < units.size(); i++) {
+      MoveUnit unit = units.get((first + i) % units.size());
       byte[] summary = null;
       for (long key : keysOf(unit)) {
         if (isInSlice(key) && taken.add(key)) {

@@ -100,31 +100,31 @@ record ScoreBlocksStage(RoundContext context) implements Stage {
 
   private static void scoreBlock(
       List<BlockMember> holders, long seed, Model model, Exchange exchange, Counters counters) {
-    List<Summary> parts =
+    List<Summary> units =
         holders.stream().map(member -> model.read(new ByteReader(member.summary))).toList();
-    BlockValueIndex index = new BlockValueIndex(parts, seed);
+    BlockValueIndex index = new BlockValueIndex(units, seed);
     for (int i = 1; i < holders.size(); i++) {
       IdleSearch.checkInterrupted();
       BlockMember member = holders.get(i);
       List<ScoredCandidate> scored = new ArrayList<>(0);
       IntList similar = index.mostSimilarBefore(i);
       for (int j = 0; j < similar.size(); j++) {
-        Summary other = parts.get(similar.getInt(j));
-        BlockMember host = holders.get(similar.getInt(j));
-        boolean whole = host.size == other.size() && member.size == parts.get(i).size();
+        Summary other = units.get(similar.getInt(j));
+        BlockMember center = holders.get(similar.getInt(j));
+        boolean whole = center.size == other.size() && member.size == units.get(i).size();
         long floor = whole ? 1 : -LOSS_TOLERANCE;
-        long gain = other.gainAbove(parts.get(i), floor);
+        long gain = other.gainAbove(units.get(i), floor);
         if (gain >= floor) {
-          scored.add(new ScoredCandidate(host.entity, gain));
+          scored.add(new ScoredCandidate(center.entity, gain));
         }
       }
       if (!scored.isEmpty()) {
         scored.sort(Comparator.comparingLong(ScoredCandidate::gain).reversed());
-        long[] hosts =
+        long[] centers =
             scored.stream().limit(MAX_CANDIDATES).mapToLong(ScoredCandidate::entity).toArray();
         // A pair that has been scored ranks as if nobody else held its key.
-        new CandidatePairs(member.key, 1, hosts).send(member.entity, exchange);
-        counters.add(CounterNames.PAIRS, hosts.length);
+        new CandidatePairs(member.key, 1, centers).send(member.entity, exchange);
+        counters.add(CounterNames.PAIRS, centers.length);
       }
     }
   }

@@ -33,11 +33,11 @@ public record RescoreEntitiesStage(RoundContext context) implements Stage {
           StoredEntity entity = stored == null ? StoredEntity.empty(id, worker.model()) : stored;
           counters.add(CREATED, stored == null ? 1 : 0);
           worker.subtractScore(entity);
-          List<MoveUnit> parts =
+          List<MoveUnit> units =
               SummaryRevision.remaining(entity, revisions, worker.model(), exchange);
-          parts.addAll(SummaryRevision.added(entity, revisions, worker.model(), exchange));
+          units.addAll(SummaryRevision.added(entity, revisions, worker.model(), exchange));
           List<UnpackedEntity> start =
-              parts.isEmpty() ? List.of() : List.of(UnpackedEntity.of(parts, worker.model()));
+              units.isEmpty() ? List.of() : List.of(UnpackedEntity.of(units, worker.model()));
           worker.storeUnchanged(
               new SuperEntity(id, List.of(entity), start, true, SuperEntityWorker.NO_KEYS));
         });

@@ -57,21 +57,24 @@ record SummarizeForRefitStage(
           }
           Mention replaced = changed == null ? null : MentionChange.fromRow(changed).replaced();
           Assignment mirrored = mirror.assignment(handle);
-          long[] oldTies = changed == null ? null : MentionConstraints.previous(shard, handle);
+          long[] oldConstraints =
+              changed == null ? null : MentionConstraints.previous(shard, handle);
           if (mirrored == null
               ? turn <= last
-              : replaced != null || oldTies != null || mirrored.entity() != assignment.entity()) {
+              : replaced != null
+                  || oldConstraints != null
+                  || mirrored.entity() != assignment.entity()) {
             Mention now = replaced == null || dispatched ? live.effectiveMention(handle) : replaced;
-            long[] ties = MentionConstraints.current(shard, handle);
+            long[] constraints = MentionConstraints.current(shard, handle);
             if (mirrored != null) {
               Summary old = model.summarize(replaced == null ? now : replaced);
               SummaryRevision.sendRemoval(
                   mirrored,
                   handle,
-                  old.withConstraints(oldTies == null ? ties : oldTies),
+                  old.withConstraints(oldConstraints == null ? constraints : oldConstraints),
                   exchange);
             }
-            combiner.add(assignment, handle, model.summarize(now).withConstraints(ties));
+            combiner.add(assignment, handle, model.summarize(now).withConstraints(constraints));
           }
           return true;
         });

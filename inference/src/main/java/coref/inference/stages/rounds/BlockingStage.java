@@ -52,16 +52,16 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
     exchange.forEachKey(
         MessageChannels.KEY_UPDATES,
         KeyUpdate::read,
-        (key, news) -> {
+        (key, updates) -> {
           byte[] stored = shard.get(keys, key);
           if (context.attaching()) {
             pairs[0] +=
                 stored == null
                     ? 0
-                    : answerLookups(key, BlockingIndexRow.of(stored, List.of()), news, exchange);
+                    : answerLookups(key, BlockingIndexRow.of(stored, List.of()), updates, exchange);
             return;
           }
-          BlockingIndexRow block = BlockingIndexRow.of(stored, news);
+          BlockingIndexRow block = BlockingIndexRow.of(stored, updates);
           byte[] row = block.toRow();
           if (row.length == 0 && stored != null) {
             shard.delete(keys, key);
@@ -83,11 +83,11 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
     int pairs = 0;
     for (KeyUpdate mention : mentions) {
       int[] places = others(key, block, mention);
-      List<KeyUpdate> hosts = new ArrayList<>(places.length);
+      List<KeyUpdate> centers = new ArrayList<>(places.length);
       for (int place : places) {
-        hosts.add(block.listed().get(place));
+        centers.add(block.listed().get(place));
       }
-      pairs += send(key, block.size() + 1, mention, hosts, exchange);
+      pairs += send(key, block.size() + 1, mention, centers, exchange);
     }
     return pairs;
   }
@@ -95,8 +95,8 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
   /** Returns how many pairs it made. */
   private int pair(long key, BlockingIndexRow block, int prober, Exchange exchange) {
     KeyUpdate ours = block.listed().get(prober);
-    List<KeyUpdate> hosts = new ArrayList<>(Math.min(prober + 1, BlockingIndexRow.MAX_LISTED));
-    int visitors = 0;
+    List<KeyUpdate> centers = new ArrayList<>(Math.min(prober + 1, BlockingIndexRow.MAX_LISTED));
+    int satellites = 0;
     for (int other : others(key, block, ours)) {
       KeyUpdate theirs = block.listed().get(other);
       boolean probes = theirs.probes(block.size());
@@ -104,26 +104,26 @@ public record BlockingStage(RoundContext context, boolean pairing) implements St
         continue;
       }
       if (other < prober || (ours.rank() == theirs.rank() && !probes)) {
-        hosts.add(theirs);
+        centers.add(theirs);
       } else if (!probes || block.size() > BlockingIndexRow.MAX_LISTED) {
         // In a small block, two entities that both probe are paired once, by the later one.
-        visitors += send(key, block.size(), theirs, List.of(ours), exchange);
+        satellites += send(key, block.size(), theirs, List.of(ours), exchange);
       }
     }
-    return visitors + send(key, block.size(), ours, hosts, exchange);
+    return satellites + send(key, block.size(), ours, centers, exchange);
   }
 
   /** Sends the satellite its candidate centers. Returns their number. */
   private static int send(
-      long key, long holders, KeyUpdate visitor, List<KeyUpdate> hosts, Exchange exchange) {
-    long[] candidates = new long[hosts.size()];
-    byte[] mismatches = new byte[hosts.size()];
+      long key, long holders, KeyUpdate satellite, List<KeyUpdate> centers, Exchange exchange) {
+    long[] candidates = new long[centers.size()];
+    byte[] mismatches = new byte[centers.size()];
     for (int i = 0; i < candidates.length; i++) {
-      candidates[i] = hosts.get(i).entity();
-      mismatches[i] = (byte) visitor.mismatches(hosts.get(i));
+      candidates[i] = centers.get(i).entity();
+      mismatches[i] = (byte) satellite.mismatches(centers.get(i));
     }
     if (candidates.length > 0) {
-      new CandidatePairs(key, holders, candidates, mismatches).send(visitor.entity(), exchange);
+      new CandidatePairs(key, holders, candidates, mismatches).send(satellite.entity(), exchange);
     }
     return candidates.length;
   }

@@ -40,23 +40,23 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage {
     exchange.forEachKey(
         MessageChannels.SUPER_ENTITY_MEMBERS,
         SuperEntityMember::read,
-        (host, visits) -> sample(host, visits, worker, counters));
+        (center, members) -> sample(center, members, worker, counters));
     worker.report(counters);
   }
 
   private void sample(
-      long host, List<SuperEntityMember> visits, SuperEntityWorker worker, Counters counters) {
-    visits.sort(CENTER_THEN_HIGHEST_GAIN);
-    boolean hosted = visits.get(0).stays();
-    if (hosted && visits.size() == 1 && visits.get(0).otherKeys().length == 0) {
+      long center, List<SuperEntityMember> members, SuperEntityWorker worker, Counters counters) {
+    members.sort(CENTER_THEN_HIGHEST_GAIN);
+    boolean hosted = members.get(0).stays();
+    if (hosted && members.size() == 1 && members.get(0).otherKeys().length == 0) {
       return;
     }
     List<StoredEntity> entities = new ArrayList<>();
     LongSet probes = new LongOpenHashSet(4);
-    for (SuperEntityMember member : visits) {
+    for (SuperEntityMember member : members) {
       entities.add(
           member.stays()
-              ? worker.load(host)
+              ? worker.load(center)
               : context.entity(member.entity(), member.row(), worker.model()));
       probes.addAll(LongArrayList.wrap(member.otherKeys()));
       if (!hosted && member.keys().length > 0) {
@@ -69,30 +69,31 @@ record SampleSuperEntitiesStage(RoundContext context) implements Stage {
       }
     }
     worker.sample(
-        SuperEntity.of(host, entities, probes::contains),
+        SuperEntity.of(center, entities, probes::contains),
         context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES
-            ? sampler -> followEdges(sampler, visits, entities, hosted)
+            ? sampler -> followEdges(sampler, members, entities, hosted)
             : Sampler::anneal);
   }
 
   private static void followEdges(
       Sampler sampler,
-      List<SuperEntityMember> visits,
+      List<SuperEntityMember> members,
       List<StoredEntity> entities,
       boolean hosted) {
-    if (visits.size() == 1) {
+    if (members.size() == 1) {
       return;
     }
     int first = 0;
-    for (int i = 0; i < visits.size(); i++) {
-      int parts = entities.get(i).units().size();
-      boolean followed = hosted && i > 0 && sampler.tryEdgeMoves(first, 0, visits.get(i).keys()[0]);
+    for (int i = 0; i < members.size(); i++) {
+      int unitCount = entities.get(i).units().size();
+      boolean followed =
+          hosted && i > 0 && sampler.tryEdgeMoves(first, 0, members.get(i).keys()[0]);
       // A lone mention that has joined its center has just been scored there.
-      boolean settled = visits.get(i).stays() || (followed && parts == 1);
-      for (int part = first; part < first + parts && !settled; part++) {
-        sampler.enqueue(part);
+      boolean settled = members.get(i).stays() || (followed && unitCount == 1);
+      for (int unit = first; unit < first + unitCount && !settled; unit++) {
+        sampler.enqueue(unit);
       }
-      first += parts;
+      first += unitCount;
     }
   }
 }

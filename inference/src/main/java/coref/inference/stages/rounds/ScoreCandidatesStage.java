@@ -39,7 +39,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
   private static final int SUB_ENTITIES = 3;
 
   /** A sub-entity of more units than this hardly ever changes sides by itself. */
-  private static final int MAX_MOVING_PARTS = 4;
+  private static final int MAX_MOVING_UNITS = 4;
 
   /**
    * Trying to move units means unpacking all of them, so it is skipped for a cohesive entity: one
@@ -88,9 +88,9 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     exchange.forEachKey(
         MessageChannels.SCORE_REQUESTS,
         SelectCandidatesStage.ScoreRequest::read,
-        (host, copies) -> {
+        (center, copies) -> {
           // It is gone if two keys shared a row of the index, and one named a retired entity.
-          byte[] row = shard.get(context.tables().entities(), host);
+          byte[] row = shard.get(context.tables().entities(), center);
           if (row == null) {
             return;
           }
@@ -102,7 +102,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
           if (!copies.isEmpty()) {
             edges[0] +=
                 score(
-                    new EdgeEnd(context.entity(host, row, model), model),
+                    new EdgeEnd(context.entity(center, row, model), model),
                     copies,
                     room,
                     exchange,
@@ -120,7 +120,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       long roomInEntity,
       Exchange exchange,
       WorkCounter work) {
-    long host = ours.entity.id();
+    long center = ours.entity.id();
     List<CandidateEdge> edges = new ArrayList<>();
     long room = Math.min(MAX_SATELLITE_BYTES, roomInEntity);
     copies.sort(Comparator.comparingLong(SelectCandidatesStage.ScoreRequest::entity));
@@ -131,38 +131,41 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       if (best.gain > 0) {
         edges.add(
             new CandidateEdge(
-                request.entity(), host, best.before(request.keys()), room > 0 ? best.gain : 0));
+                request.entity(), center, best.before(request.keys()), room > 0 ? best.gain : 0));
         room -= request.row().length;
       } else if (best.nearMiss && context.attaching()) {
-        new CandidateEdge(request.entity(), host, request.keys(), CandidateEdge.NEAR_MISS)
+        new CandidateEdge(request.entity(), center, request.keys(), CandidateEdge.NEAR_MISS)
             .send(request.entity(), exchange);
       }
     }
     edges.forEach(edge -> edge.send(edge.satellite(), exchange));
     // While mentions attach, no entity moves, so a center need not be told to stay.
     if (!edges.isEmpty() && !context.attaching()) {
-      Collections.max(edges, CandidateEdge.WEAKEST_FIRST).send(host, exchange);
+      Collections.max(edges, CandidateEdge.WEAKEST_FIRST).send(center, exchange);
     }
     return edges.size();
   }
 
   private static BestGain bestGain(
-      EdgeEnd host, EdgeEnd visitor, SelectCandidatesStage.ScoreRequest request, WorkCounter work) {
-    work.countProposal(Math.min(host.summary.size(), visitor.summary.size()));
+      EdgeEnd center,
+      EdgeEnd satellite,
+      SelectCandidatesStage.ScoreRequest request,
+      WorkCounter work) {
+    work.countProposal(Math.min(center.summary.size(), satellite.summary.size()));
     long[] keys = request.keys();
     long floor =
         !request.close() ? 0 : keys.length == 1 ? -PRUNING_LOSS_WITH_ONE_KEY : -PRUNING_LOSS;
-    long gain = host.summary.gainAbove(visitor.summary, floor);
+    long gain = center.summary.gainAbove(satellite.summary, floor);
     BestGain merge = new BestGain(keys[0], gain, gain > -NEAR_MISS_LOSS && request.close());
     boolean mixed =
-        host.summary.conflictingMentions() + visitor.summary.conflictingMentions() > 0
+        center.summary.conflictingMentions() + satellite.summary.conflictingMentions() > 0
             && keys.length > 1;
     if (gain > 0 || !request.close() || (gain < floor && !mixed)) {
       return merge;
     }
     return merge
-        .or(visitor.bestMoveTo(request, host, work))
-        .or(host.bestMoveTo(request, visitor, work));
+        .or(satellite.bestMoveTo(request, center, work))
+        .or(center.bestMoveTo(request, satellite, work));
   }
 
   /** One end of an edge. */
@@ -190,9 +193,9 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       long[] keys = request.keys();
       LongSet tried = new LongArraySet();
       for (int i = 0; i < keys.length && tried.size() < SUB_ENTITIES; i++) {
-        long parts = unitsWithKey(keys[i]);
-        if (isWorthTrying(parts) && tried.add(parts)) {
-          Summary leaving = subEntities.computeIfAbsent(parts, this::sumOf);
+        long units = unitsWithKey(keys[i]);
+        if (isWorthTrying(units) && tried.add(units)) {
+          Summary leaving = subEntities.computeIfAbsent(units, this::sumOf);
           work.countProposal(Math.min(leaving.size(), other.summary.size()));
           long gain = other.summary.gainAbove(leaving, 0);
           if (gain > 0) {
@@ -207,10 +210,10 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
      * At most half of the entity may move. In a large entity only one collapsed unit may, since
      * adding their summaries is expensive.
      */
-    private boolean isWorthTrying(long parts) {
-      int count = Long.bitCount(parts);
+    private boolean isWorthTrying(long units) {
+      int count = Long.bitCount(units);
       return count > 0
-          && count <= Math.min(MAX_MOVING_PARTS, (entity.units().size() + 1) / 2)
+          && count <= Math.min(MAX_MOVING_UNITS, (entity.units().size() + 1) / 2)
           && count < entity.units().size()
           && (count == 1 || summary.size() <= 256);
     }
@@ -218,17 +221,17 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     /** A bit mask of the units that hold the key. Collapsing keeps an entity's units few enough. */
     private long unitsWithKey(long key) {
       long holders = 0;
-      for (int part = 0; part < entity.units().size(); part++) {
-        for (long held : entity.units().get(part).keys()) {
-          holders |= held == key ? 1L << part : 0;
+      for (int unit = 0; unit < entity.units().size(); unit++) {
+        for (long held : entity.units().get(unit).keys()) {
+          holders |= held == key ? 1L << unit : 0;
         }
       }
       return holders;
     }
 
-    private Summary sumOf(long parts) {
+    private Summary sumOf(long units) {
       List<MoveUnit> some = new ArrayList<>();
-      for (long left = parts; left != 0; left &= left - 1) {
+      for (long left = units; left != 0; left &= left - 1) {
         some.add(entity.units().get(Long.numberOfTrailingZeros(left)));
       }
       return UnpackedEntity.of(some, model).summary();

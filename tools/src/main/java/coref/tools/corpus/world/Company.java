@@ -122,8 +122,9 @@ public final class Company implements TrueEntity {
   }
 
   /** One of the giant's many offices. */
-  public StreetAddress branch(SeededRandom clerk) {
-    SeededRandom branch = community.random.split("branch").split(clerk.paretoRank(GIANT_BRANCHES));
+  public StreetAddress branch(SeededRandom variation) {
+    SeededRandom branch =
+        community.random.split("branch").split(variation.paretoRank(GIANT_BRANCHES));
     return Town.draw(branch, community.town().country()).address(branch);
   }
 
@@ -164,17 +165,17 @@ public final class Company implements TrueEntity {
   }
 
   /** One of the three things that the group deals in. */
-  public String speciality(SeededRandom clerk) {
+  public String speciality(SeededRandom variation) {
     return community
         .random
         .split("speciality")
-        .split(clerk.nextBelow(3))
+        .split(variation.nextBelow(3))
         .pick(community.industry().jargon())
         .usual();
   }
 
   /** The name of one of the group's two products or sites. */
-  public String product(SeededRandom clerk) {
-    return BRANDS.coinUsual(community.random.split("product").split(clerk.nextBelow(2)));
+  public String product(SeededRandom variation) {
+    return BRANDS.coinUsual(community.random.split("product").split(variation.nextBelow(2)));
   }
 }

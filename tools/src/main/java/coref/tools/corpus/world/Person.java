@@ -206,11 +206,11 @@ public final class Person implements TrueEntity {
   }
 
   /** What the person is trained in, or a title that says nothing. */
-  public WordSpellings occupation(SeededRandom clerk) {
+  public WordSpellings occupation(SeededRandom variation) {
     SeededRandom own = random.split("occupation");
     WordSpellings title = own.pickSkewed(TITLES);
     Industry industry = own.chance(0.7) ? community.industry() : Industry.draw(own);
-    return clerk.chance(0.3) ? title : own.pickSkewed(industry.occupations());
+    return variation.chance(0.3) ? title : own.pickSkewed(industry.occupations());
   }
 
   /** How often the person goes by a nickname or another spelling. */

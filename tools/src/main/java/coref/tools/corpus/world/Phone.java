@@ -9,8 +9,8 @@ public record Phone(Country country, String area, String line) {
   }
 
   /** In the national or the international way. */
-  public String written(SeededRandom clerk) {
-    return switch (clerk.nextBelow(4)) {
+  public String written(SeededRandom variation) {
+    return switch (variation.nextBelow(4)) {
       case 0 -> "0" + area + " " + line;
       case 1 -> "+" + country.dial() + area + line;
       default -> "+" + country.dial() + " " + area + " " + line;

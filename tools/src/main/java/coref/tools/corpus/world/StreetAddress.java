@@ -4,19 +4,19 @@ package coref.tools.corpus.world;
 public record StreetAddress(Town town, int street, int house, int flat) {
 
   /** The house and the street, abbreviated or not. */
-  public String line(SeededRandom clerk) {
+  public String line(SeededRandom variation) {
     SeededRandom random = town.random().split(street);
     Country country = town.country();
     String line =
         random
             .pickSkewed(country.streets())
-            .spell(clerk, 0.3)
+            .spell(variation, 0.3)
             .replace("#", Integer.toString(house))
             .replace("@", country.placeName(random));
-    if (flat == 0 || clerk.chance(0.15)) {
+    if (flat == 0 || variation.chance(0.15)) {
       return line;
     }
-    return clerk.chance(0.7) ? "Flat " + flat + ", " + line : line + ", Apt " + flat;
+    return variation.chance(0.7) ? "Flat " + flat + ", " + line : line + ", Apt " + flat;
   }
 
   public String postcode() {
