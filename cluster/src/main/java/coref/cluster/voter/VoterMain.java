@@ -102,7 +102,7 @@ public final class VoterMain {
 
   private void run(VoterEnsemble known) throws Exception {
     ScheduledExecutorService chores =
-        Executors.newScheduledThreadPool(4, ThreadUtils.newGenericThreadFactory("chores"));
+        Executors.newScheduledThreadPool(4, ThreadUtils.newGenericThreadFactory("voter-checks"));
     repeat(chores, new EnsembleReconfigurer(node, peer)::step, Duration.ofSeconds(2));
     repeat(chores, new LeaderConnectivityCheck(node, peer)::step, LeaderConnectivityCheck.INTERVAL);
     repeat(chores, new TreeDivergenceCheck(node, peer, folder)::step, Duration.ofSeconds(2));

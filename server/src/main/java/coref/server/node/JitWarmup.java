@@ -57,7 +57,7 @@ final class JitWarmup implements Runnable {
         }
       }
     } catch (IOException e) {
-      LOG.info("The rehearsal ends early, which costs only speed: {}", e.toString());
+      LOG.info("The warm-up ends early, which costs only speed: {}", e.toString());
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }

@@ -150,7 +150,7 @@ public final class NodeServer implements Deployment {
     ThreadPriority.SERVER_COMPILER.applyToCompiler();
     new Thread(
             new JitWarmup(url, tokens.of(TokenRole.ADMIN), this::mentionsServed, gateway::queries),
-            "rehearsal")
+            "warm-up")
         .start();
   }
 

@@ -24,7 +24,8 @@ public final class ShardPreloader implements AutoCloseable {
   private final Supplier<Optional<Manifest>> newest;
   private final Supplier<Collection<Integer>> shards;
   private final ScheduledExecutorService timer =
-      Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("keeper"));
+      Executors.newSingleThreadScheduledExecutor(
+          ThreadUtils.newGenericThreadFactory("shard-preloader"));
   private volatile boolean caughtUp;
 
   /** The supplier of shards gives null for as long as they are not known. */

@@ -93,7 +93,10 @@ final class ReplicaRepair {
         }
       } catch (IOException e) {
         if (!failed) {
-          LOG.warn("Could not refill ledger {}: {}", ledger.getLedgerId(), e.toString());
+          LOG.warn(
+              "Could not restore this bookie's copy of ledger {}: {}",
+              ledger.getLedgerId(),
+              e.toString());
         }
         unchecked.add(ledger.getLedgerId());
         failed = true;

@@ -28,7 +28,7 @@ public record ReadMentionsStage(
     if (counters.get(DecisionStages.DECISION_EVENTS)
         > Math.max(1, taskBytes / DECISION_EVENT_BYTES)) {
       throw new ShardOverflowException(
-          counters.get(DecisionStages.DECISION_EVENTS) + " rulings are for one shard");
+          counters.get(DecisionStages.DECISION_EVENTS) + " decisions are for one shard");
     }
     return counters;
   }
