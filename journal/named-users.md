@@ -61,7 +61,7 @@ That test found that the pages showed *Sign out* before they knew who was signed
 | A ledger for each gateway | Three copies at once. But there is no common order, open ledgers need recovery, and a change of rights cannot be one transaction with its entry |
 | **Sequential znodes, moved to blobs in bulk** | One order, and one transaction with the table of users. ZooKeeper's heap holds only the last few MiB |
 
-None was built but the last. In a cluster of three or four nodes a new entry is certain to be on only two disks, where a mention's bytes are on three. The metadata of the mention's ledger has the same limit.
+None was built but the last. Its first version had no bound while bookies were down, so logged searches could have filled the voters' heaps; now it refuses at 5,120 znodes. In a cluster of three or four nodes a new entry is certain to be on only two disks, where a mention's bytes are on three. The metadata of the mention's ledger has the same limit.
 
 The entry is written before the action. The other order could leave a decision without an entry. This one can leave an entry without a decision, which is the lesser harm.
 

@@ -6,22 +6,27 @@ import static org.apache.zookeeper.CreateMode.PERSISTENT_SEQUENTIAL;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.primitives.Longs;
+import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
+import coref.store.ThreadPools;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -45,11 +50,17 @@ final class ClusterAccessStore implements AccessStore {
   /** Whoever appends a multiple of this number sees whether an archive can be filled. */
   private static final int ARCHIVE_CHECK_INTERVAL = 256;
 
+  private static final Duration ARCHIVE_RETRY_DELAY = Duration.ofSeconds(10);
+
+  /** While no archive can be written, logged searches must not fill the voters' heaps. */
+  static final int MAX_ZNODES = ARCHIVE_RECORDS + 4 * ARCHIVE_CHECK_INTERVAL;
+
   private static final int RECORDS_PER_REQUEST = 128;
 
   private final CuratorFramework curator;
   private final EpochPointerReader latest;
   private final BlobStore blobs;
+  private final AtomicBoolean archiving = new AtomicBoolean();
   private volatile boolean parentsExist;
   private volatile Versioned lastRead = Versioned.NONE;
 
@@ -122,8 +133,16 @@ final class ClusterAccessStore implements AccessStore {
     }
   }
 
+  /** A change of users passes no such check, since a revocation must work whatever else fails. */
   @Override
   public void appendAudit(byte[] auditRecord) throws IOException {
+    Stat records = ZooKeeperClients.call(() -> curator.checkExists().forPath(RECORDS));
+    if (records != null && records.getNumChildren() >= MAX_ZNODES) {
+      startArchiving();
+      throw new IOException(
+          "The audit trail takes no more entries until its old ones are moved to BookKeeper, which"
+              + " needs three bookies that can write");
+    }
     append(auditRecord);
   }
 
@@ -134,9 +153,13 @@ final class ClusterAccessStore implements AccessStore {
     ops.addAll(List.of(together));
     String znode = ((OpResult.CreateResult) commit(ops).get(0)).getPath();
     if (Long.parseLong(znode.substring(RECORDS.length() + 1)) % ARCHIVE_CHECK_INTERVAL == 0) {
-      Thread archiver = new Thread(this::archiveQuietly, "audit-archiver");
-      archiver.setDaemon(true);
-      archiver.start();
+      startArchiving();
+    }
+  }
+
+  private void startArchiving() {
+    if (archiving.compareAndSet(false, true)) {
+      ThreadPools.background("audit-archiver").newThread(this::archiveQuietly).start();
     }
   }
 
@@ -208,6 +231,10 @@ final class ClusterAccessStore implements AccessStore {
       }
     } catch (IOException e) {
       LOG.warn("Old records of the audit trail stay in ZooKeeper for now: {}", e.toString());
+      // A failed attempt may leave a blob behind, so attempts are spaced out.
+      Uninterruptibles.sleepUninterruptibly(ARCHIVE_RETRY_DELAY);
+    } finally {
+      archiving.set(false);
     }
   }
 

@@ -35,6 +35,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Random;
@@ -52,6 +53,9 @@ import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.discover.BookieServiceInfo;
 import org.apache.bookkeeper.net.BookieId;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.CreateMode;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooDefs;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -152,6 +156,30 @@ class ClusterStorageTest extends StorageContract {
 
     assertThat(curator.getChildren().forPath(ClusterAccessStore.RECORDS)).hasSizeLessThan(128);
     assertThat(auditTrail(fixture.storage(2).access())).containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void theAuditTrailRefusesRecordsWhileTooManyWaitInZooKeeperAndThenRecovers() throws Exception {
+    AccessStore store = fixture.storage(0).access();
+    int before = auditTrail(store).size();
+    Op create =
+        Op.create(
+            ClusterAccessStore.RECORDS + "/",
+            new byte[1],
+            ZooDefs.Ids.OPEN_ACL_UNSAFE,
+            CreateMode.PERSISTENT_SEQUENTIAL);
+    curator
+        .getZookeeperClient()
+        .getZooKeeper()
+        .multi(Collections.nCopies(ClusterAccessStore.MAX_ZNODES, create));
+
+    assertThatThrownBy(() -> store.appendAudit(new byte[1])).hasMessageContaining("three bookies");
+    StorageTestCluster.retry(
+        () -> {
+          store.appendAudit(new byte[1]);
+          return null;
+        });
+    assertThat(auditTrail(store)).hasSize(before + ClusterAccessStore.MAX_ZNODES + 1);
   }
 
   private static List<byte[]> auditTrail(AccessStore store) throws IOException {

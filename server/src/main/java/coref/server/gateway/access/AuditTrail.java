@@ -14,7 +14,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.ProblemException;
 import coref.store.AccessStore;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import coref.store.ThreadPools;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -56,7 +56,7 @@ public final class AuditTrail implements AutoCloseable {
   private final BoundedThreadPool appenders = new BoundedThreadPool("audit", 4);
   private final Queue<byte[]> waitingReads = new ArrayBlockingQueue<>(MAX_WAITING_READS);
   private final ScheduledExecutorService flusher =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("audit-flush", true));
+      Executors.newSingleThreadScheduledExecutor(ThreadPools.background("audit-flush"));
 
   public AuditTrail(AccessStore store) {
     this.store = store;

@@ -6,7 +6,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.BoundedThreadPool;
 import coref.store.AccessStore;
-import io.netty.util.concurrent.DefaultThreadFactory;
+import coref.store.ThreadPools;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
@@ -57,7 +57,7 @@ public final class UserCache implements AutoCloseable {
   private final AccessStore store;
   private final BoundedThreadPool writer = new BoundedThreadPool("user-changes", 1);
   private final ScheduledExecutorService reader =
-      Executors.newSingleThreadScheduledExecutor(new DefaultThreadFactory("user-cache", true));
+      Executors.newSingleThreadScheduledExecutor(ThreadPools.background("user-cache"));
   private volatile Copy copy;
   private volatile long usedNanos = System.nanoTime() - RENEW_FOR.toNanos();
   private long lastReadNanos = System.nanoTime() - MIN_READ_INTERVAL.toNanos();
