@@ -118,6 +118,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [What ZooKeeper is asked](what-zookeeper-is-asked.md)
 - [One protocol between nodes](one-protocol.md)
 - [TLS between nodes, from the secret](tls-between-nodes.md)
+- [The cluster's health in `/metrics`, and alerts on it](alerts.md)
 - [Climbing the ladder](climbing-the-ladder.md)
 
 **Speed**

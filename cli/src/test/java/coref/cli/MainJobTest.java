@@ -25,7 +25,9 @@ import coref.tools.evaluation.DayEvaluation;
 import coref.tools.evaluation.EvaluationSlice;
 import java.io.File;
 import java.io.IOException;
+import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.net.ConnectException;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLConnection;
@@ -43,6 +45,7 @@ import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.function.Predicate;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -251,6 +254,30 @@ class MainJobTest {
     ingest.get();
     ingest("day4");
     assertResolvedThrough(4, survivors);
+  }
+
+  @Test
+  @Order(5)
+  void theMetricsTellOfTheLostNodeAndHaveAllThatTheAlertRulesRead() throws Exception {
+    String metrics = "";
+    for (int i = 0; !metrics.contains("coref_cluster_voters 4.0\n"); i++) {
+      Thread.sleep(100);
+      URI url = URI.create(cluster.nodes().get(i % cluster.nodes().size()).url() + "/metrics");
+      try (InputStream in = url.toURL().openStream()) {
+        metrics = new String(in.readAllBytes(), ISO_8859_1);
+      } catch (ConnectException theLostNode) {
+        metrics = "";
+      }
+    }
+    assertThat(metrics).contains("coref_cluster_writable_bookies 4.0\n");
+    String rules = Files.readString(Path.of("../deploy/prometheus-alerts.yml"));
+    assertThat(metrics)
+        .contains(
+            Pattern.compile("coref_\\w+")
+                .matcher(rules)
+                .results()
+                .map(it -> "\n" + it.group())
+                .toList());
   }
 
   @Test

@@ -16,6 +16,7 @@ import coref.server.gateway.access.Authenticator;
 import coref.server.gateway.access.UserCache;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
+import coref.server.gateway.backend.HealthMetrics;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.endpoints.AuditEndpoints;
 import coref.server.gateway.endpoints.ChangeFeedEndpoint;
@@ -62,6 +63,7 @@ public final class Gateway implements AutoCloseable {
   private final SnapshotSelector epochs;
   private final UserCache users;
   private final AuditTrail audit;
+  private final HealthMetrics healthMetrics;
   private final IngestEndpoint ingest;
   private final QueryEndpoints queries;
   private final DecisionEndpoints decisions;
@@ -77,6 +79,7 @@ public final class Gateway implements AutoCloseable {
     uploads = new RequestBodyReceiver(limits);
     connections = new ConnectionLimiter(limits);
     epochs = new SnapshotSelector(deployment.storage(), metrics);
+    healthMetrics = new HealthMetrics(deployment, metrics);
     AccessStore access = deployment.access();
     users = new UserCache(access);
     audit = new AuditTrail(access);
@@ -93,7 +96,7 @@ public final class Gateway implements AutoCloseable {
         new ReconciliationEndpoint(epochs, uploads, queries, scoringExecutor);
     SnapshotEndpoints snapshots = new SnapshotEndpoints(deployment, epochs, blocking);
     OperationsEndpoints operations =
-        new OperationsEndpoints(deployment, epochs, ingest, metrics, blocking);
+        new OperationsEndpoints(deployment, epochs, ingest, metrics, healthMetrics, blocking);
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, blocking);
     StaticPages pages = new StaticPages();
@@ -235,6 +238,7 @@ public final class Gateway implements AutoCloseable {
     epochs.close();
     users.close();
     audit.close();
+    healthMetrics.close();
     blocking.close();
   }
 }

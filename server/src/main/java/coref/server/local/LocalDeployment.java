@@ -12,13 +12,18 @@ import coref.store.DiskReserve;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /** The only gateway, beside the only copy of every shard. */
 record LocalDeployment(
-    LocalStorage storage, SegmentCache segments, ShardServer server, EpochLoop epochs)
+    Path dataFolder,
+    LocalStorage storage,
+    SegmentCache segments,
+    ShardServer server,
+    EpochLoop epochs)
     implements Deployment {
   @Override
   public AccessStore access() {

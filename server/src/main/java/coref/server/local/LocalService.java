@@ -106,7 +106,8 @@ public final class LocalService implements AutoCloseable {
                 settings.erasureDeadline));
     parts.register(epochs::close);
 
-    Gateway gateway = new Gateway(new LocalDeployment(storage, segments, server, epochs), limits);
+    Gateway gateway =
+        new Gateway(new LocalDeployment(folder, storage, segments, server, epochs), limits);
     parts.register(gateway::close);
     parts.register(new ShardPreloader(server, gateway::lastSeen, () -> shards)::close);
     EventLoop loop = new EventLoop();

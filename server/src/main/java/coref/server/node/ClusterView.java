@@ -10,6 +10,7 @@ import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.MembershipCache;
+import coref.server.gateway.backend.ClusterHealth;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -83,11 +84,32 @@ final class ClusterView {
     description.put("nodes", members().all().stream().map(this::statusOf).toList());
     description.put("distributor", DistributorStatus.read(curator).orElse(null));
     description.put("node_tls", tls.isPresent());
+    description.put("warnings", warnings(storage, tls));
+    return description;
+  }
+
+  private List<String> warnings(StorageHealth storage, Optional<NodeTls> tls) {
     List<String> warnings =
         new ArrayList<>(ZoneWarnings.of(members(), placements.current(), storage.poorlySpread()));
     tls.flatMap(it -> it.expiryWarning(Instant.now())).ifPresent(warnings::add);
-    description.put("warnings", warnings);
-    return description;
+    return warnings;
+  }
+
+  ClusterHealth health(StorageHealth storage, Optional<NodeTls> tls) throws IOException {
+    List<ClusterMember> all = members().all();
+    long up = all.stream().filter(ClusterMember::live).count();
+    Optional<DistributorStatus> distributor = DistributorStatus.read(curator);
+    return new ClusterHealth(
+        up,
+        all.size() - up,
+        storage.bookies().size(),
+        storage.refilling().size(),
+        storage.shortOfCopies() + underReplicatedShards(),
+        storage.voters().size(),
+        distributor.isPresent(),
+        distributor.map(it -> it.executors().size()).orElse(0),
+        distributor.map(DistributorStatus::backlog).orElse(0L),
+        warnings(storage, tls).size());
   }
 
   private long underReplicatedShards() {

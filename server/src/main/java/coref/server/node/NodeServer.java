@@ -17,6 +17,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.query.shard.ShardTransport;
 import coref.server.gateway.Gateway;
+import coref.server.gateway.backend.ClusterHealth;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
@@ -254,6 +255,22 @@ public final class NodeServer implements Deployment {
   @Override
   public Optional<String> outageReason() throws IOException {
     return storage.outage();
+  }
+
+  @Override
+  public Path dataFolder() {
+    return node.segments();
+  }
+
+  /** Only the voters report, since a survey by every node would cost the square of their number. */
+  @Override
+  public boolean reportsOnService() {
+    return cluster.members().voters().contains(node.address());
+  }
+
+  @Override
+  public Optional<ClusterHealth> clusterHealth() throws IOException {
+    return Optional.of(cluster.health(storage.health(cluster.members()), NodeTls.of(node)));
   }
 
   @Override

@@ -430,6 +430,11 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   }
 
   @Override
+  public Path dataFolder() {
+    return folder;
+  }
+
+  @Override
   public Map<String, Object> describe() {
     return Map.of("copies", 1);
   }

@@ -320,6 +320,47 @@ class QueryEndpointsTest {
         .doesNotContain("private-id");
   }
 
+  @Test
+  void metricsTellTheAgeOfTheOldestWaitingMentionAndWhetherTheNodeIsReady() throws Exception {
+    assertThat(metric("oldest_waiting_seconds")).isZero();
+    fixture.epochsHeld = true;
+    fixture.post(GatewayFixture.mentions(0, 1));
+    Thread.sleep(200);
+    fixture.post(GatewayFixture.mentions(1, 1));
+    assertThat(metric("oldest_waiting_seconds")).isGreaterThanOrEqualTo(0.2);
+    fixture.restartGateway();
+    Thread.sleep(200);
+    fixture.post(GatewayFixture.mentions(2, 1));
+    assertThat(metric("oldest_waiting_seconds")).isGreaterThanOrEqualTo(0.2);
+
+    fixture.epochsHeld = false;
+    GatewayFixture.await(() -> metric("oldest_waiting_seconds") == 0 && metric("ready") == 1);
+    assertThat(metric("mentions")).isEqualTo(3);
+    fixture.cutOff = true;
+    assertThat(metric("ready")).isZero();
+  }
+
+  @Test
+  void metricsCountAnErasureThatIsStillOnDisk() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    fixture.client().delete("/v1/mentions/m0");
+    GatewayFixture.await(
+        () -> fixture.get("/metrics").response().body().contains("coref_erasures_pending 1.0"));
+  }
+
+  private double metric(String name) throws Exception {
+    String prefix = "coref_" + name + " ";
+    return fixture
+        .get("/metrics")
+        .response()
+        .body()
+        .lines()
+        .filter(line -> line.startsWith(prefix))
+        .mapToDouble(line -> Double.parseDouble(line.substring(prefix.length())))
+        .findAny()
+        .orElseThrow();
+  }
+
   private String raw(String requestLine) throws IOException {
     String head =
         "\r\nConnection: close\r\nHost: x\r\nAuthorization: Bearer " + TOKENS.of(TokenRole.READ);

@@ -5,6 +5,7 @@ import coref.store.AccessStore;
 import coref.store.Storage;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -50,6 +51,19 @@ public interface Deployment {
 
   /** Why the newest epoch cannot be learned, if that is known. May block. */
   default Optional<String> outageReason() throws IOException {
+    return Optional.empty();
+  }
+
+  /** A folder on the disk that holds this node's data. */
+  Path dataFolder();
+
+  /** Whether this is one of the few nodes whose metrics report on the whole service. */
+  default boolean reportsOnService() {
+    return true;
+  }
+
+  /** Empty if there is no cluster. May block. */
+  default Optional<ClusterHealth> clusterHealth() throws IOException {
     return Optional.empty();
   }
 

@@ -16,6 +16,7 @@ import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
+import java.util.OptionalDouble;
 import java.util.function.DoubleSupplier;
 import java.util.function.LongSupplier;
 import java.util.function.Supplier;
@@ -127,11 +128,16 @@ public final class GatewayMetrics {
     return ProcessHandle.current().info().totalCpuDuration().orElse(Duration.ZERO);
   }
 
-  private void gauge(String name, String help, DoubleSupplier value) {
+  public void gauge(String name, String help, DoubleSupplier value) {
+    optionalGauge(name, help, () -> OptionalDouble.of(value.getAsDouble()));
+  }
+
+  /** A value that is unknown is left out, since a zero would pass for a fact. */
+  void optionalGauge(String name, String help, Supplier<OptionalDouble> value) {
     GaugeWithCallback.builder()
         .name("coref_" + name)
         .help(help)
-        .callback(gauge -> gauge.call(value.getAsDouble()))
+        .callback(gauge -> value.get().ifPresent(gauge::call))
         .register(registry);
   }
 

@@ -2,6 +2,7 @@ package coref.server.gateway.endpoints;
 
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
+import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 
@@ -10,13 +11,17 @@ import java.util.Deque;
  * so the unit is an ordinary mention, and a long one counts as several.
  */
 final class IngestBacklog {
-  private record AcceptedWork(long mentions, long weight, boolean bulk) {}
+  private record AcceptedWork(long mentions, long weight, boolean bulk, long nanos) {}
 
   private final IngestLog.Appender appender;
   private final Deque<AcceptedWork> taken = new ArrayDeque<>();
   private long takenMentions;
   private long takenWeight;
   private long appendingWeight;
+  private final long startedNanos = System.nanoTime();
+
+  /** Whether the mentions that waited when this process started, if any, may still be waiting. */
+  private boolean inheritedMayWait = true;
 
   IngestBacklog(IngestLog.Appender appender) {
     this.appender = appender;
@@ -24,6 +29,7 @@ final class IngestBacklog {
 
   synchronized long weight(Cut published) {
     long waiting = appender.backlog(published);
+    inheritedMayWait &= waiting > takenMentions;
     // The log is processed in order, so those that wait are the newest.
     while (!taken.isEmpty() && takenMentions - taken.peek().mentions >= waiting) {
       AcceptedWork oldest = taken.remove();
@@ -31,6 +37,17 @@ final class IngestBacklog {
       takenWeight -= oldest.weight;
     }
     return Math.max(waiting, takenWeight + appendingWeight);
+  }
+
+  /** How long the oldest has waited. One from before this process counts from its start. */
+  synchronized Duration oldestAge(Cut published) {
+    var unusedWeight = weight(published); // It drops what is published.
+    if (inheritedMayWait) {
+      return Duration.ofNanos(System.nanoTime() - startedNanos);
+    }
+    return taken.isEmpty()
+        ? Duration.ZERO
+        : Duration.ofNanos(System.nanoTime() - taken.peek().nanos);
   }
 
   /** That of a bulk load, which the usual limit does not cover. */
@@ -51,7 +68,7 @@ final class IngestBacklog {
   /** The body's appends have ended, well or not. */
   synchronized void end(ValidatedMentions body) {
     appendingWeight -= body.weight();
-    taken.add(new AcceptedWork(body.mentions(), body.weight(), body.bulk()));
+    taken.add(new AcceptedWork(body.mentions(), body.weight(), body.bulk(), System.nanoTime()));
     takenMentions += body.mentions();
     takenWeight += body.weight();
   }

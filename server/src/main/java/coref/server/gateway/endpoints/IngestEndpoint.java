@@ -229,6 +229,10 @@ public final class IngestEndpoint implements AutoCloseable {
     return appender.backlog(snapshot.cut());
   }
 
+  public Duration oldestWaiting() {
+    return backlog.oldestAge(epochs.lastSeen().cut());
+  }
+
   public long weight() {
     return backlog.weight(epochs.lastSeen().cut());
   }

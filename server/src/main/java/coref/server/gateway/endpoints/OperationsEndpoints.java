@@ -8,6 +8,7 @@ import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.EpochHealth;
 import coref.server.gateway.backend.GatewayMetrics;
+import coref.server.gateway.backend.HealthMetrics;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
@@ -34,20 +35,29 @@ public final class OperationsEndpoints {
   private final IngestEndpoint ingest;
   private final GatewayMetrics metrics;
   private final BoundedThreadPool blocking;
+  private final HealthMetrics healthMetrics;
   private final ApiResponse openApi;
+  private volatile boolean ready;
 
   public OperationsEndpoints(
       Deployment deployment,
       SnapshotSelector epochs,
       IngestEndpoint ingest,
       GatewayMetrics metrics,
+      HealthMetrics healthMetrics,
       BoundedThreadPool blocking)
       throws IOException {
     this.deployment = deployment;
     this.epochs = epochs;
     this.ingest = ingest;
     this.metrics = metrics;
+    this.healthMetrics = healthMetrics;
     this.blocking = blocking;
+    metrics.gauge("ready", "1 if /readyz says so", () -> ready ? 1 : 0);
+    metrics.gauge(
+        "oldest_waiting_seconds",
+        "How long the oldest of the waiting mentions has waited",
+        () -> ingest.oldestWaiting().toMillis() / 1e3);
     try (InputStream file = OperationsEndpoints.class.getResourceAsStream("/openapi.json")) {
       openApi = ApiResponse.of(ApiResponse.JSON, file.readAllBytes());
     }
@@ -109,15 +119,23 @@ public final class OperationsEndpoints {
 
   /** The other metrics are served even if the storage is out of reach. */
   public CompletableFuture<ApiResponse> metrics(ApiRequest request) {
-    return blocking
-        .call(
-            () -> {
-              EpochPointer pointer = deployment.storage().pointer();
-              metrics.recordSnapshot(
-                  pointer.attempts(), pointer.dataLoss(), pointer.idleProgress());
-              return null;
-            })
-        .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS)
+    CompletableFuture<?> recorded =
+        blocking
+            .call(
+                () -> {
+                  EpochPointer pointer = deployment.storage().pointer();
+                  metrics.recordSnapshot(
+                      pointer.attempts(), pointer.dataLoss(), pointer.idleProgress());
+                  return null;
+                })
+            .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS);
+    CompletableFuture<?> probed =
+        completedFuture(request)
+            .thenCompose(this::readiness)
+            .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS)
+            .whenComplete((answer, failure) -> ready = failure == null);
+    return CompletableFuture.allOf(
+            recorded, probed, healthMetrics.refresh().orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS))
         .handle((done, failure) -> metrics.scrape());
   }
 
