@@ -89,7 +89,25 @@ So a load that has grown the corpus by half since the fit ends in a refit, with 
 The first model is still made for a larger corpus, because the refit does not undo all false merges (the last two rows).
 
 **What it costs.** An ordinary load pays for its refit again: see [the comparison with a bulk load](bulk-load.md). A corpus that doubles each month is refitted each month, and not every third.
-And the gate has little room even under the right model: any two fits differ by about .01 on these 2,700 mentions.
+
+## The gate has little room even under the right model
+
+On three local nodes, with a base of 2.25 million in fifteen epochs or in bulk (`coref bench --nodes 3 --cores 1 --memory 4096 --shards 3 --mentions 2250000 --days 3 --queries 30 --quality --seed S`), the overall F1 was within .001 of resolving from scratch. That of joined and split entities was not:
+
+| | seed 1802 | 1803 | 1804 |
+| --- | --- | --- | --- |
+| bulk load | -.009 | -.018 | |
+| ordinary load and refit, at `820cea6f` | | **-.022** | |
+| the same, with the change below | | **-.0204** | -.013 |
+
+**So one seed still misses the gate of .02.** The rest is not the load's doing. Under one and the same model, three days end .015 to .018 below resolving from scratch (three seeds, bases of 400,000 and a million).
+Most cases that we read are a father and a son who were one entity. The day identifies both; one new mention joins the four old ones, and the other stays alone. Our model scores that about as it does the truth: of the cases
+that differ, half score higher the day's way. Resolving from scratch places the identified mentions first, and so breaks such ties in favour of the truth.
+
+Some were the search's fault. The mention that was kept out tried to take old mentions with it by its rarest key alone, and it now tries all keys that it shares. That gained .002 to .004.
+Splitting the entity anew around that mention, by sequential allocation, gained no more with more code, and was not committed. The change matters more than the generator shows, whose sides have two mentions:
+of 20 handmade families with five a side, a day parted 1 before, and parts all 20 now. With twelve a side it parts none, where resolving from scratch parts all. Such an entity is
+collapsed into sub-entities, and we take it that two rival values are too few to [take it apart](taking-entities-apart.md). **That is not mended.**
 
 ## Ingest beside the epoch
 

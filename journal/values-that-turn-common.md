@@ -38,8 +38,20 @@ Three generated corpora of 400,000 mentions and six days amended nothing but the
 spoil a true identifier. Fewer than that go unnoticed.
 
 **We were wrong that the limit of a millionth makes this rare.** At 96 million on 32 nodes, each of three days amended the model, and that took 27 s of a day's 90
-([the run](../bench/README.md#thirty-two-nodes-on-stock-spark)). At 24 million none did. It is not mended yet. We would find a value's holders through the key index where it lists them all,
-or gather the reports of many days into one scan while the service is idle.
+([the run](../bench/README.md#thirty-two-nodes-on-stock-spark)). At 24 million none did.
+
+## Only a surge amends the model (`b761e02c`)
+
+We had planned to make the scan cheaper, by finding a value's holders through the key index. But those daily reports were not what amending is for. They were names that the fit had underrated,
+and that grow with the corpus: in a vast one, some such name passes any fixed count every day. A placeholder differs in its *rate*.
+
+So a value is now reported only if most of its mentions came faster than one in 100,000 of those arriving, by a cumulative sum (CUSUM). A flood is still found in its own epoch in a corpus of any size, and a trickle across small epochs.
+The other values wait for the next refit, which summarizes all mentions anyway (`a6fe84db`).
+
+At `820cea6f`, on 32 real nodes with 96 million mentions, none of three days amended the model. They took 66, 69 and 65 s in 15 stages, against 89, 93 and 89 in 17, other work included (one run).
+
+**What it costs.** A shared value that arrives below that rate keeps joining strangers until a refit, which is due [when the corpus has doubled](loading-a-base.md#why-the-refit-is-back). In a day of 100 million that is a value on under 1,000 mentions.
+A value that does surge still costs the scan.
 
 ## A new kind of source
 
