@@ -1,5 +1,6 @@
 """Ports, tokens and secrets."""
 
+import itertools
 import os
 import re
 import subprocess
@@ -7,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ..clients.api import status_of
-from .unauthenticated import ATTEMPTS, reply_to, spark_attempts
+from .unauthenticated import ATTEMPTS, redirects_to_https, reply_to, spark_attempts, speaks_tls
 
 READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshots/0/mentions", "snapshots/0/model"]
 READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
@@ -18,7 +19,7 @@ NAMED_SECRET = re.compile(r"(?i)(secret|password|token)\w*[=: ]+\"?[0-9A-Za-z+]{
 
 
 def unauthenticated_peers(injector):
-    """Tries every port of every node in every protocol. The cluster must also survive that."""
+    """Tries every port of every node in every protocol, and inside TLS too. The cluster must also survive that."""
     cluster, record = injector.cluster, injector.record
     jars = sorted(Path(cluster.coref[0]).parent.glob("cli/target/jars/coref-*.jar"))
     private = [cluster.secret, cluster.token, injector.workload.prefix]
@@ -26,16 +27,22 @@ def unauthenticated_peers(injector):
     def attempt_all(node, protocol, port, role):
         where = f"{protocol} port {port} ({role} of {node.name})"
         record.probe("security", protocol == "tcp", f"{where} is one that this check can speak to")
-        for attempt in [*ATTEMPTS, *spark_attempts([cluster.folder / "secret", node.folder / "node.json", *jars])]:
+        attempts = [*ATTEMPTS, *spark_attempts([cluster.folder / "secret", node.folder / "node.json", *jars])]
+        ways = [False, True] if speaks_tls(node.host, port) else [False]
+        for attempt, tls in itertools.product(attempts, ways):
             if not (port == node.port and attempt.name.startswith("HTTP")):
-                reply = reply_to(attempt, node.host, port)
-                served = attempt.served(reply) or _shows_secret(reply.decode(errors="replace"), private)
-                record.probe("security", not served, f"{where} refuses {attempt.name}: {reply[:200]}")
+                reply = reply_to(attempt, node.host, port, tls)
+                served = attempt.served(reply) and (tls or not redirects_to_https(reply))
+                refused = not served and not _shows_secret(reply.decode(errors="replace"), private)
+                record.probe("security", refused, f"{where} refuses {attempt.name}{' in TLS' * tls}: {reply[:200]}")
 
     sockets = [(node, *socket) for node in injector.cluster.nodes for socket in node.listening()]
     record.probe(
         "checker", len(sockets) >= 3 * len(injector.cluster.nodes), f"the nodes' ports are found ({len(sockets)})"
     )
+    if injector.read("/v1/status").get("node_tls"):
+        node = cluster.nodes[0]
+        record.probe("checker", speaks_tls(node.host, node.port + 1), "this check can speak the nodes' TLS")
     with injector.fault([]), ThreadPoolExecutor(len(sockets)) as pool:
         list(pool.map(lambda socket: attempt_all(*socket), sockets))
         _tokens(injector)

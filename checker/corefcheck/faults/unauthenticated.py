@@ -3,6 +3,7 @@
 import contextlib
 import re
 import socket
+import ssl
 import struct
 from collections.abc import Callable
 from typing import NamedTuple
@@ -46,6 +47,10 @@ def _has_spark_data(reply):
 
 def _is_http_success(reply):
     return re.match(rb"HTTP/1\.. [23]", reply)
+
+
+def redirects_to_https(reply):
+    return re.match(rb"(?is)HTTP/1\.. 30[1278].*\nLocation: https://", reply)
 
 
 def _utf(text):
@@ -121,9 +126,25 @@ def spark_attempts(files):
     ]
 
 
-def reply_to(attempt, host, port):
+def speaks_tls(host, port):
+    """Whether it completes a handshake with a peer that has no certificate."""
+    with contextlib.suppress(OSError), _connect(host, port, tls=True):
+        return True
+    return False
+
+
+def _connect(host, port, tls):
+    connection = socket.create_connection((host, port), timeout=2)
+    if not tls:
+        return connection
+    context = ssl.SSLContext(ssl.PROTOCOL_TLS_CLIENT)
+    context.check_hostname, context.verify_mode = False, ssl.CERT_NONE
+    return context.wrap_socket(connection)
+
+
+def reply_to(attempt, host, port, tls):
     reply = b""
-    with contextlib.suppress(OSError), socket.create_connection((host, port), timeout=2) as connection:
+    with contextlib.suppress(OSError), _connect(host, port, tls) as connection:
         for message in attempt.messages:
             connection.sendall(message)
             reply += connection.recv(65536)
