@@ -56,6 +56,7 @@ def _parser():
     run.add_argument("--mentions", type=int, default=Load.mentions, help="a second, in all")
     run.add_argument("--queries", type=int, default=Load.queries, help="a second, in all")
     run.add_argument("--decisions", type=float, default=Load.decisions, help="made or revoked a second, in all")
+    run.add_argument("--erasures", type=float, default=Load.erasures, help="mentions erased a second, in all")
     run.add_argument("--stream-every", type=int, default=Load.stream_every, help="seconds between whole streams")
     run.add_argument("--export-every", type=int, default=Load.export_every, help="seconds between exports")
     run.add_argument("--timeout", type=int, default=300, help='seconds after which "eventually" has failed')

@@ -4,7 +4,8 @@ import collections
 
 from ..clients.mentions import HUGE
 from ..record import Version
-from .history import WRITES, Violation
+from .history import Violation, is_from_a_snapshot
+from .successors import leads_to_an_erased_entity
 
 SEARCH_PAGE = 10
 ALWAYS_ALLOWED = {None, 200, 503}
@@ -14,14 +15,18 @@ ALSO_ALLOWED = {
     "revoke": {429},
     "decision": {404},
     "decisions": {404, 410, 429},
-    "explanation": {404},
-    "mention": {404},
+    "erase": {404, 429},
+    "erasures": {404, 410, 429},
+    "explanation": {404, 410},
+    "mention": {404, 410},
     "entity": {404, 410},
     "conflicts": {410},
     "snapshot": {404, 410},
     "assignments": {404, 410, 429},
     "mentions": {404, 410, 429},
 }
+AFTER_ERASURE = {"decide": 410, "revoke": 404}
+"""The answers about a decision that names an erased mention."""
 
 
 def statuses_are_documented(history):
@@ -31,6 +36,10 @@ def statuses_are_documented(history):
             allowed = (allowed | {400}) - {200}
         if exchange["op"] == "explanation" and exchange["id"].endswith(HUGE):
             allowed = allowed | {422}
+        if exchange["op"] in AFTER_ERASURE:
+            epoch = history.newest_epoch_bound(exchange["end"])
+            if any(history.may_be_erased(mention_id, epoch) for mention_id in exchange["ruling"][1:]):
+                allowed = allowed | {AFTER_ERASURE[exchange["op"]]}
         if exchange["status"] not in allowed:
             yield Violation("api", f"status {exchange['status']}: {exchange.get('body')}", exchange)
 
@@ -54,7 +63,7 @@ def errors_are_problem_documents(history):
 
 def answers_name_their_epoch(history):
     for exchange in history.exchanges:
-        if exchange["op"] not in WRITES and exchange["status"] in (200, 404):
+        if is_from_a_snapshot(exchange):
             epoch = exchange.get("epoch")
             if epoch is None or exchange.get("body", {}).get("epoch", epoch) != epoch or "unreadable" in exchange:
                 yield Violation(
@@ -69,9 +78,10 @@ def acknowledgements_count_the_mentions(history):
 
 
 def entity_ids_keep_answering(history):
-    """The clients ask only for ids that they were given, and a retired id has a successor."""
+    """The clients ask only for ids that they were given. A retired one has a successor, unless it was erased."""
+    is_erased = leads_to_an_erased_entity(history)
     for exchange in history.answered:
-        if exchange["op"] == "entity" and exchange["status"] == 404:
+        if exchange["op"] == "entity" and exchange["status"] == 404 and not is_erased(exchange):
             yield Violation(
                 "entity-ids", f"{exchange['id']} was given out, and is unknown in epoch {exchange['epoch']}", exchange
             )
@@ -79,7 +89,8 @@ def entity_ids_keep_answering(history):
 
 def unchanged_entities_keep_their_ids(history):
     for (_, before), (stream, after) in history.consecutive_partitions():
-        ids = {members: entity for entity, members in before.items()}
+        kept = frozenset().union(*after.values())
+        ids = {members & kept: entity for entity, members in before.items()}
         for entity, members in after.items():
             if ids.get(members, entity) != entity:
                 yield Violation("entity-ids", f"{ids[members]} became {entity}, with the same mentions", stream.event)
@@ -110,6 +121,8 @@ def searches_find_the_very_name(history):
             wanted = search["id"]
             unsent = "named" in search and Version(*search["named"]) not in sent
             if wanted not in held or bodies[wanted] > 1 or unsent or history.is_bisecting(epoch):
+                continue
+            if history.may_be_erased(wanted, epoch) and wanted not in entities:
                 continue
             found = [entity["id"] for entity in search["body"]["entities"] if entity["score"] == 100]
             if not found or (len(found) < SEARCH_PAGE and entities.get(wanted, found[0]) not in found):

@@ -4,7 +4,6 @@ import collections
 import json
 import math
 
-from .fresh import with_due_epochs
 from .history import REFUSED, Violation
 
 ABSENT, STANDING, REVOKED = "absent", "standing", "revoked"
@@ -14,11 +13,11 @@ OUTCOME = {"decide": STANDING, "revoke": REVOKED}
 def each_decision_is_as_it_was_last_ruled(history):
     """What is due must show, unless a request that was not surely earlier has overruled it."""
     requests = collections.defaultdict(list)
-    due = {id(request): epoch for epoch, request in with_due_epochs(history, history.rulings)}
+    due = {id(request): epoch for epoch, request in history.with_due_epochs(history.rulings)}
     for request in history.rulings:
         if request["status"] not in REFUSED:
             requests[tuple(request["ruling"])].append((due.get(id(request), math.inf), request))
-    for epoch, listed, complete, event in _views(history):
+    for epoch, listed, complete, event in decision_views(history):
         states = {ruling: _state(decision) for ruling, decision in listed.items()}
         if complete:
             states = {**dict.fromkeys(requests, ABSENT), **states}
@@ -26,8 +25,15 @@ def each_decision_is_as_it_was_last_ruled(history):
             if not all(map(history.ours, ruling[1:])):
                 continue
             allowed = _allowed(requests[ruling], epoch, history.first_seen[epoch])
+            if _may_be_erased(history, ruling, epoch):
+                allowed.add(ABSENT)
             if state not in allowed:
                 yield Violation("decisions", f"{ruling} is {state} in epoch {epoch}, not {sorted(allowed)}", event)
+
+
+def _may_be_erased(history, ruling, epoch):
+    """A decision goes with either of its mentions."""
+    return any(history.may_be_erased(mention_id, epoch) for mention_id in ruling[1:])
 
 
 def _allowed(requests, epoch, seen_at):
@@ -44,7 +50,7 @@ def _allowed(requests, epoch, seen_at):
 def decisions_never_change_or_vanish(history):
     """Only the stream of a snapshot's decisions gives their tickets."""
     said, tickets, held = {}, {}, set()
-    for epoch, listed, complete, event in _views(history):
+    for epoch, listed, complete, event in decision_views(history):
         for ruling, decision in listed.items():
             ticket = decision and decision.get("ticket")
             if ticket is not None and complete:
@@ -55,13 +61,14 @@ def decisions_never_change_or_vanish(history):
                 yield Violation("decisions", f"epoch {epoch} has {said[epoch, ruling]} and {decision}", event)
         present = {ruling for ruling, decision in listed.items() if decision}
         for ruling in (held if complete else held & listed.keys()) - present:
-            yield Violation("decisions", f"{ruling} was in a snapshot, and is not in epoch {epoch}", event)
+            if not _may_be_erased(history, ruling, epoch):
+                yield Violation("decisions", f"{ruling} was in a snapshot, and is not in epoch {epoch}", event)
         held |= present
 
 
 def snapshots_obey_their_decisions(history):
     views = collections.defaultdict(list)
-    for epoch, listed, _, event in _views(history):
+    for epoch, listed, _, event in decision_views(history):
         views[epoch] += [(ruling, decision, event) for ruling, decision in listed.items() if decision]
     for epoch, observations, _ in history.by_epoch():
         entities = {observation.id: observation.entity for observation in observations if observation.entity}
@@ -76,7 +83,7 @@ def contradictions_are_real_and_reported(history):
     types = collections.defaultdict(set)
     for version in history.first_sent:
         types[version.id].add(version.type)
-    for epoch, listed, complete, event in _views(history):
+    for epoch, listed, complete, event in decision_views(history):
         if not complete:
             continue
         standing = {ruling: decision for ruling, decision in listed.items() if _state(decision) == STANDING}
@@ -110,7 +117,7 @@ def _chains(sames):
     return chains
 
 
-def _views(history):
+def decision_views(history):
     """(epoch, decisions by ruling, whether those are all, the answer), by epoch. An absent decision is None."""
     views = []
     for exchange in history.answered:

@@ -15,6 +15,8 @@ def nothing_acknowledged_is_lost(history):
             continue  # Sent only to bring on the last epoch, which need not hold it.
         for version in write["versions"]:
             held = history.last_versions.get(version.id)
+            if held is None and history.may_be_erased(version.id, history.last_epoch):
+                continue
             if held is None or held.revision < version.revision:
                 yield Violation("durable", f"{version} was acknowledged, and the last snapshot has {held}", write)
 
@@ -32,6 +34,8 @@ def no_conflict_is_dropped(history):
                 unlisted[version.id, version.revision].add(version)
     for (mention_id, revision), versions in unlisted.items():
         held = history.last_versions.get(mention_id)
+        if held is None and history.may_be_erased(mention_id, history.last_epoch):
+            continue
         if held and held.revision == revision:
             versions.add(held)
         if len(versions) > 1:
@@ -41,7 +45,7 @@ def no_conflict_is_dropped(history):
 
 def fewer_than_three_acknowledge_nothing(history):
     for fault in history.of("fault"):
-        for write in [*history.acknowledged, *history.rulings]:
+        for write in [*history.acknowledged, *history.rulings, *history.erasures]:
             if (
                 write["status"] == 200
                 and write["node"] in fault.get("under_three", [])

@@ -72,7 +72,10 @@ def _shown(before, after):
     for entity in after.keys() - before.keys():
         yield "created", entity, len(after[entity]), ()
     for entity, members in before.items():
-        if left := collections.Counter(now_in.get(mention, "") for mention in members - after.get(entity, set())):
+        staying = members & now_in.keys()  # `each_epoch_holds_the_one_before` judges whether the rest were erased.
+        if not staying and entity not in after:
+            yield "erased", entity, len(members), ()
+        elif left := collections.Counter(now_in[mention] for mention in staying - after.get(entity, set())):
             yield "split" if entity in after else "merged", entity, left.total(), tuple(sorted(left.items()))
 
 

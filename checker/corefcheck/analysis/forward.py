@@ -38,9 +38,11 @@ def epoch_zero_is_empty(history):
 
 
 def epochs_are_retained(history):
-    """A 410 is early if the next epoch had not been published a retention before it."""
+    """A 410 is early if the next epoch had not been published a retention before it, unless a purge retired it."""
     for exchange in history.exchanges:
         if exchange["status"] == 410 and "pinned" in exchange:
+            if any(p["start"] < exchange["end"] and exchange["pinned"] < p["epoch"] for p in history.of("purge")):
+                continue
             deadline = exchange["end"] - history.run["retention"]
             if deadline >= history.exchanges[0]["start"] or history.run["empty"]:
                 if history.newest_epoch_bound(deadline) <= exchange["pinned"]:

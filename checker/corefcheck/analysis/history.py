@@ -14,7 +14,10 @@ from ..record import Version
 REFUSED = range(400, 500)
 """After any of these statuses, nothing was stored."""
 
-WRITES = {"ingest", "decide", "revoke"}
+WRITES = {"ingest", "decide", "revoke", "erase"}
+
+BY_MENTION = {"mention", "explanation"}
+"""They answer 410 for an erased mention."""
 
 NOT_READ = object()
 """The version in a observation that shows the mention's entity but not its body."""
@@ -67,9 +70,8 @@ class History:
             write["versions"] = batches[write["batch"]]
         self.acknowledged = [write for write in self.writes if write["status"] == 200]
         self.rulings = [exchange for exchange in self.exchanges if exchange["op"] in ("decide", "revoke")]
-        self.answered = [
-            e for e in self.exchanges if e["op"] not in WRITES and e["status"] in (200, 404) and "epoch" in e
-        ]
+        self.erasures = [exchange for exchange in self.exchanges if exchange["op"] == "erase"]
+        self.answered = [e for e in self.exchanges if is_from_a_snapshot(e) and "epoch" in e]
         self.last_epoch = next((event["epoch"] for event in self.of("last")), None)
 
     def of(self, event):
@@ -120,6 +122,68 @@ class History:
         """The figures of each epoch, as first answered."""
         return {exchange["epoch"]: exchange["body"] for exchange in reversed(self.answers("latest", "snapshot"))}
 
+    def with_due_epochs(self, writes):
+        """Each of the writes that was acknowledged, with the first epoch that must hold it, earliest first.
+
+        That is E+2, where E is the lowest epoch answered to a request begun after the acknowledgement; or
+        sooner, if the same gateway then said that nothing waits.
+        """
+        nothing_waits = collections.defaultdict(list)
+        for exchange in self.answers("backlog"):
+            if exchange["body"]["waiting"] == 0:
+                nothing_waits[exchange["body"]["gateway"]].append((exchange["start"], exchange["epoch"]))
+        due = []
+        for write in writes:
+            if write["status"] != 200:
+                continue
+            reports = nothing_waits[write.get("gateway")]
+            later = bisect.bisect(reports, (write["end"], math.inf))
+            reported = reports[later][1] if later < len(reports) else math.inf
+            due.append((min(self.newest_epoch_bound(write["end"]) + 2, reported), write))
+        return sorted(due, key=lambda pair: pair[0])
+
+    def may_be_erased(self, mention_id, epoch):
+        """Whether its absence from this epoch is excused."""
+        return mention_id in self.erasable_from and self.erasable_from[mention_id] <= epoch
+
+    def is_erased(self, mention_id, epoch):
+        """Whether its absence from this epoch is required."""
+        return self.erased_from.get(mention_id, math.inf) <= epoch
+
+    @functools.cached_property
+    def erasable_from(self):
+        """The first epoch that can have erased each id: after the request, and after any list that lacks the id."""
+        first = {}
+        for request in self.erasures:
+            if request["status"] not in REFUSED and request["id"] not in first:
+                published = [epoch for epoch, time in self.first_seen.items() if time < request["start"]]
+                without = [epoch for epoch, ids, _ in self.erasure_lists if request["id"] not in ids]
+                first[request["id"]] = max([0, *published, *without]) + 1
+        return first
+
+    @functools.cached_property
+    def erased_from(self):
+        """The first epoch in which each id's erasure is due, or was shown."""
+        first = {}
+        due = [(epoch, request["id"]) for epoch, request in self.with_due_epochs(self.erasures)]
+        for epoch, mention_id, *_ in [*due, *self.erasures_shown]:
+            first[mention_id] = min(epoch, first.get(mention_id, math.inf))
+        return first
+
+    @functools.cached_property
+    def erasures_shown(self):
+        """(epoch, mention id, the answer) for each 410, and each line of a list of erasures."""
+        gone = [(e["epoch"], e["id"], e) for e in self.answered if e["status"] == 410]
+        return gone + [(epoch, mention_id, event) for epoch, ids, event in self.erasure_lists for mention_id in ids]
+
+    @functools.cached_property
+    def erasure_lists(self):
+        """(epoch, all ids that it has erased, the answer)."""
+        return [
+            (slices[0]["epoch"], {json.loads(line)["id"] for part in slices for line in self.lines(part)}, slices[-1])
+            for slices in self.whole_listings("erasures")
+        ]
+
     def is_bisecting(self, epoch):
         """Whether it has mentions in quarantine only because they failed together with those that were meant to."""
         figures = self.snapshots.get(epoch, {})
@@ -160,7 +224,7 @@ class History:
         found = collections.defaultdict(list)
         for exchange in self.answered:
             body, observations = exchange.get("body"), found[exchange["epoch"]]
-            if exchange["op"] in ("mention", "explanation") and exchange["status"] == 404:
+            if exchange["op"] in BY_MENTION and exchange["status"] != 200:
                 observations.append(Observation(exchange["id"], None, None, exchange))
             elif exchange["op"] == "mention":
                 observations.append(Observation(exchange["id"], Version(*body["mention"]), body["entity"], exchange))
@@ -200,6 +264,11 @@ class History:
             if stream.op == "mentions" and stream.epoch == self.last_epoch:
                 return {observation.id: observation.version for observation in self.read(stream)}
         return None
+
+
+def is_from_a_snapshot(exchange):
+    statuses = (200, 404, 410) if exchange["op"] in BY_MENTION else (200, 404)
+    return exchange["op"] not in WRITES and exchange["status"] in statuses
 
 
 def _not_published(exchange):

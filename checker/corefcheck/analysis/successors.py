@@ -5,21 +5,41 @@ import collections
 from .explanations_and_changes import whole_changes
 from .history import Violation
 
+ERASED = None
+"""The successor of an entity whose mentions were all erased."""
+
 
 def retired_ids_lead_to_most_of_their_mentions(history):
-    """By the feed of merges, which `changes_are_those_of_the_assignments` holds to the snapshots."""
+    read, merges = _feed(history)
+    for exchange in history.answers("entity"):
+        wanted, epoch, answered = exchange["id"], exchange["epoch"], exchange["body"]["id"]
+        if epoch in read and answered not in (allowed := _successors(merges, wanted, 0, epoch)):
+            yield Violation("entity-ids", f"{wanted} leads to {answered} in epoch {epoch}, not to {allowed}", exchange)
+
+
+def leads_to_an_erased_entity(history):
+    """A test of a request for an entity. A run that got stuck may not have read the feed up to its epoch."""
+    read, merges = _feed(history)
+
+    def test(exchange):
+        if exchange["epoch"] not in read:
+            return bool(history.erasures) and history.last_epoch is None
+        return ERASED in _successors(merges, exchange["id"], 0, exchange["epoch"])
+
+    return test
+
+
+def _feed(history):
+    """The epochs read, and each id's successors by epoch. `changes_are_those_of_the_assignments` judges the feed."""
     read, merges = set(), collections.defaultdict(dict)
     for pages in history.listings("merges"):
         if pages[-1]["body"]["next"] is None:
             read.update(range(pages[0]["body"]["from"], pages[0]["body"]["to"] + 1))
             for change in whole_changes(pages):
-                most = max(share["mentions"] for share in change["into"])
+                most = max((share["mentions"] for share in change["into"]), default=0)
                 targets = [share["entity"] for share in change["into"] if share["mentions"] == most]
-                merges[change["entity"]][change["epoch"]] = targets
-    for exchange in history.answers("entity"):
-        wanted, epoch, answered = exchange["id"], exchange["epoch"], exchange["body"]["id"]
-        if epoch in read and answered not in (allowed := _successors(merges, wanted, 0, epoch)):
-            yield Violation("entity-ids", f"{wanted} leads to {answered} in epoch {epoch}, not to {allowed}", exchange)
+                merges[change["entity"]][change["epoch"]] = [ERASED] if change.get("kind") == "erased" else targets
+    return read, merges
 
 
 def _successors(merges, entity, after, until):

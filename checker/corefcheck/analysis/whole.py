@@ -37,10 +37,13 @@ def counts_grow_and_stay_within_what_was_sent(history):
     before = 0
     for epoch, snapshot in sorted(history.snapshots.items()):
         count, sent = snapshot["mentions"], bisect.bisect(times, history.first_seen[epoch])
-        if count < before or (history.run["empty"] and count > sent):
-            detail = f"epoch {epoch} has {count} mentions; an earlier one had {before}, and {sent} had been sent"
+        at_most_erased = sum(first <= epoch for first in history.erasable_from.values())
+        if count + at_most_erased < before or (history.run["empty"] and count > sent):
+            detail = (
+                f"epoch {epoch} has {count} mentions; at least {before - at_most_erased} stay, and {sent} had been sent"
+            )
             yield Violation("whole", detail, {"end": history.first_seen[epoch]})
-        before = count
+        before = count + sum(first <= epoch for first in history.erased_from.values())
 
 
 def each_epoch_is_one_assignment(history):
@@ -99,9 +102,10 @@ def _stream_is_complete(history, stream, lines, observations):
 
 
 def each_epoch_holds_the_one_before(history):
-    """No mention leaves, and none goes back to a body that it had left or to a lower revision."""
+    """No mention leaves unless it is erased, and none goes back to a body that it had left or to a lower revision."""
     held, versions, left = set(), {}, set()
     for epoch, observations, streams in history.by_epoch():
+        held -= {mention_id for mention_id, first in history.erasable_from.items() if first <= epoch}
         for stream, lines in streams:
             for missing in held - {line.id for line in lines}:
                 yield Violation("whole", f"{missing!r} was in an earlier epoch, and is not in {epoch}", stream.event)

@@ -33,6 +33,10 @@ class Analysts:
                 path = "/v1/decisions?" + urlencode({"mention": rng.choice(ruling[1:])})
                 self._api.call(url, "decisions-of", path)
 
+    def decided_mention(self, rng):
+        """The id of a mention that a recent decision names, or None."""
+        return rng.choice(rng.choice(self._made[-30:])[1][1:]) if self._made else None
+
     def _decide_anew(self, rng, url):
         if not self._groups or rng.random() < 0.1:
             self._form_group(rng)

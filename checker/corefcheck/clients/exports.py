@@ -8,8 +8,11 @@ import tempfile
 from pathlib import Path
 
 
-def export_and_verify(api, coref, urls, epoch):
-    """Whether an export was made. One that `verify` rejects is kept in the run's folder."""
+def export_and_verify(api, coref, urls, epoch, watched):
+    """Whether an export was made. One that `verify` rejects is kept in the run's folder.
+
+    It records which of the `watched` mention ids the export holds.
+    """
     record = api.record
     folder = Path(tempfile.mkdtemp(prefix=f"export-{epoch}-", dir=record.folder))
     environment = {**os.environ, "COREF_TOKEN": api.token, "COREF_JAVA_OPTS": "-XX:TieredStopAtLevel=1"}
@@ -26,7 +29,8 @@ def export_and_verify(api, coref, urls, epoch):
     snapshot = json.loads((folder / "snapshot.json").read_text())
     snapshot.pop("report", None)
     output = (verified.stdout + verified.stderr)[-1000:]
-    record.add("verify", epoch=epoch, end=record.now(), exit=verified.returncode, output=output, snapshot=snapshot)
+    found = {"snapshot": snapshot, "holds": sorted(watched & set(_mention_ids(folder))) if watched else []}
+    record.add("verify", epoch=epoch, end=record.now(), exit=verified.returncode, output=output, **found)
     if verified.returncode == 0:
         if snapshot.get("decisions"):
             for decisions in folder.glob("decisions*.ndjson"):
@@ -35,3 +39,10 @@ def export_and_verify(api, coref, urls, epoch):
             record.probe("decisions", rejected, "coref verify rejects an export whose decisions were taken away")
         shutil.rmtree(folder)
     return True
+
+
+def _mention_ids(folder):
+    for kind in ("mentions", "conflicts", "superseded", "quarantine", "decisions"):
+        for file in folder.glob(f"{kind}*.ndjson"):
+            for line in map(json.loads, file.read_bytes().splitlines()):
+                yield from line["mentions"] if kind == "decisions" else [line["id"]]

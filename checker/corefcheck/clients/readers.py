@@ -26,6 +26,8 @@ class Readers:
         self._asked = collections.deque(maxlen=40)
         self._retired = collections.deque(maxlen=300)
         self.merges_read_to = 0
+        self.retiring_kinds = "merged"
+        """The kinds of change that retire an id, of those that the running version knows."""
 
     def step(self, rng, url):
         """Asks one question at random."""
@@ -68,7 +70,7 @@ class Readers:
 
     def follow_merges(self, rng):
         """Reads which ids were retired since the last call. Whether it has come to the newest epoch."""
-        span = {"from": self.merges_read_to, "to": self.newest, "kind": "merged"}
+        span = {"from": self.merges_read_to, "to": self.newest, "kind": self.retiring_kinds}
         if span["from"] >= span["to"]:
             return True
         pages = self._pages(rng, rng.choice(self._urls), "merges", "/v1/changes", 1000, 1000, span)
@@ -78,7 +80,7 @@ class Readers:
         return bool(pages)
 
     def stream(self, rng, what, epoch):
-        """Reads a snapshot's assignments, mentions or decisions in slices from any nodes. Whether all came."""
+        """Reads one of a snapshot's streams in slices from any nodes. Whether all came."""
         parts = rng.choice([1, 1, 2, 5])
         listing = next(self._listings)
         for part in range(parts):
@@ -108,18 +110,19 @@ class Readers:
 
     def _mention(self, rng, url):
         if self._writers.sent:
-            self._ask(url, partial(self._look_up, self._writers.pick(rng)["id"]))
+            self._ask(url, partial(self.look_up, self._writers.pick(rng)["id"]))
 
-    def _look_up(self, wanted, url):
+    def look_up(self, wanted, url):
         exchange = self._api.call(url, "mention", "/v1/mentions/" + quote(wanted, safe=""), id=wanted)
         if exchange["status"] == 200:
             self.found.append(Found(wanted, exchange["body"]["mention"].type, exchange["body"]["entity"]))
 
     def _explanation(self, rng, url):
         if self._writers.sent:
-            wanted = self._writers.pick(rng)["id"]
-            path = f"/v1/mentions/{quote(wanted, safe='')}/explanation"
-            self._ask(url, partial(self._api.call, op="explanation", path=path, id=wanted))
+            self._ask(url, partial(self.explain, self._writers.pick(rng)["id"]))
+
+    def explain(self, wanted, url):
+        self._api.call(url, "explanation", f"/v1/mentions/{quote(wanted, safe='')}/explanation", id=wanted)
 
     def _entity(self, rng, url):
         if self.found:

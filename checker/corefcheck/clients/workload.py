@@ -9,6 +9,7 @@ from dataclasses import asdict, dataclass
 from ..waiting import spawn, wait_for
 from .analysts import Analysts
 from .api import status_of
+from .erasers import Erasers
 from .exports import export_and_verify
 from .readers import Readers
 from .voters import compare_trees
@@ -28,6 +29,7 @@ class Load:
     mentions: int = 100
     queries: int = 80
     decisions: float = 2
+    erasures: float = 1
     stream_every: int = 8
     export_every: int = 60
 
@@ -41,6 +43,8 @@ class Workload:
         self.writers = Writers(api, self.prefix)
         self.readers = Readers(api, self.writers, self.urls)
         self._analysts = Analysts(api, self.readers)
+        self.erasers = Erasers(api, self.writers, self.readers, self._analysts)
+        self.erasing = False
         self.coref = coref
         self._load = load
         self._seed = seed
@@ -48,6 +52,7 @@ class Workload:
         self._rng = random.Random(seed)
         self._stopped = threading.Event()
         self._silent = False
+        self._erasures_paused = False
         self._exporting = threading.Lock()
         self._threads = []
         self._next_epoch = 0
@@ -80,12 +85,25 @@ class Workload:
             every = 1 / (self._load.decisions * self._share)
             self._repeat(f"decide {url}", every, lambda rng: self._silent or self._analysts.step(rng, url), url)
             self._repeat(f"review {url}", every / 3, lambda rng: self._analysts.ask(rng, url), url)
+        if self._load.erasures:
+            every = 1 / (self._load.erasures * self._share)
+            self._repeat(f"erase {url}", every, lambda rng: self._may_erase() and self.erasers.step(rng, url), url)
+            self._repeat(f"revisit {url}", every / 5, lambda rng: self.erasers.revisit(rng, url), url)
+            self._repeat(f"resend {url}", every, lambda rng: self._silent or self.erasers.send_again(rng, url), url)
 
         def ask(rng):
             # A thread for each question: a node that hangs gets no fewer of them, and hides no latency.
             spawn(self.record, self.readers.step, random.Random(rng.random()), url)
 
         self._repeat(f"read {url}", 1 / (self._load.queries * self._share), ask, url)
+
+    def begin_erasing(self):
+        """Not before an upgrade, since older versions have no erasure."""
+        if self._load.erasures:
+            self.erasing, self.readers.retiring_kinds = True, "merged,erased"
+
+    def _may_erase(self):
+        return self.erasing and not self._silent and not self._erasures_paused
 
     def remove_node(self, url):
         self.urls.remove(url)
@@ -101,6 +119,15 @@ class Workload:
             yield
         finally:
             self._silent = False
+
+    @contextlib.contextmanager
+    def without_erasures(self):
+        self._erasures_paused = True
+        wait_for(lambda: not self.erasers.under_way, self._timeout, every=0.05)
+        try:
+            yield
+        finally:
+            self._erasures_paused = False
 
     def read_changes_since(self, rng, epoch):
         """So that the ids are judged in each epoch after this one, and not only in those that chance picks."""
@@ -132,8 +159,10 @@ class Workload:
             "decisions": lambda: self.readers.stream(rng, "decisions", epoch),
             "conflicts": lambda: self.readers.conflicts(rng, rng.choice(self.urls)),
             "merges": lambda: self.readers.follow_merges(rng),
-            "export": lambda: export_and_verify(self.api, self.coref, self.urls, epoch),
+            "export": lambda: export_and_verify(self.api, self.coref, self.urls, epoch, self.erasers.ids),
         }
+        if self.erasing:
+            readings["erasures"] = lambda: self.readers.stream(rng, "erasures", epoch)
         for name, reading in readings.items():
             self.record.probe("progress", wait_for(reading, 120), f"the {name} of the last snapshot can be read")
         for url in self.urls:
@@ -190,6 +219,8 @@ class Workload:
         for what in rng.choice([["assignments"], ["assignments", "assignments"], ["assignments", "mentions"]]):
             self.readers.stream(rng, what, epoch)
         self.readers.stream(rng, "decisions", epoch)
+        if self.erasing:
+            self.readers.stream(rng, "erasures", epoch)
         if epoch > 0 and rng.random() < 0.5:
             self.readers.stream(rng, "assignments", epoch - 1)
             self.readers.changes(rng, epoch)
@@ -198,4 +229,5 @@ class Workload:
 
     def export(self, rng):
         with self._exporting:
-            export_and_verify(self.api, self.coref, rng.sample(self.urls, len(self.urls)), self.readers.newest)
+            urls = rng.sample(self.urls, len(self.urls))
+            export_and_verify(self.api, self.coref, urls, self.readers.newest, self.erasers.ids)

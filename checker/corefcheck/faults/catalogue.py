@@ -14,6 +14,7 @@ from . import (
     membership,
     operations,
     outages,
+    purge,
     salvage_and_restore,
     security,
     spark,
@@ -133,6 +134,10 @@ KINDS = {
     "drain-interrupted": Kind(operations.drain_interrupted),
     "refit-and-kill": Kind(operations.refit_and_kill),
     "ingest-command-and-kill": Kind(operations.ingest_command_and_kill),
+    "purge": Kind(partial(purge.purge, fault=purge.no_fault), "--erasures"),
+    "purge-and-kill-distributor": Kind(partial(purge.purge, fault=purge.kill_distributor), "--erasures"),
+    "purge-and-power-loss": Kind(partial(purge.purge, fault=purge.power_loss), "--erasures", "loop devices"),
+    "purge-while-node-away": Kind(partial(purge.purge, fault=purge.node_away), "--erasures"),
     "overload": Kind(hostile_clients.overload),
     "overload-on-nearly-full-disks": Kind(hostile_clients.overload_on_nearly_full_disks, "loop devices"),
     "flood-of-queries": Kind(hostile_clients.flood_of_queries),
@@ -157,11 +162,12 @@ FINAL_KINDS = ["salvage-one-shard", "salvage-three-bookies", "restore-under-kill
 HEAVY = ("overload", "wide-filings", "huge-entity", "idle")
 """Kinds that begin so leave every stream long."""
 FOR_ONE_PROCESS = ["kill-all", "power-loss-on-all", "power-loss-while-recovering", "all-disks-full"]
-FOR_ONE_PROCESS += ["slow-requests", "oversized-requests"]
+FOR_ONE_PROCESS += ["slow-requests", "oversized-requests", "purge", "purge-and-power-loss"]
 
 
-def missing_requirement(name, cluster, number):
-    """What this kind needs and the cluster lacks, or None."""
+def missing_requirement(name, injector, number):
+    """What this kind needs and the run lacks, or None."""
+    cluster = injector.cluster
     if not cluster.distributed and name not in FOR_ONE_PROCESS:
         return "a cluster"
     has = {
@@ -172,6 +178,7 @@ def missing_requirement(name, cluster, number):
         f"--set {bulk_load.SETTING}": bulk_load.SETTING in cluster.settings,
         "--old-coref": cluster.newer,
         "--failing-name": cluster.failing_name,
+        "--erasures": injector.workload.erasing,
         "to come first": number == 0,
         "six nodes": len(cluster.nodes) >= 6,
     }

@@ -18,7 +18,7 @@ from ..record import Version
 from . import lost_ledgers
 from .outages import kill_together
 
-EXPORTED = ["mentions", "assignments", "decisions", "redirects", "conflicts", "superseded"]
+EXPORTED = ["mentions", "assignments", "decisions", "redirects", "conflicts", "superseded", "erasures"]
 MIN_IDS_KEPT = 0.95
 """The salvage's epoch also searches, and may move a few of the survivors."""
 

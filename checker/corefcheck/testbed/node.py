@@ -116,6 +116,9 @@ class Node:
             return (self.folder / "logs" / f"{role}.log").read_text(errors="replace")
         return ""
 
+    def files(self):
+        return [Path(folder, name) for folder, _, names in os.walk(self.folder) for name in names]
+
     def save_logs(self):
         """Copies the logs off the disk, before that is lost."""
         if (self.folder / "logs").exists():
