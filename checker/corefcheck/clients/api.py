@@ -70,16 +70,16 @@ class Api:
             return {**answer, "body": {}, "unreadable": repr(body[:200])}
 
 
-def request(url, path, token=None, data=None, timeout=10):
+def request(url, path, token=None, data=None, timeout=10, method=None):
     """One request that is not recorded: the response and its body."""
     with contextlib.closing(_connection(url)) as connection:
-        return _send(connection, path, token, data, timeout)
+        return _send(connection, path, token, data, timeout, method)
 
 
-def status_of(url, path, token=None, data=None, timeout=5):
+def status_of(url, path, token=None, data=None, timeout=5, method=None):
     """The status of one request that is not recorded, or None."""
     try:
-        return request(url, path, token, data, timeout)[0].status
+        return request(url, path, token, data, timeout, method)[0].status
     except (OSError, http.client.HTTPException):
         return None
 

@@ -89,7 +89,9 @@ class Workload:
             every = 1 / (self._load.erasures * self._share)
             self._repeat(f"erase {url}", every, lambda rng: self._may_erase() and self.erasers.step(rng, url), url)
             self._repeat(f"revisit {url}", every / 5, lambda rng: self.erasers.revisit(rng, url), url)
-            self._repeat(f"resend {url}", every, lambda rng: self._silent or self.erasers.send_again(rng, url), url)
+            self._repeat(
+                f"resend {url}", every, lambda rng: self._may_erase() and self.erasers.send_again(rng, url), url
+            )
 
         def ask(rng):
             # A thread for each question: a node that hangs gets no fewer of them, and hides no latency.
@@ -122,12 +124,13 @@ class Workload:
 
     @contextlib.contextmanager
     def without_erasures(self):
-        self._erasures_paused = True
+        """No mention is erased, and no erased one is sent again: either would stay pending until the next purge."""
+        self._erasures_paused, self.writers.avoided = True, self.erasers.ids
         wait_for(lambda: not self.erasers.under_way, self._timeout, every=0.05)
         try:
             yield
         finally:
-            self._erasures_paused = False
+            self._erasures_paused, self.writers.avoided = False, set()
 
     def read_changes_since(self, rng, epoch):
         """So that the ids are judged in each epoch after this one, and not only in those that chance picks."""

@@ -28,6 +28,8 @@ class Writers:
         self._retries = collections.deque()
         self.sent = collections.deque(maxlen=RECENT)
         self._oldest = []
+        self.avoided = set()
+        """Ids that are not sent again."""
         self.acknowledged_at = {}
 
     def step(self, rng, url, size):
@@ -88,6 +90,8 @@ class Writers:
         if choice < 0.88 or not self.sent:
             return self._new(rng, 1)[0]
         earlier = self.pick(rng)
+        if earlier["id"] in self.avoided:
+            return self._new(rng, 1)[0]
         if choice < 0.94:
             return earlier
         return mentions.revised(rng, earlier) if choice < 0.985 else mentions.conflicting(rng, earlier)

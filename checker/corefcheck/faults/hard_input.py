@@ -57,6 +57,9 @@ def huge_entity(injector):
                 status = status_of(node.url, path, cluster.token, timeout=60)
                 allowed = (200, 503, 422) if path.endswith("/explanation") else (200, 503)
                 injector.record.probe("overload", status in allowed, f"{node.name} answers {path} ({status})")
+        if injector.workload.erasing:  # The entity has to be resolved again, without this mention.
+            erase(injector, filings[-1]["id"])
+            await_due_epoch(injector)
     size = injector.read(entity)["size"]
     min_size = HUGE_MENTIONS // (2 if cluster.memory >= MEMORY_FOR_HUGE_ENTITY else 5)
     injector.record.probe("checker", size > min_size, f"the entity is huge ({size} mentions)")
@@ -109,9 +112,20 @@ def resolve(injector, mentions, reused=True):
     ]
     with ThreadPoolExecutor(len(nodes)) as pool:
         list(pool.map(lambda node, batch: send(injector, node, batch), itertools.cycle(nodes), batches))
+    await_due_epoch(injector)
+
+
+def await_due_epoch(injector):
     due = injector.read("/v1/snapshots/latest")["epoch"] + 2
     injector.expect("they are resolved", lambda: injector.workload.readers.newest >= due)
 
 
 def send(injector, node, batch):
     injector.expect("they are acknowledged", lambda: injector.workload.writers.send(node.url, batch)["status"] == 200)
+
+
+def erase(injector, mention_id):
+    erasers = injector.workload.erasers
+    injector.expect(
+        "the erasure is acknowledged", lambda: erasers.erase(injector.node_with("node").url, mention_id) == 200
+    )

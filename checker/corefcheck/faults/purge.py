@@ -1,6 +1,7 @@
 """Faults in a purge, which removes the bytes of erased mentions from every disk."""
 
 import contextlib
+import itertools
 import signal
 import string
 import time
@@ -58,40 +59,42 @@ def purge(injector, fault):
     marked = [_marked(workload.writers.new_id(), word, number) for number in range(MARKED)]
     revised = [{**mention, "revision": 1} for mention in marked[:5]]
     conflicting = [{**mention, "context": word} for mention in marked[3:8]]
-    hard_input.resolve(injector, [*marked, *revised, *conflicting], reused=False)
     search = "/v1/search?" + urlencode({"name": marked[0]["name"], "similar": "true", "limit": 100})
-    probe("checker", word in str(injector.read(search)).lower(), "a search finds the word before the erasure")
-    probe("checker", _files_with(cluster, word), "some file has the word before the purge")
-
-    with workload.without_erasures():  # Each further one would be pending until the next purge.
+    with workload.without_erasures():
+        hard_input.resolve(injector, [*marked, *revised, *conflicting], reused=False)
+        probe("checker", word in str(injector.read(search)), "a search finds the word before the erasure")
+        probe("checker", _files_with(cluster, word), "some file has the word before the purge")
+        before = injector.read("/v1/snapshots/latest")["epoch"]
         for mention in marked:
-            erase(injector, mention["id"])
-        before, start = workload.readers.newest, injector.record.now()
-        try:
-            with fault(injector):
-                injector.expect(
-                    "a purge is accepted",
-                    lambda: any(status_of(node.url, "/v1/purge", cluster.token, b"") == 202 for node in cluster.nodes),
-                )
-            injector.recover()
-            injector.expect("the purge ends", lambda: _pending(injector) == 0, "erasure")
-        finally:
-            newest = cluster.get("/v1/snapshots/latest").get("epoch", workload.readers.newest)
-            injector.record.add("purge", start=start, end=injector.record.now(), epoch=newest)
+            hard_input.erase(injector, mention["id"])
+        _purge_and_wait(injector, fault)
     left = _files_with(cluster, word)
     probe("erasure", not left, f"after a purge, no file has a word of the erased mentions: {left}")
-    probe("erasure", word not in str(injector.read(search)).lower(), "no search finds an erased mention")
+    probe("erasure", word not in str(injector.read(search)), "no search finds an erased mention")
     for node in cluster.nodes:
-        status = status_of(node.url, f"/v1/snapshots/{before - 1}/mentions", cluster.token)
+        status = status_of(node.url, f"/v1/snapshots/{before}/mentions", cluster.token)
         probe("erasure", status != 200, f"{node.name} streams no snapshot from before the purge")
     workload.export(injector.rng)
 
 
-def erase(injector, mention_id):
-    erasers = injector.workload.erasers
-    injector.expect(
-        "the erasure is acknowledged", lambda: erasers.erase(injector.node_with("node").url, mention_id) == 200
-    )
+def _purge_and_wait(injector, fault):
+    cluster, start = injector.cluster, injector.record.now()
+
+    def request(path):
+        accepted = (status_of(node.url, path, cluster.token, b"") == 202 for node in itertools.cycle(cluster.nodes))
+        injector.expect(f"{path} is accepted", lambda: next(accepted))
+
+    try:
+        with fault(injector):
+            request("/v1/purge")
+        injector.recover()
+        for node in cluster.removed:
+            request(f"/v1/purge?gone={node.name}")
+        cluster.removed.clear()
+        injector.expect("the purge ends", lambda: _pending(injector) == 0, "erasure")
+    finally:
+        newest = cluster.get("/v1/snapshots/latest").get("epoch", injector.workload.readers.newest)
+        injector.record.add("purge", start=start, end=injector.record.now(), epoch=newest)
 
 
 def _marked(mention_id, word, number):

@@ -14,7 +14,7 @@ READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshot
 READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
 READS += ["mentions/x/explanation", "decisions", "decisions/x", "snapshots/0/decisions", "changes?from=0"]
 READS += ["status/epochs", "quarantine", "salvage", "salvage/list", "restore", "snapshots/0/redirects"]
-READS += ["snapshots/0/conflicts", "snapshots/0/superseded"]
+READS += ["snapshots/0/conflicts", "snapshots/0/superseded", "snapshots/0/erasures"]
 NAMED_SECRET = re.compile(r"(?i)(secret|password|token)\w*[=: ]+\"?[0-9A-Za-z+]{24,}")
 
 
@@ -54,10 +54,14 @@ def _tokens(injector):
     cases = [(path, None, token, 401) for path in READS for token in (None, "0" * 64, cluster.secret)]
     cases += [("mentions", b"", None, 401), ("mentions", b"", read, 403), ("refit", b"", write, 403)]
     cases += [("decisions", b"{}", None, 401), ("decisions", b"{}", read, 403), ("reconcile", b"queries={}", None, 401)]
-    cases += [(path, b"", write, 403) for path in ("salvage", "quarantine/retry", "restore", "restore/mentions")]
+    cases += [
+        (path, b"", write, 403) for path in ("salvage", "purge", "quarantine/retry", "restore", "restore/mentions")
+    ]
     cases += [(path, None, write, 403) for path in ("salvage/list", "snapshots/0/superseded")]
+    cases += [("mentions/x", "DELETE", token, wanted) for token, wanted in ((None, 401), (read, 403), (write, 403))]
     for path, data, token, wanted in cases:
-        status = status_of(url, f"/v1/{path}", token, data, timeout=60)
+        request = {"method": data} if data == "DELETE" else {"data": data}
+        status = status_of(url, f"/v1/{path}", token, timeout=60, **request)
         injector.record.probe(
             "security", status == wanted, f"/v1/{path} gives {wanted} to a token without the right ({status})"
         )

@@ -41,6 +41,8 @@ class Cluster:
         self.settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", *settings]
         self._numbers = itertools.count(1)
         self.nodes = []
+        self.removed = []
+        """Their disks are destroyed."""
 
     def __enter__(self):
         (self.folder / "secret").touch(mode=0o600)
@@ -75,6 +77,7 @@ class Cluster:
         node.save_logs()
         node.disk.remove()
         self.nodes.remove(node)
+        self.removed.append(node)
 
     def others(self, *nodes):
         return [node for node in self.nodes if node not in nodes]
