@@ -25,8 +25,6 @@ ALSO_ALLOWED = {
     "assignments": {404, 410, 429},
     "mentions": {404, 410, 429},
 }
-AFTER_ERASURE = {"decide": 410, "revoke": 404}
-"""The answers about a decision that names an erased mention."""
 
 
 def statuses_are_documented(history):
@@ -36,10 +34,10 @@ def statuses_are_documented(history):
             allowed = (allowed | {400}) - {200}
         if exchange["op"] == "explanation" and exchange["id"].endswith(HUGE):
             allowed = allowed | {422}
-        if exchange["op"] in AFTER_ERASURE:
+        if exchange["op"] in ("decide", "revoke"):
             epoch = history.newest_epoch_bound(exchange["end"])
             if any(history.may_be_erased(mention_id, epoch) for mention_id in exchange["ruling"][1:]):
-                allowed = allowed | {AFTER_ERASURE[exchange["op"]]}
+                allowed = allowed | {410}
         if exchange["status"] not in allowed:
             yield Violation("api", f"status {exchange['status']}: {exchange.get('body')}", exchange)
 
