@@ -59,6 +59,9 @@ def _parser():
     run.add_argument("--erasures", type=float, default=Load.erasures, help="mentions erased a second, in all")
     run.add_argument("--stream-every", type=int, default=Load.stream_every, help="seconds between whole streams")
     run.add_argument("--export-every", type=int, default=Load.export_every, help="seconds between exports")
+    run.add_argument(
+        "--token-every", type=int, default=Load.token_every, help="seconds between changes of a token; 0 for no users"
+    )
     run.add_argument("--timeout", type=int, default=300, help='seconds after which "eventually" has failed')
 
     local = command("local", _local, "starts a cluster on this machine and injects faults", [run])
@@ -75,7 +78,7 @@ def _parser():
     local.add_argument("--failing-name", help="mentions of this name make a stage of --coref throw: see README.md")
     local.add_argument("--no-namespaces", action="store_true", help="runs as on a machine that allows none")
 
-    remote = command("remote", _remote, "checks a running service; the admin or write token is in COREF_TOKEN", [run])
+    remote = command("remote", _remote, "checks a running service; the admin token is in COREF_TOKEN", [run])
     remote.add_argument("urls", nargs="+", help="every node")
     remote.add_argument("--seconds", type=float, default=120, help="how long the clients run")
     remote.add_argument("--retention", type=int, default=600, help="the service's setting, in seconds")
@@ -142,7 +145,7 @@ def _inject(arguments):
 
 def _token():
     if "COREF_TOKEN" not in os.environ:
-        raise SystemExit("Set COREF_TOKEN to the service's write or admin token.")
+        raise SystemExit("Set COREF_TOKEN to the service's admin token.")
     return os.environ["COREF_TOKEN"]
 
 

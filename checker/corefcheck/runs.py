@@ -29,7 +29,7 @@ def local(record, coref, load, *, seed, nodes, plan, timeout, seconds=math.inf, 
         if not wait_for(cluster.ready, timeout):
             raise SystemExit(f"The cluster did not start. Its logs are in {record.folder / 'logs'}.")
         if not cluster.newer:
-            workload.begin_erasing()
+            workload.use_current_version()
         workload.start([node.url for node in cluster.nodes], RETENTION)
         try:
             if not plan or plan[0] not in catalogue.FIRST_KINDS:
@@ -72,7 +72,7 @@ def _end(injector, final_kinds, seed):
 def remote(record, coref, load, *, seed, urls, token, retention, gone, timeout, seconds):
     """Runs the clients for that long. Faults are for others to inject, and to heal in the end."""
     workload = Workload(Api(record, token), coref, load, seed, timeout)
-    workload.begin_erasing()
+    workload.use_current_version()
     workload.start(urls, retention)
     end = record.now() + seconds
     while (left := end - record.now()) > 0:

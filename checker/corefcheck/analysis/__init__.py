@@ -14,6 +14,7 @@ from . import (
     fresh,
     quarantine,
     successors,
+    users,
     voters,
     whole,
 )
@@ -32,6 +33,7 @@ CHECKS = [
         explanations_and_changes,
         answers,
         successors,
+        users,
         voters,
         quarantine,
     )

@@ -15,6 +15,7 @@ ALSO_ALLOWED = {
     "revoke": {429},
     "decision": {404},
     "decisions": {404, 410, 429},
+    "me": {401},
     "erase": {404, 429},
     "erasures": {404, 410, 429},
     "explanation": {404, 410},

@@ -14,7 +14,7 @@ from ..record import Version
 REFUSED = range(400, 500)
 """After any of these statuses, nothing was stored."""
 
-WRITES = {"ingest", "decide", "revoke", "erase"}
+WITHOUT_EPOCH = {"ingest", "decide", "revoke", "erase", "set-rights", "revoke-token", "me", "audit"}
 
 BY_MENTION = {"mention", "explanation"}
 """They answer 410 for an erased mention."""
@@ -64,18 +64,21 @@ class History:
         self._parsed_lines = {}
         self.run = self.of("run")[0]
         self.exchanges = sorted(self.of("exchange"), key=lambda exchange: exchange["start"])
-        self.writes = [exchange for exchange in self.exchanges if exchange["op"] == "ingest"]
+        self.writes = self.requests("ingest")
         batches = {batch["number"]: [Version(*version) for version in batch["versions"]] for batch in self.of("batch")}
         for write in self.writes:
             write["versions"] = batches[write["batch"]]
         self.acknowledged = [write for write in self.writes if write["status"] == 200]
-        self.rulings = [exchange for exchange in self.exchanges if exchange["op"] in ("decide", "revoke")]
-        self.erasures = [exchange for exchange in self.exchanges if exchange["op"] == "erase"]
+        self.rulings = self.requests("decide", "revoke")
+        self.erasures = self.requests("erase")
         self.answered = [e for e in self.exchanges if is_from_a_snapshot(e) and "epoch" in e]
         self.last_epoch = next((event["epoch"] for event in self.of("last")), None)
 
     def of(self, event):
         return self._events[event]
+
+    def requests(self, *ops):
+        return [exchange for exchange in self.exchanges if exchange["op"] in ops]
 
     def answers(self, *ops):
         return [exchange for exchange in self.answered if exchange["op"] in ops and exchange["status"] == 200]
@@ -268,7 +271,7 @@ class History:
 
 def is_from_a_snapshot(exchange):
     statuses = (200, 404, 410) if exchange["op"] in BY_MENTION else (200, 404)
-    return exchange["op"] not in WRITES and exchange["status"] in statuses
+    return exchange["op"] not in WITHOUT_EPOCH and exchange["status"] in statuses
 
 
 def _not_published(exchange):

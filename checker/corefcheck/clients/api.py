@@ -11,6 +11,7 @@ from ..record import Version
 
 CONNECTION_SECONDS = 1
 """Long enough not to run out of ports. Short enough that none is left over from an earlier fault."""
+JSON_BODIES = ("/v1/decisions", "/v1/users", "/v1/tokens")
 
 
 class Api:
@@ -19,7 +20,7 @@ class Api:
         self.token = token
         self._idle = collections.defaultdict(list)
 
-    def call(self, url, op, path, data=None, timeout=10, stream=False, method=None, **notes):
+    def call(self, url, op, path, data=None, timeout=10, stream=False, method=None, token=None, **notes):
         """Returns the recorded exchange. Its status is None if no whole answer came.
 
         `notes` say what was asked, for the analysis. Among them, `pinned` is the epoch that the path
@@ -27,18 +28,26 @@ class Api:
         """
         exchange = {"op": op, "node": url, "path": path, **notes, "status": None, "start": self.record.now()}
         try:
-            response, body = self._request(url, path, data, timeout, method)
+            response, body = self._request(url, path, token or self.token, data, timeout, method)
             exchange["end"] = self.record.now()
             exchange.update(self._answer(response, body, stream))
         except (OSError, http.client.HTTPException) as failure:
             exchange.update(end=self.record.now(), error=repr(failure)[:200])
         return self.record.add("exchange", **exchange)
 
-    def _request(self, url, path, data, timeout, method):
+    def create_token(self, url, user):
+        """Its id and its secret, or None. The request is not recorded, since the answer has the secret."""
+        with contextlib.suppress(OSError, http.client.HTTPException):
+            response, body = request(url, "/v1/tokens", self.token, json.dumps({"user": user}).encode())
+            if response.status in (200, 201):
+                return json.loads(body)
+        return None
+
+    def _request(self, url, path, token, data, timeout, method):
         opened, connection = self._take_connection(url)
         with contextlib.ExitStack() as on_failure:
             on_failure.callback(connection.close)
-            reply = _send(connection, path, self.token, data, timeout, method)
+            reply = _send(connection, path, token, data, timeout, method)
             on_failure.pop_all()
         self._idle[url].append((opened, connection))
         return reply
@@ -95,7 +104,7 @@ def _send(connection, path, token, data, timeout, method=None):
         connection.sock.settimeout(timeout)
     headers = {"Authorization": f"Bearer {token}"} if token else {}
     if data is not None:
-        headers["Content-Type"] = "application/json" if path == "/v1/decisions" else "application/x-ndjson"
+        headers["Content-Type"] = "application/json" if path.startswith(JSON_BODIES) else "application/x-ndjson"
     connection.request(method or ("GET" if data is None else "POST"), path, data, headers)
     response = connection.getresponse()
     return response, response.read()

@@ -55,12 +55,12 @@ class Readers:
 
     def conflicts(self, rng, url, limit=1000, pages=1000):
         """Whether the listing reached its end."""
-        return self._pages(rng, url, "conflicts", "/v1/conflicts", limit, pages)
+        return self.pages(rng, url, "conflicts", "/v1/conflicts", limit, pages)
 
     def changes(self, rng, epoch):
         """Those that this one epoch made."""
         span = {"from": epoch - 1, "to": epoch}
-        self._pages(rng, rng.choice(self._urls), "changes", "/v1/changes", rng.choice([50, 1000]), 200, span)
+        self.pages(rng, rng.choice(self._urls), "changes", "/v1/changes", rng.choice([50, 1000]), 200, span)
 
     def changes_with_both_sides(self, rng, epoch):
         """All that is needed to judge one epoch's feed."""
@@ -73,7 +73,7 @@ class Readers:
         span = {"from": self.merges_read_to, "to": self.newest, "kind": self.retiring_kinds}
         if span["from"] >= span["to"]:
             return True
-        pages = self._pages(rng, rng.choice(self._urls), "merges", "/v1/changes", 1000, 1000, span)
+        pages = self.pages(rng, rng.choice(self._urls), "merges", "/v1/changes", 1000, 1000, span)
         if pages:
             self._retired.extend(change["entity"] for page in pages for change in page["changes"])
             self.merges_read_to = span["to"]
@@ -134,7 +134,7 @@ class Readers:
 
     def _list_entity(self, rng, url, wanted):
         path, limit = "/v1/entities/" + quote(wanted, safe=""), rng.choice([2, 20, 200])
-        self._ask(url, partial(self._pages, rng, op="entity", path=path, limit=limit, max_pages=6, id=wanted))
+        self._ask(url, partial(self.pages, rng, op="entity", path=path, limit=limit, max_pages=6, id=wanted))
 
     def search(self, rng, url):
         if not self._writers.sent:
@@ -149,7 +149,7 @@ class Readers:
         notes = {"query": query, "id": mention["id"], "named": Version.of(mention)}
         self._ask(url, partial(self._api.call, op="search", path=path, **notes))
 
-    def _pages(self, rng, url, op, path, limit, max_pages, parameters=(), **notes):
+    def pages(self, rng, url, op, path, limit, max_pages, parameters=(), **notes):
         """Follows a cursor, each page at another node. The pages, or None if the listing did not reach its end."""
         notes["listing"] = next(self._listings)
         query, pages = dict(parameters, limit=limit), []
@@ -161,7 +161,7 @@ class Readers:
             if page["body"]["next"] is None:
                 return pages
             query["cursor"] = page["body"]["next"]
-            if path != "/v1/changes":  # Their history is kept for good, and any later epoch may answer for it.
+            if path not in ("/v1/changes", "/v1/audit"):  # They are kept for good, and belong to no one epoch.
                 notes.setdefault("pinned", page["epoch"])
             url = rng.choice(self._urls)
         return None

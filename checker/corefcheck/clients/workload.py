@@ -7,6 +7,7 @@ import time
 from dataclasses import asdict, dataclass
 
 from ..waiting import spawn, wait_for
+from .administrators import Administrators
 from .analysts import Analysts
 from .api import status_of
 from .erasers import Erasers
@@ -32,6 +33,7 @@ class Load:
     erasures: float = 1
     stream_every: int = 8
     export_every: int = 60
+    token_every: int = 4
 
 
 class Workload:
@@ -44,6 +46,8 @@ class Workload:
         self.readers = Readers(api, self.writers, self.urls)
         self._analysts = Analysts(api, self.readers)
         self.erasers = Erasers(api, self.writers, self.readers, self._analysts)
+        self._administrators = Administrators(api, self.readers, self.urls, self.prefix + "user")
+        self._is_current = False
         self.erasing = False
         self.coref = coref
         self._load = load
@@ -74,6 +78,10 @@ class Workload:
         self._repeat("epochs", 1, self._read_every_epoch)
         self._repeat("merges", 3, self.readers.follow_merges)
         self._repeat("trees", 2, lambda rng: compare_trees(self.api, rng.choice(self.urls)))
+        if self._load.token_every:
+            administrators = self._administrators
+            self._repeat("tokens", self._load.token_every, lambda rng: self._is_current and administrators.step(rng))
+            self._repeat("audit", 20, lambda rng: self._is_current and administrators.read_audit_trail(rng))
         self._repeat("streams", self._load.stream_every, self._stream)
         self._repeat("exports", self._load.export_every, self.export)
 
@@ -92,6 +100,8 @@ class Workload:
             self._repeat(
                 f"resend {url}", every, lambda rng: self._may_erase() and self.erasers.send_again(rng, url), url
             )
+        if self._load.token_every:
+            self._repeat(f"sign in {url}", 0.5, lambda rng: self._administrators.use_token(rng, url), url)
 
         def ask(rng):
             # A thread for each question: a node that hangs gets no fewer of them, and hides no latency.
@@ -99,8 +109,9 @@ class Workload:
 
         self._repeat(f"read {url}", 1 / (self._load.queries * self._share), ask, url)
 
-    def begin_erasing(self):
-        """Not before an upgrade, since older versions have no erasure."""
+    def use_current_version(self):
+        """Not before an upgrade, since older versions have no erasure and no users."""
+        self._is_current = True
         if self._load.erasures:
             self.erasing, self.readers.retiring_kinds = True, "merged,erased"
 
@@ -166,6 +177,8 @@ class Workload:
         }
         if self.erasing:
             readings["erasures"] = lambda: self.readers.stream(rng, "erasures", epoch)
+        if self._is_current and self._load.token_every:
+            readings["audit trail"] = lambda: self._administrators.read_audit_trail(rng)
         for name, reading in readings.items():
             self.record.probe("progress", wait_for(reading, 120), f"the {name} of the last snapshot can be read")
         for url in self.urls:

@@ -14,7 +14,7 @@ READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshot
 READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
 READS += ["mentions/x/explanation", "decisions", "decisions/x", "snapshots/0/decisions", "changes?from=0"]
 READS += ["status/epochs", "quarantine", "salvage", "salvage/list", "restore", "snapshots/0/redirects"]
-READS += ["snapshots/0/conflicts", "snapshots/0/superseded", "snapshots/0/erasures"]
+READS += ["me", "users", "audit", "snapshots/0/conflicts", "snapshots/0/superseded", "snapshots/0/erasures"]
 NAMED_SECRET = re.compile(r"(?i)(secret|password|token)\w*[=: ]+\"?[0-9A-Za-z+]{24,}")
 
 
@@ -57,7 +57,7 @@ def _tokens(injector):
     cases += [
         (path, b"", write, 403) for path in ("salvage", "purge", "quarantine/retry", "restore", "restore/mentions")
     ]
-    cases += [(path, None, write, 403) for path in ("salvage/list", "snapshots/0/superseded")]
+    cases += [(path, None, write, 403) for path in ("users", "audit", "salvage/list", "snapshots/0/superseded")]
     cases += [("mentions/x", "DELETE", token, wanted) for token, wanted in ((None, 401), (read, 403), (write, 403))]
     for path, data, token, wanted in cases:
         request = {"method": data} if data == "DELETE" else {"data": data}

@@ -28,7 +28,7 @@ def upgrade_under_kills(injector):
                 node.start()
             injector.expect_progress(cluster.nodes)
         workload.coref = cluster.coref
-    workload.begin_erasing()
+    workload.use_current_version()
     workload.read_changes_since(injector.rng, before)
 
 

@@ -1,0 +1,72 @@
+"""Tokens hold from their creation to their revocation, at every node. The audit trail is complete, and only grows."""
+
+import collections
+import math
+
+from .history import Violation
+
+ACTIONS = {"decide": "decide", "revoke": "revoke_decision", "erase": "erase", "revoke-token": "revoke_token"}
+
+
+def a_token_works_until_it_is_revoked(history):
+    """The clients use only tokens whose creation was answered."""
+    begun, answered = collections.defaultdict(lambda: math.inf), collections.defaultdict(lambda: math.inf)
+    for request in history.requests("revoke-token"):
+        token = request["token_id"]
+        begun[token] = min(begun[token], request["start"])
+        if request["status"] == 200:
+            answered[token] = min(answered[token], request["end"])
+    for use in history.requests("me"):
+        token = use["token_id"]
+        if use["status"] == 200 and use["start"] > answered[token]:
+            yield Violation("users", f"token {token} works, though it was revoked at {answered[token]:.2f} s", use)
+        if use["status"] == 401 and use["end"] < begun[token]:
+            yield Violation("users", f"token {token} is refused, though it was not revoked", use)
+
+
+def nothing_takes_effect_without_an_audit_entry(history):
+    """Each acknowledged decision leaves one. A repeated erasure or revocation of a token need not leave another."""
+    since = max((event["end"] for event in history.of("upgrade")), default=0)
+    for pages, entries in _trails(history):
+        wanted = collections.Counter()
+        for request in history.requests(*ACTIONS):
+            if request["status"] == 200 and since < request["start"] and request["end"] < pages[0]["start"]:
+                subject = ACTIONS[request["op"]], *request.get("ruling", [request.get("id") or request.get("token_id")])
+                wanted[subject] = wanted[subject] + 1 if "ruling" in request else 1
+        for subject in wanted - collections.Counter(map(_subject, entries)):
+            yield Violation("users", f"the audit trail lacks an entry for {subject}", pages[-1])
+
+
+def audit_entries_never_change_or_vanish(history):
+    longest = []
+    for pages, entries in _trails(history):
+        if entries[: len(longest)] != longest:
+            yield Violation(
+                "users", f"the audit trail does not begin with its earlier {len(longest)} entries", pages[-1]
+            )
+        longest = entries
+
+
+def _trails(history):
+    """Each whole listing, with its entries. One client reads them, one after another."""
+    listings = collections.defaultdict(list)
+    for page in history.requests("audit"):
+        if page["status"] == 200:
+            listings[page["listing"]].append(page)
+    for pages in listings.values():
+        if pages[-1]["body"]["next"] is None:
+            yield pages, [entry for page in pages for entry in page["body"]["entries"]]
+
+
+def _subject(entry):
+    details = entry["details"]
+    if "mentions" in details:
+        return entry["action"], details["kind"], *sorted(details["mentions"])
+    return entry["action"], details.get("mention") or details.get("token")
+
+
+CHECKS = [
+    a_token_works_until_it_is_revoked,
+    nothing_takes_effect_without_an_audit_entry,
+    audit_entries_never_change_or_vanish,
+]

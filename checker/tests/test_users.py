@@ -1,0 +1,42 @@
+"""The checks of tokens and of the audit trail can fail."""
+
+from corefcheck.analysis import users
+
+from .test_analysis import AnalysisTest
+
+
+class Users(AnalysisTest):
+    """Token t is used, revoked and used again. Then a decision is made, and the trail is read twice."""
+
+    def setUp(self):
+        super().setUp()
+        record = self.record
+        record.exchange("use", "me", 200, token_id="t", body={})
+        record.exchange("revoke", "revoke-token", 200, token_id="t", body={})
+        record.exchange("use again", "me", 401, token_id="t")
+        record.exchange("decide", "decide", 200, ruling=("same", "a", "b"), body={})
+        for name in ("trail", "trail again"):
+            entries = [
+                {"action": "revoke_token", "details": {"token": "t"}},
+                {"action": "decide", "details": {"kind": "same", "mentions": ["b", "a"]}},
+            ]
+            record.exchange(name, "audit", 200, listing=name, body={"entries": entries, "next": None})
+
+    def test_what_is_promised(self):
+        self.is_allowed()
+
+    def test_a_revoked_token_that_works(self):
+        self.record["use again"]["status"] = 200
+        self.noticed_by(users.a_token_works_until_it_is_revoked)
+
+    def test_a_valid_token_that_is_refused(self):
+        self.record["use"]["status"] = 401
+        self.noticed_by(users.a_token_works_until_it_is_revoked)
+
+    def test_a_decision_without_an_entry(self):
+        self.record["trail"]["body"]["entries"].pop()
+        self.noticed_by(users.nothing_takes_effect_without_an_audit_entry)
+
+    def test_entries_that_change_places(self):
+        self.record["trail again"]["body"]["entries"].reverse()
+        self.noticed_by(users.audit_entries_never_change_or_vanish)
