@@ -15,6 +15,7 @@ FAULTS_THAT_SHOW_IT = {
     "exact": "kill-executor",
     "fresh": "kill-node,kill-executor",
     "decisions": "kill-node,kill-server",
+    "erasure": "purge",
 }
 
 
