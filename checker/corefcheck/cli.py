@@ -72,6 +72,7 @@ def _parser():
     )
     local.add_argument("--seconds", type=float, default=math.inf, help="starts no fault after this long")
     local.add_argument("--memory", type=int, default=MEMORY_MB, help="of each node, in MB")
+    local.add_argument("--zones", type=int, default=0, help="the nodes are dealt out to so many zones")
     local.add_argument("--backlog", type=int, default=BACKLOG, help="for each shard; *large-epoch need 8000")
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
     local.add_argument("--old-coref", type=Path, help="an older version's command, for upgrade-under-kills")
@@ -123,7 +124,7 @@ def _local(arguments):
             "No namespaces (they need root, iproute2 and nftables): partitions and disk images are left out.",
             flush=True,
         )
-    options = {name: getattr(arguments, name) for name in ("memory", "backlog", "failing_name")}
+    options = {name: getattr(arguments, name) for name in ("memory", "zones", "backlog", "failing_name")}
     options["settings"] = arguments.set
     if arguments.old_coref and plan[:1] == ["upgrade-under-kills"]:
         options["old_coref"] = [str(arguments.old_coref.resolve())]

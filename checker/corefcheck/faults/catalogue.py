@@ -20,6 +20,7 @@ from . import (
     spark,
     storage,
     upgrade,
+    zones,
 )
 
 
@@ -116,6 +117,8 @@ KINDS = {
         partial(storage.three_gone_for_good, roles=["zookeeper-leader", "distributor", "voter"]), "six nodes"
     ),
     "masters-gone-for-good": Kind(partial(storage.three_gone_for_good, roles=["master"] * 3), "six nodes"),
+    "lose-zone": Kind(zones.lose_zone, "--zones 3"),
+    "cut-zone": Kind(zones.cut_zone, "--zones 3", "namespaces"),
     "derived-ledgers-lost": Kind(lost_ledgers.derived_lost),
     "record-ledgers-away": Kind(lost_ledgers.record_away),
     "gone-from-nearly-full-disks": Kind(storage.gone_from_nearly_full_disks, "loop devices"),
@@ -179,6 +182,7 @@ def missing_requirement(name, injector, number):
         "--old-coref": cluster.newer,
         "--failing-name": cluster.failing_name,
         "--erasures": injector.workload.erasing,
+        "--zones 3": cluster.zones >= 3,
         "to come first": number == 0,
         "six nodes": len(cluster.nodes) >= 6,
     }

@@ -8,7 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ..clients.api import status_of
-from .unauthenticated import ATTEMPTS, redirects_to_https, reply_to, spark_attempts, speaks_tls
+from .unauthenticated import ATTEMPTS, reply_to, spark_attempts, speaks_tls
 
 READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshots/0/mentions", "snapshots/0/model"]
 READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
@@ -32,9 +32,8 @@ def unauthenticated_peers(injector):
         for attempt, tls in itertools.product(attempts, ways):
             if not (port == node.port and attempt.name.startswith("HTTP")):
                 reply = reply_to(attempt, node.host, port, tls)
-                served = attempt.served(reply) and (tls or not redirects_to_https(reply))
-                refused = not served and not _shows_secret(reply.decode(errors="replace"), private)
-                record.probe("security", refused, f"{where} refuses {attempt.name}{' in TLS' * tls}: {reply[:200]}")
+                served = attempt.served(reply) or _shows_secret(reply.decode(errors="replace"), private)
+                record.probe("security", not served, f"{where} refuses {attempt.name}{' in TLS' * tls}: {reply[:200]}")
 
     sockets = [(node, *socket) for node in injector.cluster.nodes for socket in node.listening()]
     record.probe(

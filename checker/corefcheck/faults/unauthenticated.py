@@ -49,10 +49,6 @@ def _is_http_success(reply):
     return re.match(rb"HTTP/1\.. [23]", reply)
 
 
-def redirects_to_https(reply):
-    return re.match(rb"(?is)HTTP/1\.. 30[1278].*\nLocation: https://", reply)
-
-
 def _utf(text):
     return struct.pack(">H", len(text)) + text
 

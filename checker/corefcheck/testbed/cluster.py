@@ -24,7 +24,9 @@ BACKLOG = 1000
 class Cluster:
     distributed = True
 
-    def __init__(self, coref, folder, size, sandboxed, memory, backlog, settings, old_coref=None, failing_name=None):
+    def __init__(
+        self, coref, folder, size, sandboxed, memory, zones, backlog, settings, old_coref=None, failing_name=None
+    ):
         """With `old_coref`, that version runs until `upgrade`. Mentions of `failing_name` make a stage throw."""
         self.coref = old_coref or coref
         self.newer = coref if old_coref else None
@@ -37,6 +39,7 @@ class Cluster:
         self.size = size
         self.shards = 2 * size
         self.memory = memory
+        self.zones = zones
         self.backlog = backlog
         self.settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", *settings]
         self._numbers = itertools.count(1)
@@ -147,7 +150,8 @@ class Cluster:
     def _new_node(self):
         number = next(self._numbers)
         disk = (Image if self.has_images else Folder)(self.folder / "disks" / f"node{number}")
-        return Node(f"node{number}", self.network.place(number), disk, self.folder / "logs")
+        zone = f"zone{number % self.zones}" if self.zones else None
+        return Node(f"node{number}", self.network.place(number), zone, disk, self.folder / "logs")
 
     def _start(self, node):
         options = {
@@ -160,6 +164,7 @@ class Cluster:
             "--shards": self.shards,
             "--cores": 1,
             "--memory": self.memory,
+            **({"--zone": node.zone} if node.zone else {}),
         }
         settings = [word for setting in self.settings for word in ("--set", setting)]
         node.command = [*self.coref, "node", *itertools.chain(*options.items()), *settings]

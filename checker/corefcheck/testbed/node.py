@@ -13,7 +13,8 @@ from .sandbox import sh, works
 
 
 class Node:
-    def __init__(self, name, place, disk, logs):
+    def __init__(self, name, place, zone, disk, logs):
+        self.zone = zone
         self.name = name
         self.host, self.port, self.on_node = place
         self.address = f"{self.host}:{self.port}"
