@@ -11,6 +11,7 @@ import subprocess
 import tempfile
 import time
 from pathlib import Path
+from urllib.parse import quote
 
 from ..clients import mentions
 from ..clients.api import status_of
@@ -60,6 +61,9 @@ def salvage(injector, whole_bookies):
     probe("salvage", kept >= MIN_IDS_KEPT * len(survivors), f"{kept} of {len(survivors)} survivors keep their ids")
     injector.log(f"{len(missing)} of {len(old)} were lost; {kept} of {len(survivors)} kept their ids; {last}")
 
+    for line in _lines(before, "erasures"):  # docs/erasure.md says that a salvage can bring these back.
+        if (mention_id := json.loads(line)["id"]) in new:
+            _erase_again(injector, mention_id)
     (before / "mentions-more.ndjson").write_bytes(mentions.ndjson(injector.rng, [*waiting.values(), *later.values()]))
     sources = sorted(before.glob("mentions*.ndjson"))
     injector.expect(
@@ -127,6 +131,13 @@ def restore_under_kills(injector):
     injector.expect("epochs go on", lambda: injector.read("/v1/snapshots/latest")["mentions"] == total)
     for folder in (export, restored, _export(injector)):
         shutil.rmtree(folder)
+
+
+def _erase_again(injector, mention_id):
+    request = injector.node_with("node").url, "/v1/mentions/" + quote(mention_id, safe=""), injector.cluster.token
+    injector.log(f"the salvage brought back {mention_id!r}, which was erased")
+    injector.expect("its erasure is acknowledged", lambda: status_of(*request, method="DELETE") == 200)
+    injector.expect("it is erased again", lambda: status_of(*request) == 410)
 
 
 def _send(injector, label, nodes):
