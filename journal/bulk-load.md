@@ -27,7 +27,7 @@ Three nodes on one machine, each pinned to one core, with 4 GiB and a disk of 8 
 
 | | ordinary (with `7ab7778c`) | bulk (with `6db3d87d`) |
 | --- | --- | --- |
-| until a snapshot holds all, seconds | about 745 | 710 |
+| until a snapshot holds all, seconds | 760 | 710 |
 | until it is settled | 1,237 | **710** |
 | CPU-seconds | 3,031 | **1,770** |
 | the longest epoch, seconds | 86 | 446 |

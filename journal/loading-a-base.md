@@ -106,7 +106,7 @@ that differ, half score higher the day's way. Resolving from scratch places the 
 
 Some were the search's fault. The mention that was kept out tried to take old mentions with it by its rarest key alone, and it now tries all keys that it shares. That gained .002 to .004.
 Splitting the entity anew around that mention, by sequential allocation, gained no more with more code, and was not committed. The change matters more than the generator shows, whose sides have two mentions:
-of 20 handmade families with five a side, a day parted 1 before, and parts all 20 now. With twelve a side it parts none, where resolving from scratch parts all. Such an entity is
+of 20 handmade families with five a side, a day parted 1 before, and parts all 20 now (14 if the day also has 1,500 other mentions). With twelve a side it parts none, where resolving from scratch parts all. Such an entity is
 collapsed into sub-entities, and we take it that two rival values are too few to [take it apart](taking-entities-apart.md). **That is not mended.**
 
 ## Ingest beside the epoch
