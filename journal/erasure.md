@@ -46,7 +46,7 @@ a derived family is purged for free. The price is below. The alternative was not
 ## How it is tested
 
 `DecodedFiles` reads every file of a folder, and decodes each segment in it row by row, and each Zstandard, gzip and LZ4 frame. `PurgeTest` first requires that it finds a planted word in the log, a dictionary and six tables,
-and then nowhere. A model holds only hashes, so it is compared, byte by byte, with that of a service that never had the mention. `MainJobTest` does the search on five nodes, one of which was killed before the erasure.
+and then nowhere. A model holds only hashes, so it is compared, byte by byte, with that of a service that never had the mention. `MainJobTest` does the search on five nodes, one of which is dead during the purge, and returns after it.
 `DecisionsTest` recomputes every score while erasures meet decisions, revisions and a refit in slices.
 
 ## What it costs

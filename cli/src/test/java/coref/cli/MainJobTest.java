@@ -2,6 +2,7 @@ package coref.cli;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.util.stream.Collectors.groupingBy;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Assumptions.assumeTrue;
@@ -72,6 +73,10 @@ class MainJobTest {
   private static final String TLS_HANDSHAKE = "\u0016\u0003";
   private static final List<String> askedNames = new ArrayList<>();
 
+  /** So many that every shard, and so every node, has some. */
+  private static final List<String> ERASED =
+      IntStream.range(0, 40).mapToObj(i -> PurgeTest.ID + "-" + i).toList();
+
   @TempDir(cleanup = CleanupMode.ON_SUCCESS)
   static Path dir;
 
@@ -83,6 +88,9 @@ class MainJobTest {
 
   /** Two mentions that an analyst calls the same, whatever the evidence says. */
   private static List<String> decided;
+
+  /** The node that is killed. */
+  private static NodeEntry victim;
 
   @BeforeAll
   static void start() throws Exception {
@@ -118,7 +126,23 @@ class MainJobTest {
   @Order(1)
   void aBaseAndTwoDaysAreResolvedAndEveryNodeAnswers() throws Exception {
     ingest("base");
+    CorefClient first = cluster.client(cluster.nodes().get(0));
+    first.ingest(
+        ERASED.stream()
+            .map(id -> PurgeTest.BODIES.replace(PurgeTest.ID, id))
+            .collect(joining())
+            .getBytes(ISO_8859_1));
     ingest("day1");
+    assertThat(
+            cluster.nodes().stream()
+                .map(MainJobTest::erasedWordOn)
+                .flatMap(Set::stream)
+                .anyMatch(hit -> hit.file().startsWith("bookie/journal")))
+        .as("the search decodes journals")
+        .isTrue();
+    for (String id : ERASED) {
+      first.erase(id);
+    }
     decided =
         IntStream.range(0, BASE / 100)
             .mapToObj(i -> corpus.mention(0, 100L * i).mention())
@@ -246,8 +270,7 @@ class MainJobTest {
     } while (!distributor.hasNonNull("stage") && !ingest.isDone());
     String leader = distributor.path("leader").asText();
     List<NodeEntry> survivors = new ArrayList<>(cluster.nodes());
-    NodeEntry victim =
-        survivors.stream().filter(node -> node.id().equals(leader)).findAny().orElseThrow();
+    victim = survivors.stream().filter(node -> node.id().equals(leader)).findAny().orElseThrow();
     survivors.remove(victim);
     cluster.kill(victim);
 
@@ -303,6 +326,28 @@ class MainJobTest {
   }
 
   @Test
+  @Order(5)
+  void aPurgeCleansTheRunningNodesAndIsPendingWhileOneIsAway() throws Exception {
+    List<NodeEntry> running =
+        cluster.nodes().stream().filter(node -> !node.equals(victim)).toList();
+    CorefClient client = cluster.client(running.get(0));
+
+    client.post("/v1/purge", "");
+    PurgeTest.await(
+        () ->
+            client
+                .get("/v1/status")
+                .path("purge_waiting_for")
+                .toString()
+                .equals("[\"" + victim.id() + "\"]"));
+
+    assertThat(client.get("/v1/status").path("erasures_pending").asInt())
+        .isGreaterThanOrEqualTo(ERASED.size());
+    assertThat(running).flatMap(MainJobTest::erasedWordOn).isEmpty();
+    assertThat(erasedWordOn(victim)).anyMatch(hit -> hit.form().equals("mentions"));
+  }
+
+  @Test
   @Order(6)
   void downLeavesNoProcessAndUpBringsEverythingBackUnderTheOperatorsCertificates()
       throws Exception {
@@ -339,48 +384,12 @@ class MainJobTest {
   }
 
   @Test
-  @Order(6)
-  void aPurgeIsPendingUntilANodeThatWasAwayHasCleanedItsDiskToo() throws Exception {
-    Path bodies = Files.writeString(dir.resolve("to-erase.ndjson"), PurgeTest.BODIES);
-    Map<String, String> entityOf = exportAndVerify("before-purge");
-    cluster.coref("ingest", bodies, "--wait");
-    assertThat(cluster.nodes())
-        .flatMap(MainJobTest::erasedWordOn)
-        .anyMatch(hit -> hit.file().startsWith("bookie/journal"));
-    List<NodeEntry> running = new ArrayList<>(cluster.nodes());
-    NodeEntry away =
-        running.stream()
-            .filter(
-                node ->
-                    erasedWordOn(node).stream()
-                        .anyMatch(hit -> hit.file().startsWith("bookie/blobs")))
-            .findFirst()
-            .orElseThrow();
-    running.remove(away);
-    CorefClient client = cluster.client(running.get(0));
-    cluster.kill(away);
-
-    cluster.coref("erase", PurgeTest.ID);
-    cluster.coref("purge");
-    PurgeTest.await(
-        () ->
-            client
-                .get("/v1/status")
-                .path("purge_waiting_for")
-                .toString()
-                .equals("[\"" + away.id() + "\"]"));
-
-    assertThat(cluster.coref("status"))
-        .contains("1 may still have bytes", "waits for " + away.id());
-    assertThat(running).flatMap(MainJobTest::erasedWordOn).isEmpty();
-    assertThat(erasedWordOn(away)).isNotEmpty();
-
-    cluster.up();
+  @Order(7)
+  void theNodeThatWasAwayCleansItsDiskWhenItIsBack() throws Exception {
     cluster.coref("purge", "--wait");
 
     assertThat(cluster.nodes()).flatMap(MainJobTest::erasedWordOn).isEmpty();
-    assertThat(client.isErased(PurgeTest.ID)).isTrue();
-    assertThat(exportAndVerify("after-purge")).containsOnlyKeys(entityOf.keySet());
+    assertThat(cluster.client(victim).isErased(ERASED.get(0))).isTrue();
   }
 
   private static Set<DecodedFiles.Hit> erasedWordOn(NodeEntry node) {

@@ -28,7 +28,9 @@ import coref.store.log.IngestLog;
 import coref.store.log.NamePartitioner;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -298,6 +300,26 @@ class ClusterStorageTest extends StorageContract {
 
     blobs.delete(blob);
     StorageTestCluster.await("the file to go", () -> !Files.exists(file));
+  }
+
+  @Test
+  void aBookieDropsAndThenRefusesTheBlobsOfAPurgedEpoch() throws Exception {
+    try (Storage storage = open()) {
+      long late = storage.blobs().write(new byte[1], 0);
+      long kept = storage.blobs().write(new byte[] {7}, 1);
+      ErasureState purged = ErasureState.NONE.afterEpoch(1, 0, 0, 0).afterRewrite(1);
+      PurgeTracker tracker = storage.pointer().purges();
+
+      tracker.markCollected(purged);
+      while (tracker.pending(purged).erasures() > 0) {
+        Thread.sleep(100);
+      }
+
+      assertThat(BlobFiles.folder(fixture.node(0)).resolve(Long.toString(late))).doesNotExist();
+      assertThat(storage.blobs().read(kept)).containsExactly(7);
+      assertThatThrownBy(() -> storage.blobs().write(new byte[1], 0))
+          .isInstanceOf(IOException.class);
+    }
   }
 
   @Test

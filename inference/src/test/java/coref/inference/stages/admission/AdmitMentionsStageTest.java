@@ -7,6 +7,9 @@ import coref.inference.context.CounterNames;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.Shard;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import java.lang.reflect.Proxy;
 import java.util.ArrayList;
@@ -33,6 +36,27 @@ final class AdmitMentionsStageTest {
       assertThat(counters.get(CounterNames.CONFLICTS)).isEqualTo(1000);
       assertThat(counters.get("read")).isLessThan(5 * LONG);
     }
+  }
+
+  @Test
+  void anIdWhoseHashCollidesWithAnErasedOnesKeepsItsHandleAndIsErasedByItself() {
+    long key = ShardLookup.keyOf("x");
+    try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+      byte[] other = new ByteWriter().string("collides with x").toBytes();
+      workers.run((shard, exchange, sums) -> shard.put(InferenceTables.ERASED, key, other));
+
+      assertThat(admit(body("A", 0), workers).sums()).containsEntry(CounterNames.ADDED, 1L);
+      assertThat(admit(body("A", 0), workers).get(CounterNames.ADDED)).isZero();
+      assertThat(admit(Mention.tombstone("x"), workers).get(CounterNames.ERASED)).isOne();
+      workers.run((shard, exchange, sums) -> shard.delete(InferenceTables.MENTIONS, key + 1));
+      assertThat(admit(body("A", 1), workers).sums()).containsOnlyKeys(CounterNames.RESENT_ERASED);
+    }
+  }
+
+  private static Counters admit(Mention mention, InMemoryWorkers workers) {
+    workers.run(
+        new ReadMentionsStage(TestPopulation.source(List.of(mention)), Integer.MAX_VALUE, null));
+    return workers.run(new AdmitMentionsStage(0));
   }
 
   private static Mention body(String name, long revision) {

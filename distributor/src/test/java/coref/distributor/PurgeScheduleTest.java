@@ -1,0 +1,101 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.mentions.Mention;
+import coref.store.local.LocalStorage;
+import coref.store.log.LogEntry;
+import coref.store.lsm.SegmentCache;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.ErasureState;
+import coref.store.worker.TaskEnvironment;
+import coref.store.worker.ThreadPoolWorkers;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.Callable;
+import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+@Timeout(120)
+final class PurgeScheduleTest {
+  private static final long ERASED_AT = 1_800_000_000_000L;
+  private static final ErasureState ERASED = ErasureState.NONE.afterEpoch(1, 1, 0, ERASED_AT);
+
+  private final AtomicLong wall = new AtomicLong(ERASED_AT);
+  private final PurgeSchedule schedule = new PurgeSchedule(Duration.ofDays(30), () -> 0, wall::get);
+
+  @Test
+  void aPurgeIsDueHalfwayToTheOldestErasuresDeadlineAlsoIfTheClockIsSetBack() {
+    wall.addAndGet(Duration.ofDays(14).toMillis());
+    ErasureState two = ERASED.afterEpoch(1, 2, 0, wall.get());
+    assertThat(schedule.isDue(two)).isFalse();
+
+    wall.addAndGet(Duration.ofDays(1).toMillis());
+    assertThat(schedule.isDue(two)).isTrue();
+    assertThat(schedule.isDue(two.afterRewrite(9))).isFalse();
+    wall.set(0);
+    assertThat(schedule.isDue(two)).isTrue();
+  }
+
+  @Test
+  void aRequestCoversOnlyTheErasuresBeforeIt() {
+    assertThat(schedule.isDue(ERASED.afterEpoch(0, 1, 1, ERASED_AT))).isTrue();
+    ErasureState requestedForNothing = ErasureState.NONE.afterEpoch(0, 0, 1, ERASED_AT);
+    assertThat(schedule.isDue(requestedForNothing.afterEpoch(1, 1, 1, ERASED_AT))).isFalse();
+  }
+
+  @Test
+  void aPurgeWithoutRoomSaysSoAndStopsNoEpochAndIsRepeated(@TempDir Path folder) throws Exception {
+    AtomicLong room = new AtomicLong(1);
+    try (LocalStorage storage = LocalStorage.open(folder, 1);
+        SegmentCache cache =
+            new SegmentCache(folder.resolve("segments"), storage.blobs(), room::get);
+        ThreadPoolWorkers workers = new ThreadPoolWorkers(new TaskEnvironment(storage, cache), 2);
+        EpochLoop loop =
+            new EpochLoop(
+                new TaskEnvironment(storage, cache),
+                workers,
+                candidate -> {},
+                new EpochLoop.Settings(Duration.ZERO, Duration.ofMillis(10), Duration.ZERO))) {
+      EpochPointer pointer = storage.pointer();
+      append(storage, person("a"), person("b"), Mention.tombstone("a"));
+      pointer.purges().requestPurge();
+      new Thread(
+              new FutureTask<>(
+                  () -> {
+                    loop.run();
+                    return null;
+                  }))
+          .start();
+
+      await(() -> pointer.attempts().failures() > 0);
+      assertThat(pointer.attempts().error()).contains("A purge needs");
+      append(storage, person("c"));
+      await(() -> pointer.latest().resolution().mentions() == 2);
+      assertThat(pointer.purges().pending(pointer.latest().erasures()).erasures()).isOne();
+
+      room.set(1L << 40);
+      await(() -> pointer.purges().pending(pointer.latest().erasures()).erasures() == 0);
+    }
+  }
+
+  private static Mention person(String id) {
+    return new Mention(id, null, Mention.Type.PERSON, "Person " + id, Map.of(), null);
+  }
+
+  private static void append(LocalStorage storage, Mention... mentions) throws IOException {
+    storage.log().appender().append(LogEntry.of(List.of(mentions)).get(0)).join();
+  }
+
+  private static void await(Callable<Boolean> condition) throws Exception {
+    while (!condition.call()) {
+      Thread.sleep(5);
+    }
+  }
+}
