@@ -77,10 +77,52 @@ Our own scheduler gave [a slower node fewer shards](slow-nodes.md), and on Spark
 Six days took 110 s with it and 90 s without. That is one run each, on different cores of the shared VM at a load of 40 to 80, so it does not show that the rule does harm. It showed no gain either, and we removed it (`570eccab`).
 Real machines of unequal speed would be the fair test, and we have not run it.
 
+## Where a day's CPU goes
+
+    coref bench --nodes 4 --cores 1 --mentions 2000000 --day-mentions 120000 --days 7 --queries 40 --warm-up 3 --seed 1574 --no-verify
+
+Days 3 to 7 at `570ecca`, with async-profiler in every process; one run on the shared VM, under load. The figures are µs for a new mention, 295 in all.
+
+| | µs |
+| --- | --- |
+| scoring candidates; attaching and sampling | 35; 31 |
+| the blocking index; choosing candidates | 15; 9 |
+| reading, admitting and summarizing mentions; the query index | 21; 15 |
+| writing segments, with compaction | 24 |
+| Spark and the network in the executors, of which the shuffle's files are 21 | 50 |
+| the executors' compilers and collector | 15 |
+| the driver; the gateways, with the queries | 19; 23 |
+| ZooKeeper; the bookies; the other processes | 15; 14; 8 |
+
+No method takes over 3%. **The aim of 130 µs cannot be met by tuning:** our own code in the executors takes 151, and the platform 144. The estimate behind that aim was made with our own
+scheduler and fewer candidates, and both have since been traded away: for a stock Spark, and for recall. Much of the platform's part is fixed for each task, so it weighs less in a larger day.
+
+## Settings, and two task slots on a core
+
+With one slot, a core idles while its task waits for the driver or for its inputs. `7b000ab4` gave it two, with either both computing or one at a time. Six clusters ran at once on an otherwise idle 32-core AMD EPYC VM,
+on different cores each time.
+
+    coref bench --nodes 4 --first-cpu C --mentions 1400000 --day-mentions 150000 --days 4 --queries 40 --seed 1578 --warm-up 5 --no-verify
+
+| seconds, in three runs | the base | four days | their CPU |
+| --- | --- | --- | --- |
+| as it is (the second run did not start) | 178, -, 161 | 42.6, -, 42.5 | 129, -, 130 |
+| two slots, both computing | 182, 194, 168 | 41.8, 45.0, 41.2 | 129, 140, 129 |
+| two slots, one computing | 155, 191, 143 | 39.6, 46.3, 39.9 | 136, 143, 137 |
+| `--shards 8` | 188, 203, 175 | 40.9, 38.5, 36.9 | 123, 119, 114 |
+| huge pages for the executors' heaps | 176, 188, 160 | 39.8, 43.9, 41.4 | 123, 135, 127 |
+| `spark.shuffle.compress=false` | 175, 184, 160 | 40.8, 42.7, 41.3 | 126, 130, 127 |
+
+**The third row's gain was false.** In two of its runs the nodes used 3.6 cores of their four, where all others used 3.1. The benchmark pinned each process once, so one that started at that moment could keep
+other CPUs, and we believe that happened. It now pins until nothing has changed (`be67487a`). With that, and every thread's CPUs checked, we ran six clusters of each kind (`--mentions 700000 --day-mentions 100000 --days 3 --seed 1579`).
+Three days took 44.9 s (44.2-45.4) with the second slot and 44.3 (41.3-46.9) without. A further three of each all ran into our time limit while the host was starved of CPU. So we removed the slot, which would also have needed memory for a second task.
+On a real network it has more waiting to hide, and we have not tried it there.
+
+Huge pages and an uncompressed shuffle each gained about 3 to 5%, which is within what runs differ by, and the second sends more bytes, which cost more on real machines than here. We changed neither.
+
 ## Not built
 
 - **One task for all of a node's shards** would have a quarter of the tasks and a sixteenth of the blocks. But Spark recomputes a whole task in one place, and a node's shards have different second holders.
   Either one node fetches three shards, or nodes share all their shards in pairs and a loss doubles the epoch, or the epoch starts again in other groups. Each recovers worse than today.
 - **Two shards a node** get half of that with no code (the last row). But a lost node then adds half to its partners' work, not a quarter, and a load needs twice the epochs, since an epoch's size is bounded for each shard.
-  We have not timed either cost, so the ladder stays at four.
-- **Two task slots on a core** would overlap the waiting, and halve each task's memory. An earlier run gained less than its noise. It is what we would time next.
+  Days were 4 to 13% shorter with two (above), and the load 6 to 8% longer. We have not timed the loss of a node, so the ladder stays at four.
