@@ -64,4 +64,14 @@ and then nowhere. A model holds only hashes, so it is compared, byte by byte, wi
 So a purge costs most of a load, whether it is for one erasure or for thousands, and needs the disk twice. With the default deadline that is at most once in 15 days. For billions of mentions it would hold up the epochs
 for up to an hour (extrapolated from the target for a load). Purging slice by slice beside the epochs, as a refit does, would end that, and is the next thing to build.
 
-An epoch without erasures has the same stages as before. It makes one more look-up for each new mention, in a table that has no rows.
+**When nothing is erased,** an epoch runs no further stage, and makes one more look-up for each new mention, in a table that has no rows. `74830582` and its parent ran side by side on the same loaded machine, as
+`coref serve --threads 2 --idle-search off`, with `coref ingest --wait` for each file of `coref generate --mentions 400000 --days 8 --day-mentions 12000 --seed 1819`. The difference is within the noise:
+
+| CPU seconds of the service, four runs | before | after |
+| --- | --- | --- |
+| days 3 to 8 | 23.8, 20.8, 21.7, 16.0 | 22.4, 21.7, 21.4, 16.4 |
+| the load and all days | 127, 122, 120, 69 | 126, 122, 118, 77 |
+
+It was not timed on a cluster. There each node also asks ZooKeeper twice in two seconds (in 32, on the largest) whether it has a purge to do.
+
+**Still open.** On a service that is never idle, a mistyped id gets a 503 for ever and not a 404, since each request waits anew for the mentions before it.
