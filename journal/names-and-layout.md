@@ -45,6 +45,12 @@ Three helpers wrote files atomically, and `DurableFiles` now does it for all. So
 be read only by their owner. `ThreadPools` makes the threads of the store and rethrows their failures. We did not merge the gateway's
 `BoundedThreadPool` into it, which refuses work when it is full, or the client's `ParallelTasks`, which makes its caller wait.
 
+## The quick tests
+
+Leaving out only the tests that start a cluster was not enough: 847 tests took 7:22 and 33 CPU minutes, on a 32-core AMD EPYC VM with a load of 50 to 65
+from other work. Without ten more classes, and with only the JVM's first compiler and the serial collector, 772 tests take 2:05 and 5.3 CPU minutes
+(the load fell from 77 to 26 meanwhile). We did not measure the changes apart, or on a small machine.
+
 ## Libraries in place of our own code
 
 Hardware: a 32-core AMD EPYC VM, busy with other work, so these are CPU times and counts.

@@ -28,6 +28,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -36,6 +37,7 @@ import org.junit.jupiter.api.io.TempDir;
  * What a purge leaves in the folder of {@code coref serve}. {@link MainJobTest} has a cluster's.
  */
 @Timeout(120)
+@Tag("slow")
 final class PurgeTest {
   /** No other mention has this word. */
   static final String WORD = "Zqxwyvern";

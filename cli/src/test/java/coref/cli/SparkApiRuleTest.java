@@ -16,6 +16,7 @@ import org.apache.spark.SparkContext;
 import org.apache.spark.annotation.Private;
 import org.apache.spark.network.util.JavaUtils;
 import org.apache.spark.scheduler.TaskSchedulerImpl;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import scala.jdk.javaapi.CollectionConverters;
 import scala.reflect.api.JavaUniverse;
@@ -30,6 +31,7 @@ import scala.reflect.api.Symbols.SymbolApi;
  * code. Scala's own reflection knows the declared visibility, so each class and member is looked up
  * there. What Spark writes in Java is public throughout, and is judged by its package.
  */
+@Tag("slow")
 final class SparkApiRuleTest {
   private static final String SPARK = "org.apache.spark.";
 

@@ -32,10 +32,12 @@ import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Cuts that would put too much on one shard. */
+@Tag("slow")
 final class EpochBuilderTest {
   private static final String LONG_TEXT = "appointed director of the company ".repeat(30);
 

@@ -36,10 +36,12 @@ import java.util.Map;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** A refit that is under way when the disk fills. Disk and clock are simulated. */
+@Tag("slow")
 final class FullDiskTest {
   private static final int BASE = 10_500;
   private static final int DAY = 40;

@@ -45,6 +45,7 @@ import java.util.function.Predicate;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
@@ -55,6 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
  * Real epochs, with a bug planted in one stage. Every snapshot is checked to be whole and exact.
  */
 @Timeout(300)
+@Tag("slow")
 final class QuarantineTest {
   private static final String POISON = "poison";
 

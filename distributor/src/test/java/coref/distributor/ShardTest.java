@@ -46,10 +46,12 @@ import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** One shard of three through stages, epochs and compaction, with tiny files. */
+@Tag("slow")
 final class ShardTest {
   private static final Table TEXT = new Table(0, "text", Table.Kind.TEXT);
   private static final Table PACKED = new Table(63, "packed", Table.Kind.PACKED);

@@ -60,12 +60,14 @@ import java.util.function.ObjLongConsumer;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Rebuilds 900 mentions in slices of 100 for each shard. One entity has 600 of them. */
+@Tag("slow")
 final class SnapshotRebuilderTest {
   private static final InferenceSettings SEARCH = InferenceSettings.STANDARD.withSliceMentions(100);
   private static final int LARGE = 600;

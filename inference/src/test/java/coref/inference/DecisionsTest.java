@@ -34,8 +34,10 @@ import java.util.Random;
 import java.util.Set;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 final class DecisionsTest {
   private static final Map<String, String> MARIA =
       Map.of("identifier", "40417735", "birth_date", "1961-03-14");

@@ -32,10 +32,12 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /** Named users, their rights and tokens, and the audit trail. */
+@Tag("slow")
 class UsersTest {
   private static final String ADMIN = TOKENS.of(TokenRole.ADMIN);
   private static final String SAME = "{\"kind\":\"same\",\"mentions\":[\"m0\",\"m1\"]";

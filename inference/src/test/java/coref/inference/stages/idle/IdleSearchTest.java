@@ -15,8 +15,10 @@ import coref.model.mentions.Mention;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.IntStream;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 
+@Tag("slow")
 final class IdleSearchTest {
   private static final List<Mention> MENTIONS = new TestPopulation(5).mentions("m", 3000, 700);
   private static final Map<String, Mention> BY_ID =
