@@ -74,4 +74,7 @@ for up to an hour (extrapolated from the target for a load). Purging slice by sl
 
 It was not timed on a cluster. There each node also asks ZooKeeper twice in two seconds (in 32, on the largest) whether it has a purge to do.
 
-**Still open.** On a service that is never idle, a mistyped id gets a 503 for ever and not a 404, since each request waits anew for the mentions before it.
+**Still open.** A salvage that loses an erasure, and not the older body beneath it, brings the mention back. The checker found that the salvage's total then understates the loss by as many (seed 1845: 1,987 gone, 10 back, 1,977 reported).
+Only the lost segment knew which they were, so we changed the documentation, which had called the total exact. Keeping each erased id on a second shard would mend both.
+
+On a service that is never idle, a mistyped id gets a 503 for ever and not a 404, since each request waits anew for the mentions before it.
