@@ -19,13 +19,13 @@ delays no later question. An unused connection closes after five seconds, since 
 
 All on one 32-core AMD EPYC VM that other work kept at a load of 60 to 120, so only large differences mean anything. "Before" is `cffe9b89` with the renames that followed it. "After" adds this change and [TLS](tls-between-nodes.md), switched off.
 
-    ./coref bench --nodes 4 --mentions 400000 --day-mentions 60000 --days 4 --queries 40 --seed 1811 --no-verify    # and 1812
+    ./coref bench --nodes 4 --mentions 400000 --day-mentions 60000 --days 4 --queries 40 --seed 1811 --no-verify    # seeds to 1813
 
 | | before | after |
 | --- | --- | --- |
-| queries, p50 in ms, two runs each in turn | 4.6, 4.5 | 4.3, 5.3 |
-| queries, p99 in ms | 22.9, 18.7 | 19.6, 26.9 |
-| CPU for a day's mention, µs | 647, 633 | 661, 618 |
+| queries, p50 in ms, three runs each in turn | 4.6, 4.5, 7.5 | 4.3, 5.3, 6.7 |
+| queries, p99 in ms | 22.9, 18.7, 37.5 | 19.6, 26.9, 33.1 |
+| CPU for a day's mention, µs | 647, 633, 732 | 661, 618, 792 |
 | a voter's node, 50 s after `cluster up --nodes 3`: CPU seconds so far, and private memory in MiB (one run) | 39.3, 991 | 42.1, 1,056 |
 | a voter's CPU for a status on a new connection, ms (1,000 in a row, warm) | 0.26, 0.27 | 0.92, 1.01 |
 

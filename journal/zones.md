@@ -29,4 +29,22 @@ The whole service, on one 32-core VM at a load of about 150, with TLS:
 After 67 s the zone of ZooKeeper's leader was killed and its folders were deleted. No promise was violated, with 25,232 mentions acknowledged. Of 4,144 queries at the other nodes 12 failed, ingest paused for 5.9 s,
 and an epoch was 53 s late. When the zone came back empty, a copy of 496 ledgers moved to it within a minute.
 
+**On real machines,** at `22962cfe`, one run: nine AMD EPYC VMs of one core and 4 GiB, three in each zone, with 18 shards and TLS, no added delay between the zones, and a client of two cores.
+
+    coref node ... --shards 18 --zone ZONE
+    checker/check remote URL... --seconds 300 --mentions 300 --queries 90 --gone 3 --seed 1831
+
+Three of the founding voters were in one zone, and they had become two, two and one 39 s after the start. Two faults followed, each on the zone that then held both ZooKeeper's leader and the distributor.
+
+| at the other zones' nodes | one zone cut off for 65 s | then another destroyed, with its disks |
+| --- | --- | --- |
+| queries that failed | 242 of 5,813 | 199 of 9,932 |
+| their p99 | 1.6 s | 1.3 s |
+| the longest pause of ingest | 9.6 s | 9.6 s |
+| an epoch was late by | 56 s | 58 s |
+| every ledger had three copies again after | 43 s | 48 s |
+| no warning was left, after the zone's return | 40 s | it did not return |
+
+**No promise was violated, and nothing was lost** of 67,300 acknowledged mentions and 378 decisions. Six exports were verified. The corpus was tiny, so the times of rebuilding are mostly the 30 s of `--lost-after`, and say nothing of full disks.
+
 **Left as it is:** a copy that has moved stays on its old bookie until its ledger is deleted, as on a lost node that returns.
