@@ -41,6 +41,7 @@ a derived family is purged for free. The price is below. The alternative was not
 - **Zero has to be true.** Each disk keeps the number of its last purge, and tells ZooKeeper before its bookie starts. The list of members would not do: a node leaves it after 30 seconds away, and its disk does not.
   A gateway counts an erasure in ZooKeeper before it acknowledges it, or the status would say 0 until the next epoch.
 - **A task that wakes from a pause** could store an old segment on a bookie that has confirmed. Bookies refuse blobs of purged epochs, and a purge is only ever the first attempt at its epoch.
+  The count of failed attempts was at first taken to show that, but it leaves out idle slices. So a purge now begins only straight after an epoch of the same distributor.
 - **A fit that was running** beside the epochs has its sample in memory, and would have brought the mention back at the next refit. It is dropped.
 
 ## How it is tested

@@ -137,6 +137,21 @@ final class PurgeTest {
     assertThat(client.get("/v1/mentions/other").has("entity")).isTrue();
   }
 
+  /** A predecessor may have died in an idle slice, whose segments bear the next epoch's number. */
+  @Test
+  void aNewDistributorsFirstEpochIsNotThePurge() throws Exception {
+    start("data", Duration.ofDays(30));
+    resolve(BODIES + "{\"id\":\"other\",\"type\":\"person\",\"name\":\"Wei Dorsen\"}");
+    client.erase(ID);
+    await(() -> client.isErased(ID));
+    long first = client.latest().path("epoch").asLong() + 1;
+
+    start("data", Duration.ZERO);
+    await(() -> pending() == 0);
+
+    assertThatThrownBy(() -> client.get("/v1/snapshots/" + first)).hasMessageContaining("410");
+  }
+
   @Test
   void theOnlyMentionCanBeErasedAndPurgedAndTheServiceGoesOn() throws Exception {
     start("data", Duration.ZERO);

@@ -112,6 +112,10 @@ public final class EpochLoop implements AutoCloseable {
   private final PurgeSchedule purges;
   private final Semaphore wakeUps = new Semaphore(0);
   private Thread runner;
+
+  /** Whether the last turn of the loop published an epoch, so that none has begun on the next. */
+  private boolean justPublished;
+
   private volatile boolean closed;
   private volatile LoopStatus status = LoopStatus.IDLE;
 
@@ -189,6 +193,8 @@ public final class EpochLoop implements AutoCloseable {
   /** Publishes one epoch, or else searches an idle slice. Returns false if it did neither. */
   private boolean advance(GarbageCollector collector, DataLossMonitor monitor)
       throws IOException, DeposedException, InterruptedException {
+    boolean firstAttempt = justPublished;
+    justPublished = false;
     if (idle.takeFailure() || status.failuresInARow > 0) {
       discardAttempts(collector);
     }
@@ -228,9 +234,10 @@ public final class EpochLoop implements AutoCloseable {
       status = LoopStatus.IDLE;
       return idle.advance(published, cut, () -> isWorkWaiting(published), this::loadAndPublish);
     }
-    // Tasks of a failed attempt may still write erased bytes under this epoch's number, so a purge
-    // waits for the next. That also keeps a failing purge from stopping the epochs.
-    boolean purging = purgeDue && rebuild.isEmpty() && attempts.current().failures() == 0;
+    // A failed attempt or idle slice, also a predecessor's, may have left erased bytes under this
+    // epoch's number, so a purge waits for the next. That also keeps a failing purge from stopping
+    // the epochs.
+    boolean purging = purgeDue && rebuild.isEmpty() && firstAttempt;
     attempts.running(null);
     Manifest next;
     if (purging) {
@@ -242,6 +249,7 @@ public final class EpochLoop implements AutoCloseable {
     loadAndPublish(withErasuresCounted(next, requests));
     debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();
+    justPublished = true;
     return true;
   }
 

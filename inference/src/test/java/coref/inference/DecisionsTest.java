@@ -116,7 +116,7 @@ final class DecisionsTest {
       DecisionStore store = new DecisionStore(resolver.shardFor(DecisionStore.FIRST_KEY).rows());
       assertThat(erased)
           .flatMap(id -> Arrays.stream(store.keysOn(id)).mapToObj(store::state).toList())
-          .noneMatch(DecisionState::wasMade);
+          .isEmpty();
     }
     assertThat(phases).contains(RefitPhase.RESCORING, RefitPhase.REVIEWING);
   }
@@ -151,6 +151,24 @@ final class DecisionsTest {
     epoch(false);
 
     assertThat(verdictOn(overruled).status()).isEqualTo(Status.HELD);
+  }
+
+  @Test
+  void aDecisionThatArrivesAfterItsRevocationLeavesNoNoteOnAnErasedMention() {
+    add("g", 3, "Maria Okafor", MARIA);
+    epoch(false);
+    erase("g0");
+    epoch(false);
+    Decision decision = new Decision(SAME, "g0", "g1");
+    var late = new DecisionEvent.Attribution(++tickets, 0, "", "She lives in Hiddenham");
+    revoke(decision);
+    epoch(false);
+
+    rulings.add(new DecisionEvent(decision, false, late));
+    epoch(false);
+
+    DecisionStore store = new DecisionStore(resolver.shardFor(DecisionStore.FIRST_KEY).rows());
+    assertThat(store.keysOn("g0")).isEmpty();
   }
 
   @Test

@@ -49,11 +49,12 @@ public final class Purger {
     long epoch = base.epoch() + 1;
     ErasureState erasures = base.erasures();
     LOG.info("epoch {}: purging {} erasures", epoch, erasures.applied() - erasures.rewritten());
+    // First, so that a list that cannot be read does not cost a whole rebuild at each attempt.
+    Provenance provenance = withCopyOfLossList(base.provenance(), epoch);
     Manifest record = base.withSegments(rewriteRecord(base));
     RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, record);
     ResolutionState rebuilt =
         new DerivedTableRebuild(passes.models(), settings, passes).refit(base.resolution());
-    Provenance provenance = withCopyOfLossList(base.provenance(), epoch);
     return passes.result(rebuilt, provenance.with(erasures.afterRewrite(epoch)));
   }
 
@@ -72,7 +73,16 @@ public final class Purger {
     if (last == null) {
       return provenance;
     }
-    long copy = blobs().write(blobs().read(last.listBlob()), epoch);
+    byte[] list;
+    try {
+      list = blobs().read(last.listBlob());
+    } catch (IOException e) {
+      throw new IOException(
+          "A purge cannot read the last salvage's list of losses, blob %d. Start the nodes that hold it. If it is gone for good, export, and restore to a new service."
+              .formatted(last.listBlob()),
+          e);
+    }
+    long copy = blobs().write(list, epoch);
     return provenance.after(
         new Provenance.SalvageInfo(
             last.epoch(), copy, last.unpublishedMentions(), last.mentions(), last.decisions()));

@@ -163,6 +163,27 @@ class SalvageTest {
     assertThatSendingAgainMendsIt();
   }
 
+  @Test
+  void aPurgeKeepsTheListOfLossesAndSaysSoIfThatIsLostToo() throws Exception {
+    lose(1, segment -> segment.family() == TableFamily.RECORD);
+    salvage();
+    fixture.client().erase(idsOnShard(0).get(0));
+    fixture.client().post("/v1/purge", "");
+    GatewayFixture.await(
+        () -> fixture.get("/v1/status").json().path("erasures_pending").asLong() == 0);
+    fixture.client().download("/v1/salvage/list", folder.resolve("copy.gz"));
+    assertThat(folder.resolve("copy.gz")).hasSameBinaryContentAs(folder.resolve("list.gz"));
+
+    long list = fixture.files.pointer().latest().provenance().salvage().listBlob();
+    fixture.files.blobs().delete(list);
+    fixture.client().erase(idsOnShard(0).get(1));
+    fixture.client().post("/v1/purge", "");
+
+    GatewayFixture.await(
+        () ->
+            fixture.get("/v1/status").json().path("epochs").toString().contains("list of losses"));
+  }
+
   private List<String> idsOnShard(int shard) {
     return IntStream.range(30, 3 * PEOPLE)
         .mapToObj(i -> "m" + i)

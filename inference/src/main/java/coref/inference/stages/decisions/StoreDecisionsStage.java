@@ -68,6 +68,10 @@ record StoreDecisionsStage() implements Stage {
       DecisionEvent event, DecisionStoreWriter writer, MustLinkComponents components) {
     DecisionState before = writer.stateOf(event.decision());
     DecisionState after = before.apply(event);
+    if (!before.wasMade()) {
+      // One of its mentions may have been erased, and only locating them would show it.
+      event.decision().mentions().forEach(components::add);
+    }
     if (after.isActive() != before.isActive()) {
       event.decision().mentions().forEach(components::add);
       if (after.isActive() && !components.tryAdd(event.decision())) {
