@@ -129,7 +129,7 @@ class RestoreTest {
       assertThat(((ObjectNode) entry).remove("imported").path("token").asText()).isEqualTo("admin");
       restored.add(entry.toString());
     }
-    assertThat(restored).hasSize(13).isEqualTo(exported);
+    assertThat(restored).hasSize(14).isEqualTo(exported);
   }
 
   @Test
