@@ -53,17 +53,21 @@ def salvage(injector, whole_bookies):
     after = _export(injector)
     old, new = _assignments(before), _assignments(after)
     missing, told = (old.keys() | waiting.keys()) - new.keys(), last["mentions"] + last["unpublished_mentions"]
-    probe("salvage", len(missing) == told, f"{len(missing)} mentions are gone, and the status says {last}")
+    # As documented, a salvage can bring erased mentions back, and its total is net of those.
+    back = sorted({json.loads(line)["id"] for line in _lines(before, "erasures")} & new.keys())
+    detail = f"{len(missing)} mentions are gone, {len(back)} erased ones are back, and the status says {last}"
+    probe("salvage", len(missing) - len(back) == told, detail)
     probe("durable", later.keys() <= new.keys(), "what was acknowledged after the loss is kept")
     renamed = {line.split("\t")[1] for line in listed.splitlines() if line.startswith("new-entity\t")}
     survivors = (old.keys() & new.keys()) - renamed
     kept = sum(old[mention] == new[mention] for mention in survivors)
     probe("salvage", kept >= MIN_IDS_KEPT * len(survivors), f"{kept} of {len(survivors)} survivors keep their ids")
-    injector.log(f"{len(missing)} of {len(old)} were lost; {kept} of {len(survivors)} kept their ids; {last}")
+    injector.log(
+        f"{len(missing)} of {len(old)} were lost, and {len(back)} came back; {kept} of {len(survivors)} kept their ids; {last}"
+    )
 
-    for line in _lines(before, "erasures"):  # docs/erasure.md says that a salvage can bring these back.
-        if (mention_id := json.loads(line)["id"]) in new:
-            _erase_again(injector, mention_id)
+    for mention_id in back:
+        _erase_again(injector, mention_id)
     (before / "mentions-more.ndjson").write_bytes(mentions.ndjson(injector.rng, [*waiting.values(), *later.values()]))
     sources = sorted(before.glob("mentions*.ndjson"))
     injector.expect(
@@ -135,7 +139,6 @@ def restore_under_kills(injector):
 
 def _erase_again(injector, mention_id):
     request = injector.node_with("node").url, "/v1/mentions/" + quote(mention_id, safe=""), injector.cluster.token
-    injector.log(f"the salvage brought back {mention_id!r}, which was erased")
     injector.expect("its erasure is acknowledged", lambda: status_of(*request, method="DELETE") == 200)
     injector.expect("it is erased again", lambda: status_of(*request) == 410)
 
