@@ -71,6 +71,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Wrong answers that a new user met](wrong-answers.md)
 - [Pages without a build tool](pages-without-a-build.md)
 - [Named users, and an audit trail beside erasure](named-users.md)
+- [A release: an archive, and a wheel with its own Java](release.md)
 - [Reading CSV and Parquet](tables-in.md)
 - [A feed of changes that rides on the directory](the-feed-of-changes.md)
 

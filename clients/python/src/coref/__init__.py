@@ -1,5 +1,9 @@
-"""A client for coref. `coref.frames` turns data frames into mentions, and answers into data frames."""
+"""Entity resolution: `resolve` for a data frame, and `Client` for a running service.
 
+`coref.frames` turns data frames into mentions, and a service's answers into data frames.
+"""
+
+from .batch import resolve
 from .client import Client
 from .errors import BadInput, CorefError, Erased, Expired, NotFound, Refused, Unavailable
 from .records import (
@@ -38,4 +42,5 @@ __all__ = [
     "Token",
     "Unavailable",
     "User",
+    "resolve",
 ]

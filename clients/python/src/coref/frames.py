@@ -1,4 +1,4 @@
-"""Data frames in and out. This module needs pandas: install `coref-client[frames]`."""
+"""Data frames in and out."""
 
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -50,23 +50,23 @@ def assignments(client: Client, epoch: int | None = None) -> pd.DataFrame:
     return frame
 
 
-def _snake_case(column: str) -> str:
+def snake_case(column: str) -> str:
     """As AttributeKeys.snakeCase does for the commands, so that a row gives the same mention by either way."""
     return "_".join("".join(c if unicodedata.category(c)[0] in "LMN" else " " for c in column.lower()).split())
 
 
 def _sources(header: list[str], columns: Mapping[str, str | Sequence[str]], given: list[str]) -> dict[str, list[int]]:
     """The positions of each field's and attribute's columns. The `given` fields come from arguments instead."""
-    keys = [_snake_case(column) for column in header]
+    keys = [snake_case(column) for column in header]
 
     def place(column: str) -> int:
         if column in header:
             return header.index(column)
-        if _snake_case(column) in keys:
-            return keys.index(_snake_case(column))
+        if snake_case(column) in keys:
+            return keys.index(snake_case(column))
         raise KeyError(f"There is no column {column!r}. The columns are: {', '.join(header)}")
 
-    sources = {_snake_case(k): [place(c) for c in ([v] if isinstance(v, str) else v)] for k, v in columns.items()}
+    sources = {snake_case(k): [place(c) for c in ([v] if isinstance(v, str) else v)] for k, v in columns.items()}
     taken = {i for places in sources.values() for i in places}
     for i, key in enumerate(keys):
         if key and i not in taken and sources.setdefault(key, [i]) != [i]:

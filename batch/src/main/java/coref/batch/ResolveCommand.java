@@ -1,5 +1,6 @@
 package coref.batch;
 
+import coref.batch.options.ExitCodes;
 import coref.batch.options.ResolveOptions;
 import coref.batch.output.AssignmentFormat;
 import coref.batch.output.AtomicOutputFile;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.stream.Stream;
+import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
@@ -32,6 +34,11 @@ import picocli.CommandLine.Spec;
 public final class ResolveCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ResolveOptions options;
+
+  /** The Python package runs this command by itself, from the jar for Spark. */
+  public static void main(String[] args) {
+    System.exit(ExitCodes.configure(new CommandLine(new ResolveCommand())).execute(args));
+  }
 
   @Override
   public Integer call() throws IOException, InterruptedException {

@@ -24,7 +24,7 @@ public final class SparkSubmit {
   /** Returns the job's exit code. */
   public static int run(String master, Map<String, String> settings, List<String> arguments)
       throws IOException, InterruptedException {
-    Path jar = Path.of(System.getProperty("coref.home", "."), "batch/target/coref-spark.jar");
+    Path jar = Path.of(System.getProperty("coref.sparkJar", "batch/target/coref-spark.jar"));
     if (!Files.isRegularFile(jar)) {
       throw new IOException(jar + " is missing; build it with mvn package");
     }

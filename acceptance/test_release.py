@@ -1,0 +1,140 @@
+"""What ./release builds, installed in empty folders, with no JDK, no Maven and no checkout in reach."""
+
+import configparser
+import os
+import random
+import secrets
+import shlex
+import shutil
+import subprocess
+import sys
+import tarfile
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from running import ENVIRONMENT, ROOT, Service, eventually
+
+JDK_ONLY = ("jdk.compiler", "jdk.jartool", "jdk.javadoc", "jdk.jdeps", "jdk.jlink", "jdk.jpackage", "jdk.jshell")
+OFFICERS = ["--type", "person", "--map", "id=ref", "--map", "name=first_name+surname"]
+
+
+def run(*command: object, folder: Path, environment: dict[str, str]) -> str:
+    done = subprocess.run(
+        [str(part) for part in command], cwd=folder, env=environment, capture_output=True, text=True, timeout=900
+    )
+    assert done.returncode == 0, done.stderr
+    return done.stdout
+
+
+@pytest.fixture(scope="module")
+def dist(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("dist")
+    run(ROOT / "release", folder, folder=folder, environment=dict(os.environ))
+    return folder
+
+
+@pytest.fixture(scope="module")
+def home(dist: Path, tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("opt")
+    with tarfile.open(next(dist.glob("*.tar.gz"))) as archive:
+        archive.extractall(folder)
+    return next(folder.iterdir())
+
+
+@pytest.fixture(scope="module")
+def bare(tmp_path_factory: pytest.TempPathFactory) -> dict[str, str]:
+    """An environment with the system's tools, but without Maven, and with a JRE in place of the JDK."""
+    folder = tmp_path_factory.mktemp("bare")
+    (folder / "bin").mkdir()
+    for tool in Path("/usr/bin").iterdir():
+        if not tool.name.startswith(("java", "mvn")):
+            (folder / "bin" / tool.name).symlink_to(tool)
+    listed = run("java", "--list-modules", folder=folder, environment=dict(os.environ)).split()
+    modules = [module.partition("@")[0] for module in listed if not module.startswith(JDK_ONLY)]
+    run("jlink", "--add-modules", ",".join(modules), "--output", "jre", folder=folder, environment=dict(os.environ))
+    return {
+        "PATH": str(folder / "bin"),
+        "JAVA_HOME": str(folder / "jre"),
+        "COREF_JAVA_OPTS": ENVIRONMENT["COREF_JAVA_OPTS"],
+    }
+
+
+def test_the_archive_resolves_a_file_in_one_process_and_on_spark(home: Path, bare: dict[str, str], tmp_path: Path):
+    resolve = [home / "coref", "resolve", home / "docs/officers.csv", *OFFICERS, "--shards", 2]
+    run(*resolve, "--out", "here.tsv", folder=tmp_path, environment=bare)
+    run(*resolve, "--out", "spark.tsv", "--spark", "local[1]", folder=tmp_path, environment=bare)
+
+    assert (tmp_path / "here.tsv").read_text() == (tmp_path / "spark.tsv").read_text() != ""
+
+
+def test_nodes_that_run_the_command_of_the_systemd_unit_form_a_cluster(
+    home: Path, bare: dict[str, str], tmp_path: Path
+):
+    unit = configparser.ConfigParser(interpolation=None)
+    unit.read(home / "deploy/coref.service")
+    secret = tmp_path / "secret"
+    secret.touch(0o600)
+    secret.write_text(secrets.token_hex(32))
+    network = f"127.{random.randrange(1, 255)}.{random.randrange(255)}"
+    hosts = [f"{network}.{number}" for number in (1, 2, 3)]
+
+    with ExitStack() as nodes:
+        for host in hosts:
+            command = unit["Service"]["ExecStart"].replace("/opt/coref", str(home))
+            command = command.replace("/var/lib/coref", str(tmp_path / host)).replace("/etc/coref/secret", str(secret))
+            options = f"--host {host} --seeds {','.join(hosts)} --shards 3 --cores 1 --memory 4096"
+            node = subprocess.Popen(shlex.split(command.replace("$COREF_NODE_OPTIONS", options)), env=bare)
+            nodes.enter_context(node)
+            nodes.callback(node.terminate)
+        token = run(home / "coref", "cluster", "token", "--secret-file", secret, folder=tmp_path, environment=bare)
+        client = bare | {"COREF_URL": f"http://{hosts[0]}:7700", "COREF_TOKEN": token.strip()}
+        eventually(lambda: is_ready(hosts[0]))
+        ingest = [home / "coref", "ingest", home / "docs/officers.csv", *OFFICERS, "--wait"]
+        run(*ingest, folder=tmp_path, environment=client)
+
+        assert "Okafor" in run(home / "coref", "search", "Maria Okafor", folder=tmp_path, environment=client)
+
+
+def is_ready(host: str) -> bool:
+    try:
+        return Service(f"http://{host}:7700", token="").status_of("/readyz") == 200
+    except OSError:
+        return False
+
+
+def test_the_wheel_resolves_a_data_frame_with_no_server_and_no_java_installed(dist: Path, tmp_path: Path):
+    wheel = next(dist.glob("*.whl"))
+    assert wheel.stat().st_size < 100e6
+    run(sys.executable, "-m", "venv", "venv", folder=tmp_path, environment=dict(os.environ))
+    pinned = ROOT / "acceptance/requirements.txt"
+    run("venv/bin/pip", "install", "--constraint", pinned, wheel, folder=tmp_path, environment=dict(os.environ))
+    shutil.copy(ROOT / "docs/officers.csv", tmp_path)
+    script = """
+import coref, pandas as pd
+
+officers = pd.read_csv("officers.csv", dtype=str).set_index("ref").iloc[::-1]
+columns = {"name": ["first_name", "surname"], "doc": "filing", "context": "notice"}
+resolved = coref.resolve(officers, type="person", columns=columns)
+assert resolved.drop(columns="entity").equals(officers)
+print(resolved["entity"].to_csv(sep="\\t", header=False), end="")
+
+assert list(coref.resolve(officers.head(0), type="person", columns=columns)) == [*officers, "entity"]
+repeated = pd.DataFrame({"id": [7, 7, None], "name": ["Ada King", "Wei Dorsen", ""]})
+assert coref.resolve(repeated.head(2), type="person")["entity"].nunique() == 2
+try:
+    coref.resolve(repeated, type="person")
+    raise SystemExit("a row without a name was accepted")
+except ValueError as error:
+    assert str(error).startswith('row 2: "name" is empty'), error
+"""
+    by_wheel = run("venv/bin/python", "-c", script, folder=tmp_path, environment={"PATH": ""})
+
+    command = [ROOT / "coref", "resolve", "officers.csv", *OFFICERS, "--map", "doc=filing", "--map", "context=notice"]
+    run(*command, "--out", "entities.tsv", folder=tmp_path, environment=ENVIRONMENT)
+    assert partition(by_wheel) == partition((tmp_path / "entities.tsv").read_text())
+
+
+def partition(assignments: str) -> set[frozenset[str]]:
+    rows = [line.split("\t") for line in assignments.splitlines()]
+    return {frozenset(mention for mention, its in rows if its == entity) for _, entity in rows}
