@@ -168,11 +168,11 @@ public final class Summary {
    * time.
    */
   public long conflictingMentions() {
-    long dissent = 0;
+    long conflicts = 0;
     for (SingleValuedFactor factor : singleValued) {
-      dissent += factor == null ? 0 : factor.conflictingMentions();
+      conflicts += factor == null ? 0 : factor.conflictingMentions();
     }
-    return dissent;
+    return conflicts;
   }
 
   /**
@@ -484,9 +484,10 @@ public final class Summary {
     boolean topical = topics != null && !topics.isEmpty();
     flags |= topical ? HAS_TOPICS : 0;
     flags |= documented ? HAS_DOCUMENTS : 0;
-    boolean tied = constraints != null && !constraints.isEmpty();
+    boolean constrained = constraints != null && !constraints.isEmpty();
     multiValued.writeTo(
-        out.varint(flags | (tied ? HAS_CONSTRAINTS : 0)), whole == null ? null : whole.multiValued);
+        out.varint(flags | (constrained ? HAS_CONSTRAINTS : 0)),
+        whole == null ? null : whole.multiValued);
     if (sources != null) {
       sources.writeTo(out);
     }
@@ -496,7 +497,7 @@ public final class Summary {
     if (documented) {
       documents.writeTo(out, whole == null ? null : whole.documents);
     }
-    if (tied) {
+    if (constrained) {
       constraints.writeTo(out);
     }
     for (int t = 0; t < FIELDS; t++) {

@@ -113,7 +113,7 @@ public class BatchJob {
         };
     FusingWorkers pipeline = new FusingWorkers(observed);
     EpochResolver.Result outcome = stages.apply(pipeline);
-    pipeline.flush();
+    totals.add(pipeline.flush());
     workers.endEpoch();
     totals.add(outcome.totals());
     rounds.addAll(outcome.rounds());

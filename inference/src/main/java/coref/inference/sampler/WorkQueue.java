@@ -93,11 +93,11 @@ final class WorkQueue {
         continue;
       }
       long size = entity.summary.size();
-      long dissent = entity.summary.conflictingMentions();
+      long conflicts = entity.summary.conflictingMentions();
       boolean resized = Long.highestOneBit(size) != Long.highestOneBit(entity.sizeWhenVisited);
-      boolean troubled = size < entity.sizeWhenVisited || dissent > entity.conflictsWhenVisited;
+      boolean troubled = size < entity.sizeWhenVisited || conflicts > entity.conflictsWhenVisited;
       entity.sizeWhenVisited = size;
-      entity.conflictsWhenVisited = dissent;
+      entity.conflictsWhenVisited = conflicts;
       if (resized && entity.units.size() > 2) {
         entity.units.forEach(this::add);
       }

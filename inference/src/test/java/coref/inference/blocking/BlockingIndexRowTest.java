@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.blocking.BlockingKeyUpdates.KeyUpdate;
 import coref.inference.schema.EntityIds;
+import java.util.HexFormat;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -14,6 +15,15 @@ final class BlockingIndexRowTest {
   void aKeyOfOneSmallEntityTakesEightBytes() {
     assertThat(new BlockingIndexRow(1, List.of(KeyUpdate.stored(SHORT_ID, 0, 0xABCDEF))).toRow())
         .hasSizeLessThanOrEqualTo(8);
+  }
+
+  @Test
+  void theStoredLayoutIsUnchanged() {
+    List<KeyUpdate> listed =
+        List.of(KeyUpdate.stored(1L << 40, 2, 0xABCDEF), KeyUpdate.stored(1L << 50, 0, 5));
+    assertThat(HexFormat.of().formatHex(new BlockingIndexRow(30, listed).toRow()))
+        .as("if the layout has to change, raise FormatVersions.TABLES too")
+        .isEqualTo("8180800402efcdab80400500003900");
   }
 
   @Test

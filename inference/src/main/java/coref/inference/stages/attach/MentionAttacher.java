@@ -74,11 +74,11 @@ final class MentionAttacher {
       return false;
     }
     Summary sum = center.mutableSummary();
-    long dissent = sum.conflictingMentions();
+    long conflicts = sum.conflictingMentions();
     for (MoveUnit mention : mentions) {
       long apart = sum.score();
       sum.add(mention.summary());
-      if (sum.score() <= apart || sum.conflictingMentions() > dissent) {
+      if (sum.score() <= apart || sum.conflictingMentions() > conflicts) {
         return false;
       }
     }
