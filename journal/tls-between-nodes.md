@@ -61,7 +61,7 @@ sessions there last 12 s. Expired sessions cost time and no right answer. ZooKee
 ## How it is tested
 
 `MainJobTest` captures the packets of five nodes from their start until a base and two days are resolved and queried. Every connection between nodes has to open with a handshake, and none of some 200 names may be
-found in one. The same names must be found in the clients' plain HTTP, which shows that the capture sees them. With `node-tls=off` it failed, with names in 113 packets of the bookies and 523 of the shard servers. It needs root, and is skipped otherwise. A stranger then tries every port, inside TLS too.
+found in one. The same names must be found in the clients' plain HTTP, which shows that the capture sees them. With `node-tls=off` it failed, with names in 113 packets of the bookies and 523 of the shard servers. It needs root, and is skipped otherwise. A stranger then tries every port, inside TLS too; `WithoutNodeTlsTest` does so with TLS off.
 Last, the cluster comes back under an operator's root, intermediate and five RSA keys, and resolves another day.
 
 The checker found no violation in `checker/test`, or in these faults, which begin on the version before TLS:

@@ -29,7 +29,6 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
-import java.net.InetSocketAddress;
 import java.net.URI;
 import java.net.URLConnection;
 import java.nio.file.Files;
@@ -37,7 +36,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
-import java.util.EnumSet;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -202,20 +200,7 @@ class MainJobTest {
   @Order(3)
   @EnabledOnOs(OS.LINUX)
   void everyPortIsOnLoopbackAndRefusesAStranger() throws Throwable {
-    Map<InetSocketAddress, NodePort> known = new HashMap<>();
-    for (NodeConfig node : new LocalCluster(dir.resolve("cluster")).nodes()) {
-      Stream.of(NodePort.values()).forEach(port -> known.put(node.address().socket(port), port));
-    }
-
-    Set<NodePort> attacked = EnumSet.noneOf(NodePort.class);
-    for (InetSocketAddress address : ListeningSockets.of(cluster.processes())) {
-      assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
-      assertThat(known).containsKey(address);
-      new UnauthenticatedClient(address).attack(known.get(address));
-      attacked.add(known.get(address));
-    }
-
-    assertThat(attacked).containsExactly(NodePort.values());
+    cluster.attackEveryPort(UnauthenticatedClient::attack);
   }
 
   @Test
@@ -331,8 +316,12 @@ class MainJobTest {
     List<NodeEntry> running =
         cluster.nodes().stream().filter(node -> !node.equals(victim)).toList();
     CorefClient client = cluster.client(running.get(0));
+    Map<String, String> entityOf = exportAndVerify("before-purge");
+    cluster.coref(
+        "ingest", Files.writeString(dir.resolve("late.ndjson"), PurgeTest.BODIES), "--wait");
 
-    client.post("/v1/purge", "");
+    cluster.coref("erase", PurgeTest.ID);
+    cluster.coref("purge");
     PurgeTest.await(
         () ->
             client
@@ -342,9 +331,12 @@ class MainJobTest {
                 .equals("[\"" + victim.id() + "\"]"));
 
     assertThat(client.get("/v1/status").path("erasures_pending").asInt())
-        .isGreaterThanOrEqualTo(ERASED.size());
+        .isEqualTo(ERASED.size() + 1);
+    assertThat(cluster.coref("status"))
+        .contains(ERASED.size() + 1 + " may still have bytes", "waits for " + victim.id());
     assertThat(running).flatMap(MainJobTest::erasedWordOn).isEmpty();
     assertThat(erasedWordOn(victim)).anyMatch(hit -> hit.form().equals("mentions"));
+    assertThat(exportAndVerify("after-purge")).containsOnlyKeys(entityOf.keySet());
   }
 
   @Test
@@ -390,6 +382,8 @@ class MainJobTest {
 
     assertThat(cluster.nodes()).flatMap(MainJobTest::erasedWordOn).isEmpty();
     assertThat(cluster.client(victim).isErased(ERASED.get(0))).isTrue();
+    assertThat(cluster.client(victim).isErased(PurgeTest.ID)).isTrue();
+    assertThat(exportAndVerify("cleaned")).hasSize(BASE + 5 * DAY);
   }
 
   private static Set<DecodedFiles.Hit> erasedWordOn(NodeEntry node) {

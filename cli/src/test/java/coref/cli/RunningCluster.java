@@ -3,17 +3,25 @@ package coref.cli;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.ClusterFile;
 import coref.cluster.node.LocalCluster.NodeEntry;
 import coref.cluster.process.JvmOptions;
 import coref.server.client.CorefClient;
 import java.io.IOException;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -97,6 +105,28 @@ final class RunningCluster {
             .orElseThrow();
     Process kill = new ProcessBuilder("bash", "-c", "kill -" + signal + " " + server.pid()).start();
     assertThat(kill.waitFor()).isZero();
+  }
+
+  interface PortAttack {
+    void on(UnauthenticatedClient stranger, NodePort port) throws Throwable;
+  }
+
+  /** Fails unless every open port is a known one on loopback, and every kind of port is open. */
+  void attackEveryPort(PortAttack attack) throws Throwable {
+    Map<InetSocketAddress, NodePort> known = new HashMap<>();
+    for (NodeConfig node : new LocalCluster(dir).nodes()) {
+      Stream.of(NodePort.values()).forEach(port -> known.put(node.address().socket(port), port));
+    }
+
+    Set<NodePort> attacked = EnumSet.noneOf(NodePort.class);
+    for (InetSocketAddress address : ListeningSockets.of(processes())) {
+      assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
+      assertThat(known).containsKey(address);
+      attack.on(new UnauthenticatedClient(address), known.get(address));
+      attacked.add(known.get(address));
+    }
+
+    assertThat(attacked).containsExactly(NodePort.values());
   }
 
   /** The nodes' supervisors and all that they have started. */

@@ -64,7 +64,7 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
   }
 
   /** A new kind of port does not compile until it has an attack. */
-  private void speakItsProtocol(NodePort port) throws Throwable {
+  void speakItsProtocol(NodePort port) throws Throwable {
     Executable attack =
         switch (port) {
           case HTTP -> this::readASnapshot;
@@ -98,7 +98,7 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
   private void listZnodes() throws IOException, InterruptedException {
     ZKClientConfig config = new ZKClientConfig();
     config.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
-    config.setProperty(ZKClientConfig.SECURE_CLIENT, "true");
+    config.setProperty(ZKClientConfig.SECURE_CLIENT, String.valueOf(tls));
     config.setProperty(
         ZKClientConfig.ZOOKEEPER_CLIENT_CNXN_SOCKET, ClientCnxnSocketNetty.class.getName());
     config.setProperty("zookeeper.ssl.context.supplier.class", TrustingContext.class.getName());

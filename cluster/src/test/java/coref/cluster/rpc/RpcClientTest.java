@@ -141,6 +141,21 @@ class RpcClientTest {
   }
 
   @Test
+  void withoutTlsACallerWithoutTheSecretIsNotServed() throws Exception {
+    node = nodeOfNewCluster("plain", "off");
+    PeerAddress plain = listen(loop, 0);
+    RpcClient strangers = client(nodeOfNewCluster("theirs", "off"));
+    assertThatThrownBy(() -> strangers.call(plain, RpcMethod.READ, HELLO).get(1, MINUTES))
+        .hasMessageContaining("hung up");
+    try (Socket socket = new Socket(LOOPBACK, plain.port())) {
+      socket.setSoTimeout(60_000);
+      socket.getOutputStream().write("GET / HTTP/1.1\r\n\r\n".getBytes(UTF_8));
+      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
+    }
+    assertThat(served).hasValue(0);
+  }
+
+  @Test
   void withoutTlsCallsWorkAndAServerWithoutTheSecretIsToldNothing() throws Exception {
     node = nodeOfNewCluster("plain", "off");
     rpcClient = client(node);
