@@ -76,6 +76,10 @@ for up to an hour (extrapolated from the target for a load). Purging slice by sl
 It was not timed on a cluster. There each node also asks ZooKeeper twice in two seconds (in 32, on the largest) whether it has a purge to do.
 
 **Still open.** A salvage that loses an erasure, and not the older body beneath it, brings the mention back. The checker found that the salvage's total then understates the loss by as many (seed 1845: 1,987 gone, 10 back, 1,977 reported).
-Only the lost segment knew which they were, so we changed the documentation, which had called the total exact. Keeping each erased id on a second shard would mend both.
+No other table knows which they were, so we changed the documentation, which had called the total exact. The audit trail has the ids, but also those of requests that then failed, and a salvage must not erase
+those by itself. Keeping each erased id on a second shard would mend both.
+
+A bookie refuses a late blob by the epoch in its id. A stream's id is random, so it cannot refuse a late append to a stream that a purge has deleted ([the limit](../docs/erasure.md#what-remains)).
+Fencing would not last, since a bookie forgets a deleted ledger's fence. Putting the number of the last purge into a stream's id would mend it.
 
 On a service that is never idle, a mistyped id gets a 503 for ever and not a 404, since each request waits anew for the mentions before it.
