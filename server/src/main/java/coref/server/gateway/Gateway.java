@@ -127,7 +127,10 @@ public final class Gateway implements AutoCloseable {
             Route.get(
                 "/v1/snapshots/{epoch}/conflicts", READ, snapshots.lines(ExportFile.CONFLICTS)),
             Route.get(
-                "/v1/snapshots/{epoch}/superseded", ADMIN, snapshots.lines(ExportFile.SUPERSEDED)),
+                    "/v1/snapshots/{epoch}/superseded",
+                    ADMIN,
+                    snapshots.lines(ExportFile.SUPERSEDED))
+                .alsoNeedingRead(),
             Route.get(
                 "/v1/snapshots/{epoch}/quarantine", READ, snapshots.lines(ExportFile.QUARANTINE)),
             Route.get("/v1/snapshots/{epoch}/erasures", READ, snapshots.lines(ExportFile.ERASURES)),

@@ -70,9 +70,7 @@ final class Router {
       reply =
           whenAuthorized(
               http,
-              route.right() == null
-                  ? completedFuture(null)
-                  : authenticator.authorize(http, inUrl, route.right()),
+              authorize(http, inUrl, route),
               caller ->
                   answer(
                       route,
@@ -89,6 +87,17 @@ final class Router {
               connections.end(http);
               metrics.answered(label, status, System.nanoTime() - began);
             });
+  }
+
+  private CompletableFuture<Caller> authorize(HttpServerRequest http, String inUrl, Route route) {
+    if (route.right() == null) {
+      return completedFuture(null);
+    }
+    CompletableFuture<Caller> caller = authenticator.authorize(http, inUrl, route.right());
+    return route.reads() && route.right() != Right.READ
+        ? caller.thenCombine(
+            authenticator.authorize(http, inUrl, Right.READ), (first, both) -> both)
+        : caller;
   }
 
   /** Goes on on the event loop. Meanwhile the body is held back, so that none of it is missed. */
@@ -115,7 +124,7 @@ final class Router {
 
   private CompletableFuture<ApiResponse> answer(Route route, ApiRequest request) {
     CompletableFuture<ApiResponse> reply = route.endpoint().answer(request);
-    if (route.right() != Right.READ || !request.caller().logSearches()) {
+    if (!route.reads() || !request.caller().logSearches()) {
       return reply;
     }
     return reply.thenApply(
@@ -134,8 +143,7 @@ final class Router {
       }
     }
     Right right = segments.size() > 1 && segments.get(1).equals("v1") ? Right.ANY : null;
-    return new Route(
-        method, NO_ROUTE, List.of(), right, request -> failedFuture(notServed(method, segments)));
+    return new Route(method, NO_ROUTE, right, request -> failedFuture(notServed(method, segments)));
   }
 
   private ProblemException notServed(String method, List<String> segments) {

@@ -62,7 +62,9 @@ class UsersTest {
       for (Route route : fixture.gateway.routes()) {
         TestResponse answer =
             send(token, route.method(), route.path().replaceAll("\\{.*}", "0"), "");
-        if (route.right() == null || route.right().isMetBy(Set.of(right))) {
+        if (right == Right.ADMIN && route.path().endsWith("/superseded")) {
+          assertThat(detail(answer, 403)).contains("needs the right \"read", "has only: admin");
+        } else if (route.right() == null || route.right().isMetBy(Set.of(right))) {
           assertThat(answer.status()).as(route.path()).isNotIn(401, 403).isLessThan(500);
         } else {
           assertThat(detail(answer, 403))
@@ -157,6 +159,20 @@ class UsersTest {
         .map(it -> it.at("/details/route").asText())
         .containsExactly("/v1/search", "/v1/reconcile", "/v1/entities/{id}");
     assertThat(accessFiles()).doesNotContain("King");
+  }
+
+  @Test
+  void aDownloadOfSupersededRevisionsIsLoggedAsARead() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    String ana = tokenOfNewUser("ana", "read", "admin");
+    fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));
+
+    assertThat(send(ana, "GET", "/v1/snapshots/latest/superseded", "").status()).isEqualTo(200);
+
+    GatewayFixture.await(() -> !trail(Map.of("user", "ana")).isEmpty());
+    assertThat(trail(Map.of("user", "ana")))
+        .map(it -> it.at("/details/route").asText())
+        .containsExactly("/v1/snapshots/{epoch}/superseded");
   }
 
   @Test

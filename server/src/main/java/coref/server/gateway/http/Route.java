@@ -8,28 +8,44 @@ import java.util.concurrent.CompletableFuture;
  *
  * @param path as the OpenAPI file has it, with at most one segment in braces
  * @param right what a caller needs, or null if it needs no token
+ * @param reads whether it needs the right to read, alone or as well, and so is logged as searches
+ *     are
  */
 public record Route(
-    String method, String path, List<String> segments, Right right, Endpoint endpoint) {
+    String method,
+    String path,
+    List<String> segments,
+    Right right,
+    boolean reads,
+    Endpoint endpoint) {
   /** Called on the event loop. It refuses a request by throwing, or by failing the future. */
   public interface Endpoint {
     CompletableFuture<ApiResponse> answer(ApiRequest request);
   }
 
+  public Route(String method, String path, Right right, Endpoint endpoint) {
+    this(method, path, List.of(path.split("/", -1)), right, right == Right.READ, endpoint);
+  }
+
   public static Route get(String path, Right right, Endpoint endpoint) {
-    return new Route("GET", path, List.of(path.split("/", -1)), right, endpoint);
+    return new Route("GET", path, right, endpoint);
   }
 
   public static Route post(String path, Right right, Endpoint endpoint) {
-    return new Route("POST", path, List.of(path.split("/", -1)), right, endpoint);
+    return new Route("POST", path, right, endpoint);
   }
 
   public static Route put(String path, Right right, Endpoint endpoint) {
-    return new Route("PUT", path, List.of(path.split("/", -1)), right, endpoint);
+    return new Route("PUT", path, right, endpoint);
   }
 
   public static Route delete(String path, Right right, Endpoint endpoint) {
-    return new Route("DELETE", path, List.of(path.split("/", -1)), right, endpoint);
+    return new Route("DELETE", path, right, endpoint);
+  }
+
+  /** The same route for callers who have the right to read as well. */
+  public Route alsoNeedingRead() {
+    return new Route(method, path, segments, right, true, endpoint);
   }
 
   public boolean matches(List<String> asked) {
