@@ -118,7 +118,7 @@ other CPUs, and we believe that happened. It now pins until nothing has changed 
 Three days took 44.9 s (44.2-45.4) with the second slot and 44.3 (41.3-46.9) without. A further three of each all ran into our time limit while the host was starved of CPU. So we removed the slot, which would also have needed memory for a second task.
 On a real network it has more waiting to hide, and we have not tried it there.
 
-Huge pages and an uncompressed shuffle each gained about 3 to 5%, which is within what runs differ by, and the second sends more bytes, which cost more on real machines than here. We changed neither.
+Huge pages and an uncompressed shuffle each gained 3 to 7%, which is within what runs differ by, and the second sends more bytes, which cost more on real machines than here. We changed neither.
 
 ## Not built
 
