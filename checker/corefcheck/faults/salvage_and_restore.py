@@ -62,9 +62,7 @@ def salvage(injector, whole_bookies):
     survivors = (old.keys() & new.keys()) - renamed
     kept = sum(old[mention] == new[mention] for mention in survivors)
     probe("salvage", kept >= MIN_IDS_KEPT * len(survivors), f"{kept} of {len(survivors)} survivors keep their ids")
-    injector.log(
-        f"{len(missing)} of {len(old)} were lost, and {len(back)} came back; {kept} of {len(survivors)} kept their ids; {last}"
-    )
+    injector.log(f"{detail}; {kept} of {len(survivors)} kept their ids")
 
     for mention_id in back:
         _erase_again(injector, mention_id)
