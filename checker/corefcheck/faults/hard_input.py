@@ -48,9 +48,12 @@ def huge_entity(injector):
         for _ in range(4):
             filings = [filing() for _ in range(HUGE_MENTIONS // 4)]
             resolve(injector, filings)
-            mention = "/v1/mentions/" + quote(filings[0]["id"], safe="")
-            entity = "/v1/entities/" + injector.read(mention)["entity"]
             search = "/v1/search?" + urlencode({"name": name})
+            # The filings may form several entities for a while, and the largest is the hardest to read.
+            largest = max(injector.read(f"{search}&limit=100")["entities"], key=lambda found: found["size"])
+            entity = "/v1/entities/" + largest["id"]
+            member = injector.read(f"{entity}?limit=1")["mentions"][0]["id"]
+            mention = "/v1/mentions/" + quote(member, safe="")
             reconcile = "/v1/reconcile?" + urlencode({"queries": json.dumps({"q": {"query": name}})})
             paths = [mention, f"{mention}/explanation", f"{entity}?limit=1000", search, reconcile]
             for node, path in itertools.product(cluster.nodes, paths):
@@ -58,7 +61,7 @@ def huge_entity(injector):
                 allowed = (200, 503, 422) if path.endswith("/explanation") else (200, 503)
                 injector.record.probe("overload", status in allowed, f"{node.name} answers {path} ({status})")
         if injector.workload.erasing:  # The entity has to be resolved again, without this mention.
-            erase(injector, filings[-1]["id"])
+            erase(injector, member)
             await_due_epoch(injector)
     size = injector.read(entity)["size"]
     min_size = HUGE_MENTIONS // (2 if cluster.memory >= MEMORY_FOR_HUGE_ENTITY else 5)
