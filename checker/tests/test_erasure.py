@@ -114,6 +114,14 @@ class Erasure(AnalysisTest):
         self.record.events["fault"] = {"event": "fault", "kind": "cut", **span, "under_three": ["n1"]}
         self.noticed_by(durable.fewer_than_three_acknowledge_nothing)
 
+    def test_a_repeated_erasure_needs_no_three_nodes_but_has_to_be_one(self):
+        span = {"start": self.record.now + 0.9, "end": self.record.now + 2}
+        self.record.events["fault"] = {"event": "fault", "kind": "cut", **span, "under_three": ["n1"]}
+        self.record.exchange("erase again", "erase", 200, id="b", body={"status": "erased"})
+        self.is_allowed()
+        self.record["erase again"]["id"] = "a"
+        self.noticed_by(erasure.only_what_was_asked_for_is_erased)
+
     def test_an_entity_that_is_unknown_though_a_mention_stays(self):
         self.record["e2 gone"]["id"] = "e1"
         self.noticed_by(answers.entity_ids_keep_answering)

@@ -70,7 +70,7 @@ class History:
             write["versions"] = batches[write["batch"]]
         self.acknowledged = [write for write in self.writes if write["status"] == 200]
         self.rulings = self.requests("decide", "revoke")
-        self.erasures = self.requests("erase")
+        self.erasures = [request for request in self.requests("erase") if not _was_erased_before(request)]
         self.answered = [e for e in self.exchanges if is_from_a_snapshot(e) and "epoch" in e]
         self.last_epoch = next((event["epoch"] for event in self.of("last")), None)
 
@@ -175,8 +175,11 @@ class History:
 
     @functools.cached_property
     def erasures_shown(self):
-        """(epoch, mention id, the answer) for each 410, and each line of a list of erasures."""
+        """(epoch, mention id, the answer) for each 410, repeated erasure, and line of a list of erasures."""
         gone = [(e["epoch"], e["id"], e) for e in self.answered if e["status"] == 410]
+        gone += [
+            (self.newest_epoch_bound(e["end"]), e["id"], e) for e in self.requests("erase") if _was_erased_before(e)
+        ]
         return gone + [(epoch, mention_id, event) for epoch, ids, event in self.erasure_lists for mention_id in ids]
 
     @functools.cached_property
@@ -272,6 +275,11 @@ class History:
 def is_from_a_snapshot(exchange):
     statuses = (200, 404, 410) if exchange["op"] in BY_MENTION else (200, 404)
     return exchange["op"] not in WITHOUT_EPOCH and exchange["status"] in statuses
+
+
+def _was_erased_before(request):
+    """Such an answer stores nothing. It is a statement about the newest snapshot."""
+    return request["status"] == 200 and request["body"].get("status") == "erased"
 
 
 def _not_published(exchange):
