@@ -169,6 +169,10 @@ This reader wrote none of the product either, and read only the lines that a pla
 
 - **One machine for each run.** Eight runs on one busy VM had taken hours, and were lost with it. On 24 rented machines, 311 faults take 19 minutes and 43 core-hours, and each result is copied off as it comes.
 - **A bulk load sorts mentions by name,** so the checker's load has revisions under other names, whose bodies fall into different passes.
+- **Erasure excuses a missing mention, which is what a lost one looks like.** Passing over every id that a client had tried to erase would have hidden a loss behind any request that timed out. So an absence is excused only
+  from the epoch after the request began, and only if no later snapshot's list of erasures lacks the id. `tests/test_erasure.py` has that case.
+- **A search of the disks can pass for want of sight,** since segments are compressed. So each purge first has to find its word in some file. The planted bug, which keeps the bookies' journals, was caught on all five nodes.
+- **Two features that each passed did not pass together.** Erasures run in every run, and not as a kind of their own, so the first salvage with them showed bug 33.
 
 Where it was wrong:
 
@@ -177,3 +181,5 @@ Where it was wrong:
 - **It deleted the export that `coref verify` had rejected** (seed 1807), which was the best evidence of bug 32. Such an export is now kept.
 - **`huge-entity` relied on a bug.** Its entity passed the documented limit only through the merges that bug 31 was about. The size that it asks for on nodes of 4 GiB fell from 10,000 mentions to 4,000. So that nothing is
   checked less, the old size is asked for in a second run, whose executors are larger and whose gateways are not.
+- **It took a repeated erasure for a write** (seed 1913), and a 410 for the revocation of an erased mention's decision for an undocumented status. Both came from writing the checks before the documents.
+- **It followed one mention to find the huge entity** (seed 1931), and so could read a small one. It now takes the largest that a search finds.
