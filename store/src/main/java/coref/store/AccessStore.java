@@ -30,6 +30,12 @@ public interface AccessStore {
    */
   boolean replaceUsers(int expectedVersion, byte[] users, byte[] auditRecord) throws IOException;
 
+  /**
+   * Returns once all that can be read is durable. A write that has failed may be in force without
+   * being so, and a request that finds its change made must not be confirmed before this.
+   */
+  default void awaitDurable() throws IOException {}
+
   /** Returns once the record is durable. */
   void appendAudit(byte[] auditRecord) throws IOException;
 

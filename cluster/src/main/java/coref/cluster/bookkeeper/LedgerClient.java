@@ -16,6 +16,7 @@ import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.io.InterruptedIOException;
@@ -76,8 +77,10 @@ public final class LedgerClient implements AutoCloseable {
 
   private final RenewingZooKeeper zooKeeper;
   private final BookKeeper client;
+  private final ThreeDisks disks;
 
-  private LedgerClient(RenewingZooKeeper zooKeeper, BookKeeper client) {
+  private LedgerClient(RenewingZooKeeper zooKeeper, BookKeeper client, ThreeDisks disks) {
+    this.disks = disks;
     this.zooKeeper = zooKeeper;
     this.client = client;
   }
@@ -112,7 +115,9 @@ public final class LedgerClient implements AutoCloseable {
             }
             createIfAbsent(zooKeeper, ROOT + "/LAYOUT", LedgerFolders.layout());
             return new LedgerClient(
-                zooKeeper, BookKeeper.forConfig(settings).zk(zooKeeper).build());
+                zooKeeper,
+                BookKeeper.forConfig(settings).zk(zooKeeper).build(),
+                new ThreeDisks(node));
           });
     } catch (IOException | RuntimeException e) {
       closeQuietly(zooKeeper);
@@ -245,8 +250,19 @@ public final class LedgerClient implements AutoCloseable {
     return LedgerZnodes.list(zooKeeper, List.of(LedgerIds.STREAMS));
   }
 
-  /** Skips those that are gone already. */
+  /** Returns once all that ZooKeeper has committed is on {@linkplain ThreeDisks three disks}. */
+  public void awaitThreeDisks() throws IOException {
+    disks.await(zooKeeper);
+  }
+
+  /**
+   * Skips those that are gone already. What has made them garbage must be on three disks first, or
+   * else the loss of two would bring back a past that needs them.
+   */
   public void delete(List<Long> ids) throws IOException {
+    if (!ids.isEmpty()) {
+      awaitThreeDisks();
+    }
     for (List<Long> some : Lists.partition(ids, DELETE_BATCH_SIZE)) {
       for (var deleted :
           some.stream().map(id -> client.newDeleteLedgerOp().withLedgerId(id).execute()).toList()) {

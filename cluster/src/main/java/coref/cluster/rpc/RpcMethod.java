@@ -10,7 +10,9 @@ public enum RpcMethod {
   /** To a supervisor or a voter: see {@link StatusServer}. */
   STATUS(4),
   /** To a supervisor, for a web page of the Spark master beside it. */
-  SPARK_PAGE(5);
+  SPARK_PAGE(5),
+  /** To a voter, for how far its disk has come. */
+  VOTER_DISK(9);
 
   /** What stands for it on the wire. */
   final int code;

@@ -56,9 +56,15 @@ public final class StatusClient {
   /** Never fails. Completes on an event loop, so what depends on it must not block. */
   public <T> CompletableFuture<Optional<T>> askAsync(
       NodeAddress node, NodePort port, Class<T> type) {
+    return askAsync(node, port, RpcMethod.STATUS, type);
+  }
+
+  /** The same, for another call that is answered in JSON. */
+  public <T> CompletableFuture<Optional<T>> askAsync(
+      NodeAddress node, NodePort port, RpcMethod call, Class<T> type) {
     ObjectReader reader = JSON.readerFor(type);
     return client
-        .call(new PeerAddress(node.host(), node.port(port)), RpcMethod.STATUS, new byte[0])
+        .call(new PeerAddress(node.host(), node.port(port)), call, new byte[0])
         .<Optional<T>>thenApply(json -> parse(reader, json))
         .exceptionally(failure -> Optional.empty());
   }

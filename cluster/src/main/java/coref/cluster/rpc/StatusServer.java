@@ -43,7 +43,7 @@ public final class StatusServer implements AutoCloseable {
     }
   }
 
-  private static CompletableFuture<byte[]> toJson(Object status) {
+  public static CompletableFuture<byte[]> toJson(Object status) {
     try {
       return completedFuture(JSON.writeValueAsBytes(status));
     } catch (JsonProcessingException e) {

@@ -143,7 +143,14 @@ final class ClusterAccessStore implements AccessStore {
           "The audit trail takes no more entries until its old ones are moved to BookKeeper, which"
               + " needs three bookies that can write");
     }
+    awaitDurable(); // Or else each retry would leave another copy.
     append(auditRecord);
+  }
+
+  @Override
+  public void awaitDurable() throws IOException {
+    createParents();
+    latest.disks().await(session());
   }
 
   private void append(byte[] auditRecord, Op... together) throws IOException {
@@ -155,6 +162,7 @@ final class ClusterAccessStore implements AccessStore {
     if (Long.parseLong(znode.substring(RECORDS.length() + 1)) % ARCHIVE_CHECK_INTERVAL == 0) {
       startArchiving();
     }
+    awaitDurable();
   }
 
   private void startArchiving() {

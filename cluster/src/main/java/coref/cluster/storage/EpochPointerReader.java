@@ -9,6 +9,7 @@ import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.zookeeper.ThreeDisks;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
@@ -151,6 +152,10 @@ final class EpochPointerReader implements AutoCloseable {
     String znode = leaseZnode;
     long epoch = leaseEpoch;
     PointerRead pointerRead = sessions().call(session -> round(session, znode, epoch));
+    while (mayHaveMoved(pointerRead.pointer())) {
+      StagedEpoch.complete(sessions().call(CompletableFuture::completedFuture), disks());
+      pointerRead = sessions().call(session -> round(session, znode, epoch));
+    }
     if (pointerRead.leased()) {
       lease = pointerRead;
     } else if (znode != null || pointerRead.pointer().moving()) {
@@ -160,6 +165,16 @@ final class EpochPointerReader implements AutoCloseable {
       leaseEpoch = pointerRead.pointer().epoch();
     }
     return pointerRead;
+  }
+
+  /** Whether the staged epoch may have been served, by a write that was lost with two disks. */
+  private boolean mayHaveMoved(EpochPointerState pointer) throws IOException {
+    return pointer.hasStaged()
+        && !sessions().call(session -> disks().hasKeptAllSince(session, pointer.stagedAfter()));
+  }
+
+  ThreeDisks disks() {
+    return new ThreeDisks(node);
   }
 
   private CompletableFuture<PointerRead> round(ZooKeeper session, String znode, long epoch) {

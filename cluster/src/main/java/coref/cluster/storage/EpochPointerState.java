@@ -7,8 +7,11 @@ import coref.model.codec.ByteWriter;
  * The contents of the epoch pointer's znode.
  *
  * @param moving whether a distributor has announced the next epoch. No lease is granted then
+ * @param staged the next epoch, once its manifest is stored, or 0. It is then {@linkplain
+ *     StagedEpoch certain to follow}
+ * @param stagedAfter a transaction of ZooKeeper's from shortly before that
  */
-record EpochPointerState(long epoch, long oldest, boolean moving) {
+record EpochPointerState(long epoch, long oldest, boolean moving, long staged, long stagedAfter) {
   static final String ZNODE = "/coref/pointer";
   static final String MANIFESTS = "/coref/manifests";
   static final String OUTLINES = "/coref/outlines";
@@ -22,6 +25,14 @@ record EpochPointerState(long epoch, long oldest, boolean moving) {
   /** Its version is the last ticket that was given out. */
   static final String TICKETS = "/coref/tickets";
 
+  EpochPointerState(long epoch, long oldest, boolean moving) {
+    this(epoch, oldest, moving, 0, 0);
+  }
+
+  boolean hasStaged() {
+    return staged != 0;
+  }
+
   static String manifestZnode(long epoch) {
     return MANIFESTS + "/" + epoch;
   }
@@ -32,11 +43,17 @@ record EpochPointerState(long epoch, long oldest, boolean moving) {
   }
 
   byte[] toBytes() {
-    return new ByteWriter().varint(epoch).varint(oldest).varint(moving ? 1 : 0).toBytes();
+    ByteWriter out = new ByteWriter().varint(epoch).varint(oldest).varint(moving ? 1 : 0);
+    return (hasStaged() ? out.varint(staged).varint(stagedAfter) : out).toBytes();
   }
 
   static EpochPointerState fromBytes(byte[] bytes) {
     ByteReader in = new ByteReader(bytes);
-    return new EpochPointerState(in.varint(), in.varint(), in.varint() == 1);
+    long epoch = in.varint();
+    long oldest = in.varint();
+    boolean moving = in.varint() == 1;
+    return in.hasMore()
+        ? new EpochPointerState(epoch, oldest, moving, in.varint(), in.varint())
+        : new EpochPointerState(epoch, oldest, moving);
   }
 }

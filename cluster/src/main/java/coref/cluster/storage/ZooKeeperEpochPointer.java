@@ -16,12 +16,13 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 
 /**
  * The epoch pointer is a znode, and each retained manifest is two: whole, and in outline. Every
  * change is one transaction, which checks that the caller still leads and that the pointer is as it
- * was read.
+ * was read. Only the last step of a publish needs no leader: see {@link StagedEpoch}.
  */
 final class ZooKeeperEpochPointer implements EpochPointer {
   private static final int RETIRE_BATCH_SIZE = 500;
@@ -42,8 +43,12 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     this.leaderZnode = leaderZnode;
   }
 
+  /** A leader builds on it, and so completes what its predecessor has staged. */
   @Override
   public Manifest latest() throws IOException {
+    if (leaderZnode.isPresent() && latest.read().pointer().hasStaged()) {
+      StagedEpoch.complete(session(), latest.disks());
+    }
     return latest.read().manifest();
   }
 
@@ -87,21 +92,17 @@ final class ZooKeeperEpochPointer implements EpochPointer {
       throw new DeposedException(
           "epoch %d cannot follow epoch %d".formatted(next.epoch(), now.epoch()));
     }
+    // First, so that readers keep their leases while a voter is away.
+    long durable = latest.disks().await(session());
     commitAsLeader(set(new EpochPointerState(now.epoch(), now.oldest(), true), stat.getVersion()));
     awaitEndOfLeases(stat.getVersion() + 1);
-    // The retained epochs have no gap, so a restore retires those of the empty service.
-    boolean skips = next.epoch() > now.epoch() + 1;
-    long oldest = skips ? next.epoch() : now.oldest();
-    List<Op> ops = new ArrayList<>();
-    ops.add(set(new EpochPointerState(next.epoch(), oldest, false), stat.getVersion() + 1));
-    ops.add(EpochPointerReader.create(znode, manifest));
-    ops.add(
+    commitAsLeader(
+        set(
+            new EpochPointerState(now.epoch(), now.oldest(), true, next.epoch(), durable),
+            stat.getVersion() + 1),
+        EpochPointerReader.create(znode, manifest),
         EpochPointerReader.create(EpochPointerState.outlineZnode(next.epoch()), next.toOutline()));
-    for (long empty = now.oldest(); skips && empty <= now.epoch(); empty++) {
-      ops.add(Op.delete(EpochPointerState.manifestZnode(empty), -1));
-      ops.add(Op.delete(EpochPointerState.outlineZnode(empty), -1));
-    }
-    commitAsLeader(ops.toArray(Op[]::new));
+    StagedEpoch.complete(session(), latest.disks());
     latest.published(next);
   }
 
@@ -231,9 +232,14 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   private EpochPointerState readAsLeader(Stat stat) throws IOException, DeposedException {
     // The transaction also brings this session's voter up to date.
     commitAsLeader();
+    StagedEpoch.complete(session(), latest.disks());
     return EpochPointerState.fromBytes(
         ZooKeeperClients.call(
             () -> curator.getData().storingStatIn(stat).forPath(EpochPointerState.ZNODE)));
+  }
+
+  private ZooKeeper session() throws IOException {
+    return ZooKeeperClients.call(curator.getZookeeperClient()::getZooKeeper);
   }
 
   private static Op set(EpochPointerState pointer, int version) {

@@ -10,6 +10,7 @@ import coref.cluster.patches.zookeeper.RecoveryQuorum;
 import coref.cluster.patches.zookeeper.VoterFolder;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.rpc.RpcMethod;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.rpc.StatusServer;
 import coref.cluster.zookeeper.VoterEnsemble;
@@ -23,6 +24,7 @@ import java.util.Collection;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.BooleanSupplier;
@@ -110,7 +112,8 @@ public final class VoterMain {
     repeat(chores, this::logLoad, Duration.ofSeconds(10));
     repeat(chores, this::purge, Duration.ofMinutes(1));
     try (StatusServer unused =
-        new StatusServer(node, NodePort.VOTER_STATUS, () -> peer.status().orElse(null))) {
+        new StatusServer(
+            node, NodePort.VOTER_STATUS, () -> peer.status().orElse(null), this::answer)) {
       peer.serve(folder.configure(known));
     } catch (RuntimeException e) {
       resetIfSafe(known, e);
@@ -118,6 +121,12 @@ public final class VoterMain {
     } finally {
       chores.shutdownNow();
     }
+  }
+
+  private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
+    return call == RpcMethod.VOTER_DISK
+        ? StatusServer.toJson(peer.disk().orElse(null))
+        : CompletableFuture.failedFuture(new IOException(call + " is not for this port"));
   }
 
   private static void repeat(ScheduledExecutorService chores, Runnable chore, Duration pause) {

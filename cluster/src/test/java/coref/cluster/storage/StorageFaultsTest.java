@@ -4,6 +4,7 @@ import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cluster.bookkeeper.LedgerClient;
@@ -15,7 +16,9 @@ import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.placement.ShardPlacement;
 import coref.cluster.placement.ZoneWarnings;
 import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.VoterEnsemble;
+import coref.store.AccessStore;
 import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.log.Cut;
@@ -26,6 +29,7 @@ import java.net.ServerSocket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Base64;
 import java.util.EnumSet;
 import java.util.HashMap;
@@ -41,6 +45,7 @@ import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
+import org.apache.curator.framework.CuratorFramework;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -107,6 +112,58 @@ class StorageFaultsTest {
         assertAllThere(storage);
         StorageTestCluster.signal("CONT", bookie);
       }
+    }
+  }
+
+  @Test
+  void threeNodesConfirmOnlyWhatOutlastsTwoOfTheirDisks() throws Exception {
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
+      fixture.awaitVoters(3);
+      ClusterStorage client = fixture.storage(0);
+      Storage storage = fixture.leading(client);
+      AccessStore access = client.access();
+      IngestLog.Appender appender = storage.log().appender();
+      write(storage, appender);
+      Manifest next = ClusterStorageTest.after(storage.pointer().latest());
+
+      long voter = fixture.pid(2, "voter");
+      StorageTestCluster.signal("STOP", voter);
+      var unconfirmed = appender.append(batch("unconfirmed"));
+      byte[] users = {1};
+      StorageTestCluster.await(
+          "the change of users",
+          () -> {
+            if (access.readUsers().version() < 0) {
+              assertThatIOException().isThrownBy(() -> access.replaceUsers(-1, users, users));
+            }
+            return Arrays.equals(access.readUsers().bytes(), users);
+          });
+      assertThatIOException().isThrownBy(() -> storage.pointer().publish(next));
+      assertThatThrownBy(unconfirmed::get).hasCauseInstanceOf(IOException.class);
+      StorageTestCluster.signal("CONT", voter);
+      fixture.awaitVoters(3);
+
+      // What node 2 has if the pointer's move reached only the others.
+      CuratorFramework curator = fixture.curator(0);
+      ThreeDisks disks = new ThreeDisks(fixture.node(0));
+      Callable<Long> awaitDisks = () -> disks.await(curator.getZookeeperClient().getZooKeeper());
+      var staged = new EpochPointerState(0, 0, true, 1, StorageTestCluster.retry(awaitDisks));
+      curator.create().forPath(EpochPointerState.manifestZnode(1), next.toBytes());
+      curator.create().forPath(EpochPointerState.outlineZnode(1), next.toOutline());
+      curator.setData().forPath(EpochPointerState.ZNODE, staged.toBytes());
+      StorageTestCluster.retry(awaitDisks);
+      fixture.kill(2);
+      assertThat(StorageTestCluster.retry(fixture.storage(1).pointer()::latest).epoch()).isZero();
+
+      fixture.kill(0, 1);
+      DurableFiles.deleteTree(Path.of(fixture.node(0).dir()));
+      DurableFiles.deleteTree(Path.of(fixture.node(1).dir()));
+      fixture.start(0, 1, 2);
+      fixture.awaitBookies(fixture.cluster.nodes());
+      ClusterStorage recovered = fixture.storage(2);
+      assertThat(StorageTestCluster.retry(recovered.pointer()::latest)).isEqualTo(next);
+      assertAllThere(recovered);
     }
   }
 
@@ -266,10 +323,13 @@ class StorageFaultsTest {
         StorageTestCluster.await(
             "its choice", () -> VoterEnsemble.known(fixture.node(1)).idOf(added).isPresent());
         fixture.awaitBookies(fixture.cluster.nodes());
+        IngestLog.Appender appender = storage.log().appender();
+        write(storage, appender);
         fixture.kill(0);
-        write(storage, storage.log().appender());
+        // A cut takes a transaction, and so a quorum. But two voters are not three disks.
+        assertAllThere(storage);
+        assertThatThrownBy(appender.append(batch("late"))::get).hasMessageContaining("three");
       }
-      assertAllThere(storage);
     }
   }
 

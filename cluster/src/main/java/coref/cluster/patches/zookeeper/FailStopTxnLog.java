@@ -5,6 +5,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.Request;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
@@ -24,6 +25,9 @@ final class FailStopTxnLog extends FileTxnSnapLog {
 
   /** ZooKeeper also replays at each change of leader, over what this process has written. */
   private volatile boolean started;
+
+  private volatile long appended;
+  private final AtomicLong synced = new AtomicLong();
 
   FailStopTxnLog(File dir) throws IOException {
     super(dir, dir);
@@ -60,10 +64,19 @@ final class FailStopTxnLog extends FileTxnSnapLog {
     }
   }
 
+  /** The last transaction that this process has fsynced, in the log or in a snapshot. */
+  long synced() {
+    return synced.get();
+  }
+
   @Override
   public boolean append(Request request) {
     try {
-      return super.append(request);
+      boolean logged = super.append(request);
+      if (logged) {
+        appended = request.getHdr().getZxid();
+      }
+      return logged;
     } catch (IOException e) {
       throw halt(e);
     }
@@ -72,7 +85,9 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   @Override
   public void commit() {
     try {
+      long last = appended;
       super.commit();
+      synced.accumulateAndGet(last, Math::max);
     } catch (IOException e) {
       throw halt(e);
     }
@@ -91,7 +106,10 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   @Override
   public File save(DataTree tree, ConcurrentHashMap<Long, Integer> sessions, boolean sync) {
     try {
-      return super.save(tree, sessions, /* syncSnap= */ true);
+      long last = tree.lastProcessedZxid;
+      File saved = super.save(tree, sessions, /* syncSnap= */ true);
+      synced.accumulateAndGet(last, Math::max);
+      return saved;
     } catch (IOException e) {
       throw halt(e);
     }

@@ -11,6 +11,7 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.rpc.StatusClient;
+import coref.cluster.zookeeper.VoterDisk;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.LogPosition;
@@ -75,6 +76,9 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   private final Set<NodeAddress> lost;
   private volatile boolean caughtUp;
   private volatile boolean resigned;
+
+  /** The term in which this process first caught up with a leader, or 0. */
+  private volatile long firstTerm;
 
   /** Empty until it has made a {@link RecoveryQuorum#fullPoll}. */
   private volatile Optional<LogPosition> fullPoll = Optional.empty();
@@ -167,6 +171,14 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
         now.level ? tree.digests() : new TreeMap<>());
   }
 
+  /** Empty until this voter has caught up. */
+  public Optional<VoterDisk> disk() {
+    return firstTerm == 0
+        ? Optional.empty()
+        : Optional.of(
+            new VoterDisk(getMyId(), ((FailStopTxnLog) getTxnFactory()).synced(), firstTerm));
+  }
+
   public VoterEnsemble ensemble() {
     return VoterEnsemble.parse(getQuorumVerifier().toString());
   }
@@ -181,6 +193,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
       // Not at the end of an election: a leader that leaves names its successor without one.
       noteLeader(getCurrentVote().getId());
     } else if (state == ZabState.BROADCAST) {
+      firstTerm = firstTerm == 0 ? term() : firstTerm;
       caughtUp = true;
       LOG.info("Level with the leader, voter {}", getCurrentVote().getId());
     }

@@ -162,6 +162,10 @@ public final class UserCache implements AutoCloseable {
     while (true) {
       Copy base = read();
       Change next = change.apply(base.table);
+      if (next.table.equals(base.table) || next.onlyGrants) {
+        // What takes something away is stored even if that cannot be confirmed.
+        store.awaitDurable();
+      }
       if (next.table.equals(base.table)) {
         return new Applied(base.table, base.seenNanos + WAIT_OUT_NANOS);
       }
