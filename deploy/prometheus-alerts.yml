@@ -70,6 +70,13 @@ groups:
         labels: {severity: critical}
         annotations: {summary: "The next epoch has failed {{ $value }} times."}
 
+      # Over some minutes, since each new distributor starts with a clean slate.
+      - alert: CorefNothingMoves
+        expr: max by (job) (max_over_time(coref_epoch_stalled[2m])) > 0
+        for: 5m
+        labels: {severity: critical}
+        annotations: {summary: "Work waits for an epoch, and nothing moves."}
+
       - alert: CorefMentionsWaiting
         expr: max by (job) (coref_oldest_waiting_seconds) > 1800
         for: 1m

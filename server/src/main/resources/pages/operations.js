@@ -48,6 +48,7 @@ function findings({ snapshot, epochs, lost, nodes, storage, distributor, warning
     "danger",
     `Epoch ${number(epochs.next)} is failing (${count(epochs.failures, "attempt")} so far): ${epochs.error}`,
   );
+  note(epochs.stalled, "danger", `Epoch ${number(epochs.next)} has stalled: work waits, and nothing moves.`);
   note(!epochs.failing && distributor?.last_error, "danger", `Epochs cannot run: ${distributor?.last_error}`);
   note(
     snapshot.quarantined,

@@ -176,6 +176,10 @@ final class EpochBuilder {
     return next;
   }
 
+  EpochWorkers.Factory workers() {
+    return factory;
+  }
+
   AttemptLog attempts() {
     return attempts;
   }

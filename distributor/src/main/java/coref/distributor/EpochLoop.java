@@ -8,6 +8,7 @@ import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.model.mentions.BadInputException;
 import coref.store.Storage;
+import coref.store.ThreadPools;
 import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -34,6 +35,9 @@ public final class EpochLoop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EpochLoop.class);
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final int MAX_DOUBLINGS = 5;
+
+  /** After so long without progress, the status says that the epochs have stalled. */
+  public static final Duration STALL_WARNING = Duration.ofSeconds(30);
 
   /** Readies the serving copies for a snapshot that is about to be published. */
   public interface SnapshotLoader {
@@ -111,7 +115,8 @@ public final class EpochLoop implements AutoCloseable {
   private final IdleSearchScheduler idle;
   private final PurgeSchedule purges;
   private final Semaphore wakeUps = new Semaphore(0);
-  private Thread runner;
+  private final StallTimer stall = new StallTimer(this::progress, System::nanoTime);
+  private volatile Thread runner;
 
   /** Whether the last turn of the loop published an epoch, so that none has begun on the next. */
   private boolean justPublished;
@@ -374,6 +379,21 @@ public final class EpochLoop implements AutoCloseable {
 
   public LoopStatus status() {
     return status;
+  }
+
+  /**
+   * For how long this call and earlier ones have seen nothing move. An epoch that computes makes
+   * progress however long it takes, and so does a loop that looks for work and finds none.
+   */
+  public Duration sinceProgress() {
+    return stall.sinceProgress();
+  }
+
+  private long progress() {
+    Thread thread = runner;
+    return thread == null
+        ? System.nanoTime()
+        : builder.workers().remoteProgress().orElseGet(() -> ThreadPools.cpuNanosWith(thread));
   }
 
   /** Says that there are new mentions, or a request for a refit. */

@@ -38,6 +38,7 @@ import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicLong;
@@ -197,6 +198,21 @@ final class EpochLoopTest {
         return pointer().latest();
       }
     }
+  }
+
+  @Test
+  void aLoopThatIsBlockedMakesNoProgressAndAnIdleOneDoes() throws Exception {
+    Duration aWhile = Duration.ofMillis(300);
+    CountDownLatch unblocked = new CountDownLatch(1);
+    start(candidate -> unblocked.await());
+    append("a");
+    await(() -> loop.sinceProgress().compareTo(aWhile) > 0);
+
+    unblocked.countDown();
+    awaitIdle();
+    var unused = loop.sinceProgress();
+    awaitIdle();
+    assertThat(loop.sinceProgress()).isZero();
   }
 
   private List<String> idsIn(Manifest manifest) throws IOException {

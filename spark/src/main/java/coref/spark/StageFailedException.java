@@ -5,15 +5,18 @@ public final class StageFailedException extends RuntimeException {
   private static final long serialVersionUID = 1L;
 
   private final boolean outOfMemory;
+  private final int failedExecutors;
 
-  StageFailedException(String stage, String reason, boolean outOfMemory, Throwable cause) {
+  StageFailedException(
+      String stage, String reason, boolean outOfMemory, int failedExecutors, Throwable cause) {
     super("Stage " + stage + " failed: " + reason, cause);
     this.outOfMemory = outOfMemory;
+    this.failedExecutors = failedExecutors;
   }
 
-  /** Whether the executors could not fetch the stage's code, which the driver broadcasts. */
-  public boolean isCodeUnavailable() {
-    return getMessage().contains("Failed to get broadcast_");
+  /** On how many executors its tasks failed. None, if the driver could not even start them. */
+  public int failedExecutors() {
+    return failedExecutors;
   }
 
   /** Whether a task or its executor ran out of memory. */

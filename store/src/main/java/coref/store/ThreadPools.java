@@ -2,6 +2,7 @@ package coref.store;
 
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.lang.management.ManagementFactory;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
@@ -12,6 +13,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Future;
 import java.util.concurrent.ThreadFactory;
+import java.util.stream.Stream;
 
 /**
  * Runs tasks on other threads as if the caller ran them: it gets their failures, and they its
@@ -22,9 +24,11 @@ public final class ThreadPools {
 
   private ThreadPools() {}
 
-  /** The {@link #daemons} that are alive. */
-  public static Set<Thread> threads() {
-    return Set.copyOf(THREADS);
+  /** The CPU time of a thread and of the {@link #daemons}, since it only waits while they work. */
+  public static long cpuNanosWith(Thread caller) {
+    return Stream.concat(Stream.of(caller), THREADS.stream())
+        .mapToLong(thread -> ManagementFactory.getThreadMXBean().getThreadCpuTime(thread.getId()))
+        .sum();
   }
 
   /** Threads that do a part of a task's work. A watchdog takes their CPU time for its progress. */

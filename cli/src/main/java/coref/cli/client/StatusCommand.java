@@ -60,6 +60,9 @@ public final class StatusCommand implements Callable<Integer> {
     String failure = EpochFailureMonitor.describe(status.path("epochs"));
     out.println(
         failure == null ? describe(snapshot) : describe(snapshot, "OUT OF DATE") + "\n" + failure);
+    if (status.path("epochs").path("stalled").asBoolean()) {
+      row(out, "STALLED", "work waits for the next epoch, and nothing moves");
+    }
     if (status.path("upgrading").asBoolean()) {
       row(out, "upgrading", "from format " + status.path("format").asText() + "; queries wait");
     }

@@ -3,9 +3,11 @@ package coref.cluster.election;
 import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.SegmentLoadClient;
+import coref.cluster.process.DiskProbe;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
@@ -14,7 +16,8 @@ import org.slf4j.LoggerFactory;
 /**
  * A process that stands for election as distributor. It holds a ZooKeeper session and nothing else,
  * until it is next in line: then it becomes the {@link StandbyDistributor}. It serves one {@link
- * DistributorTerm} and exits, and the supervisor starts the next candidate.
+ * DistributorTerm} and exits, and the supervisor starts the next candidate. It does not stand while
+ * its disk is full or hangs.
  */
 public final class DistributorCandidate {
   private static final Logger LOG = LoggerFactory.getLogger(DistributorCandidate.class);
@@ -33,6 +36,9 @@ public final class DistributorCandidate {
     CuratorFramework curator = ZooKeeperClients.connect(node);
     Runtime.getRuntime().addShutdownHook(new Thread(() -> exit(curator)));
     try {
+      while (!DiskProbe.write(Path.of(node.dir()))) {
+        Thread.sleep(DiskProbe.INTERVAL.toMillis());
+      }
       curator.blockUntilConnected();
       DistributorElection election =
           new DistributorElection(

@@ -16,6 +16,7 @@ import org.apache.zookeeper.KeeperException;
  * @param slow those of them that it gives no tasks for now
  * @param backlog how many mentions the epoch under way took from the log; 0 between epochs
  * @param stage the stage under way, or null
+ * @param stalled whether an epoch is under way, and nothing has moved for half a minute
  * @param lastError why Spark cannot run epochs, or else why the last attempt at one failed; or null
  */
 public record DistributorStatus(
@@ -24,6 +25,7 @@ public record DistributorStatus(
     List<String> slow,
     long backlog,
     String stage,
+    boolean stalled,
     String lastError) {
 
   static final String PATH = "/coref/distributor/status";

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.PlacementController;
+import coref.cluster.process.DiskProbe;
 import coref.cluster.process.ThreadPriority;
 import coref.cluster.spark.SparkDriver;
 import coref.cluster.zookeeper.MembershipCache;
@@ -11,11 +12,15 @@ import coref.distributor.EpochLoop;
 import coref.inference.context.InferenceSettings;
 import coref.store.Storage;
 import coref.store.lsm.SegmentCache;
+import coref.store.snapshot.EpochAttempts;
+import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -28,22 +33,13 @@ final class DistributorTerm {
   private static final Duration BURST_WINDOW = Duration.ofMillis(200);
   private static final Duration MAINTENANCE_INTERVAL = Duration.ofMillis(500);
 
-  /** The fault may be this node's own, such as a full disk or a broken link: let another try. */
-  private static final int MAX_FAILED_EPOCHS = 3;
-
-  /** Attempts fail quickly while ZooKeeper elects a leader, and no other node would do better. */
-  private static final Duration OUTAGE_GRACE = Duration.ofSeconds(20);
-
-  /** From a snapshot's retirement until the bookies have given back its space. */
-  private static final Duration GC_DELAY = Duration.ofMinutes(5);
-
   private final NodeConfig node;
   private final PlacementController placementController;
   private final SparkDriver driver;
   private final EpochLoop epochs;
   private final LeaderZnodes leaderZnodes;
-  private long healthyAt = System.nanoTime();
-  private boolean sharedFault;
+  private final EpochPointer pointer;
+  private final ResignationPolicy policy;
   private boolean hasPublished;
 
   DistributorTerm(
@@ -63,6 +59,13 @@ final class DistributorTerm {
             storage.pointer(),
             standby.servers(),
             node.lostAfter().dividedBy(2));
+    pointer = storage.pointer();
+    EpochAttempts inherited = pointer.attempts();
+    policy =
+        new ResignationPolicy(
+            retention(node),
+            inherited.areFailingAfter(pointer.latest()) ? inherited.failures() : 0,
+            System::nanoTime);
     placementController.advance();
     driver.setPlacement(placementController::current);
     TaskEnvironment environment =
@@ -104,24 +107,35 @@ final class DistributorTerm {
     LOG.warn("Resigning: {}", status());
   }
 
-  /**
-   * When the executors fail, as they do when the disks are full, a new leader would do no better.
-   * It would also restart the retention period, and so delay the garbage collection that frees the
-   * disks.
-   */
   private boolean shouldResign() {
-    int failures = epochs.status().failuresInARow();
-    if (failures == 0) {
-      sharedFault = false;
-      healthyAt = System.nanoTime();
+    Optional<String> reason =
+        policy.reasonToResign(
+            epochs.sinceProgress(),
+            epochs.status().failuresInARow(),
+            driver.hasSharedFault(),
+            DiskProbe.isFull(Path.of(node.dir())));
+    if (reason.isPresent()) {
+      LOG.warn(reason.get());
+      endTrial();
     }
-    sharedFault |= driver.hasSharedFault();
-    Duration timeout = sharedFault ? retention(node).plus(GC_DELAY) : OUTAGE_GRACE;
-    return failures >= MAX_FAILED_EPOCHS && System.nanoTime() - healthyAt > timeout.toNanos();
+    return reason.isPresent();
+  }
+
+  /** Or else the successor would blame the mentions on trial for this distributor's end. */
+  private void endTrial() {
+    try {
+      EpochAttempts attempts = pointer.attempts();
+      if (attempts.onTrial() != null) {
+        pointer.record(attempts.running(null));
+      }
+    } catch (IOException | DeposedException e) {
+      LOG.warn("Could not end the trial under way: {}", e.toString());
+    }
   }
 
   private void beforePublishing(Manifest next) throws InterruptedException {
     placementController.loadBeforePublish(next);
+    policy.onEpochBuilt();
     if (!hasPublished) {
       hasPublished = true;
       ThreadPriority.DISTRIBUTOR.apply();
@@ -146,6 +160,8 @@ final class DistributorTerm {
         driver.slow(),
         loop.backlog(),
         driver.stage(),
+        epochs.sinceProgress().compareTo(EpochLoop.STALL_WARNING) >= 0
+            || (problem != null && loop.backlog() > 0),
         problem == null ? loop.lastError() : problem);
   }
 }

@@ -15,7 +15,10 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.ChildProcess;
 import coref.cluster.process.ChildSpec;
+import coref.cluster.process.DiskProbe;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.process.Watchdog;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.rpc.StatusServer;
 import coref.cluster.spark.SparkPages;
 import coref.cluster.tls.NodeTls;
@@ -29,11 +32,13 @@ import java.io.IOException;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.Executors;
@@ -46,9 +51,18 @@ import org.slf4j.LoggerFactory;
  *
  * <p>Every process is crash-only. Stopping a node in good order only saves its peers the wait for a
  * timeout.
+ *
+ * <p>A node whose supervisor or disk hangs becomes a node that is down: the children get no more
+ * heartbeats and end themselves, and the node stops being live. It returns once the hang ends.
  */
 public final class NodeSupervisor {
+  /** The name of the child that listens at {@link NodePort#SHARD_SERVER}. */
+  public static final String SERVER = "server";
+
   private static final long SUPERVISE_INTERVAL_MILLIS = 200;
+
+  /** A ping that is not answered takes as long again. */
+  private static final Duration PING_PAUSE = Duration.ofSeconds(1);
 
   private final NodeConfig config;
   private final NodeRegistration registration;
@@ -134,13 +148,23 @@ public final class NodeSupervisor {
     }
   }
 
-  private void supervise() throws InterruptedException {
+  private void supervise() throws IOException, InterruptedException {
     LoggerFactory.getLogger(NodeSupervisor.class)
         .info("Node {} is starting at {}, in {}", config.id(), config.address(), config.dir());
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
     try {
       registration.start();
+      watchServer();
+      Watchdog watchdog = Watchdog.start("watchdog", () -> registration.setWithdrawn(true));
+      long probedNanos = System.nanoTime();
       do {
+        if (System.nanoTime() - probedNanos >= DiskProbe.INTERVAL.toNanos()) {
+          DiskProbe.write(Path.of(config.dir()));
+          probedNanos = System.nanoTime();
+          children.forEach(ChildProcess::sendHeartbeat);
+          watchdog.reset();
+          registration.setWithdrawn(false);
+        }
         for (ChildProcess child : children) {
           child.supervise(registration.members());
         }
@@ -152,6 +176,26 @@ public final class NodeSupervisor {
         child.awaitStop();
       }
       stopped.countDown();
+    }
+  }
+
+  /** Kills a shard server that hangs, and so has it started again. */
+  private void watchServer() throws IOException {
+    StatusClient client = StatusClient.of(config);
+    for (ChildProcess server : children) {
+      if (server.name().equals(SERVER)) {
+        ServerCheck check = new ServerCheck();
+        Runnable ping =
+            () -> {
+              OptionalLong pid = server.pid();
+              if (check.hasHung(pid, client.ping(config.address(), NodePort.SHARD_SERVER))) {
+                ProcessHandle.of(pid.getAsLong()).ifPresent(ProcessHandle::destroyForcibly);
+                LoggerFactory.getLogger(NodeSupervisor.class)
+                    .warn("The server did not answer, and was killed");
+              }
+            };
+        Watchdog.repeat("server-check", PING_PAUSE, ping);
+      }
     }
   }
 

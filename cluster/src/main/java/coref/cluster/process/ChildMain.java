@@ -1,12 +1,11 @@
 package coref.cluster.process;
 
 import java.io.IOException;
-import java.io.OutputStream;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
 import java.util.List;
 
-/** Runs a {@link ChildSpec}'s main class, until the supervisor is gone. */
+/** Runs a {@link ChildSpec}'s main class, until the supervisor is gone or hangs. */
 public final class ChildMain {
   private ChildMain() {}
 
@@ -31,10 +30,21 @@ public final class ChildMain {
     }
   }
 
-  /** Only the supervisor holds the other end of standard input, so it closes however that dies. */
+  /**
+   * Only the supervisor holds the other end of standard input, so it closes however that dies. Once
+   * it has sent a {@linkplain ChildProcess#sendHeartbeat heartbeat}, they have to keep coming.
+   */
   private static void haltWithSupervisor() {
     try {
-      System.in.transferTo(OutputStream.nullOutputStream());
+      if (System.in.read() >= 0) {
+        Watchdog watchdog =
+            Watchdog.start(
+                "heartbeat-watchdog",
+                () -> Watchdog.halt("The supervisor or this node's disk hangs; exiting"));
+        while (System.in.read() >= 0) {
+          watchdog.reset();
+        }
+      }
     } catch (IOException e) {
       // As good as closed.
     }

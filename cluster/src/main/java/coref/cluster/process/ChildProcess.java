@@ -1,11 +1,13 @@
 package coref.cluster.process;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.store.DurableFiles;
+import coref.store.ThreadPools;
 import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -13,6 +15,9 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.Executor;
+import java.util.concurrent.SynchronousQueue;
+import java.util.concurrent.ThreadPoolExecutor;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -28,6 +33,18 @@ public final class ChildProcess {
   private final NodeConfig node;
   private final ChildSpec child;
   private final Path pidFile;
+
+  /** Not the supervisor's thread, since a paused child's pipe fills. Nothing queues up for it. */
+  private final Executor heartbeats =
+      new ThreadPoolExecutor(
+          0,
+          1,
+          1,
+          MINUTES,
+          new SynchronousQueue<>(),
+          ThreadPools.background("heartbeat"),
+          new ThreadPoolExecutor.DiscardPolicy());
+
   private long startedNanos = System.nanoTime() - START_INTERVAL_NANOS;
   private volatile Process process;
 
@@ -65,6 +82,23 @@ public final class ChildProcess {
     }
   }
 
+  /** Tells the child that the supervisor and the disk work. It ends itself if these stop. */
+  public void sendHeartbeat() {
+    Process now = process;
+    if (now != null) {
+      heartbeats.execute(() -> writeHeartbeat(now));
+    }
+  }
+
+  private static void writeHeartbeat(Process child) {
+    try {
+      child.getOutputStream().write(0);
+      child.getOutputStream().flush();
+    } catch (IOException e) {
+      // It has ended, which supervise() notices.
+    }
+  }
+
   public void requestStop() {
     if (process != null) {
       process.toHandle().destroy();
@@ -99,6 +133,7 @@ public final class ChildProcess {
       node.save();
       clearScratch();
       process = builder.start();
+      writeHeartbeat(process);
       LOG.info("Started the {}, pid {}", name(), process.pid());
       relayOutput(process);
       Files.createDirectories(pidFile.getParent());

@@ -9,7 +9,7 @@ import java.util.function.Predicate;
  * A JVM that the supervisor starts, and starts again whenever it exits. It has the supervisor's
  * class path and gets the node's folder as its one argument: see {@link
  * coref.cluster.config.NodeConfig#load}. It logs to {@code logs/NAME.log}, has its pid in {@code
- * pids/NAME.pid}, and dies with the supervisor.
+ * pids/NAME.pid}, and ends when the supervisor dies or hangs, or the disk hangs.
  *
  * @param jvmOptions they follow the defaults in {@link JvmOptions}, and so override them. No
  *     secrets

@@ -43,6 +43,14 @@ public final class StatusClient {
     return askAsync(node, port, type).join();
   }
 
+  /** Whether any {@link RpcServer} answers at that port. */
+  public boolean ping(NodeAddress node, NodePort port) {
+    return client
+        .call(new PeerAddress(node.host(), node.port(port)), RpcMethod.PING, new byte[0])
+        .handle((answer, failure) -> failure == null)
+        .join();
+  }
+
   /** The status of each node that answers. They are asked at once. */
   public <T> Map<NodeAddress, T> askAll(
       Collection<NodeAddress> nodes, NodePort port, Class<T> type) {

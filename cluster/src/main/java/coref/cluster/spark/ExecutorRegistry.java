@@ -15,17 +15,28 @@ import org.apache.spark.scheduler.SparkListenerExecutorExcluded;
 import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerExecutorUnexcluded;
+import org.apache.spark.scheduler.SparkListenerTaskStart;
 
 /** Which node has which executor, as Spark's events and the {@link NodePlugin} report it. */
 final class ExecutorRegistry extends SparkListener {
   record RegisteredExecutor(String id, String host, String node) {}
+
+  /** All idle executors are offered their tasks at once. This is for the events to arrive. */
+  private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(10);
 
   private final Map<String, RegisteredExecutor> byNode = new TreeMap<>();
   private final Map<String, String> nodeById = new HashMap<>();
   private final Map<String, String> liveHostById = new HashMap<>();
   private final Set<String> excluded = new HashSet<>();
   private final Map<String, Long> heartbeatNanosById = new HashMap<>();
+  private final Set<String> applications = new HashSet<>();
+  private final Set<String> expectingTask = new HashSet<>();
   private final LongSupplier nanoTime;
+
+  /** When the first task began since {@link #expectTasks}; null until one has. */
+  private Long offeredNanos;
+
+  private long progress;
   private long addedNanos;
   private long changedNanos;
 
@@ -94,6 +105,57 @@ final class ExecutorRegistry extends SparkListener {
     if (liveHostById.containsKey(id)) {
       heartbeatNanosById.put(id, nanoTime.getAsLong());
     }
+  }
+
+  /** Notes the id of the application for which an executor was started. */
+  synchronized void onApplication(String id) {
+    applications.add(id);
+  }
+
+  synchronized boolean hasOtherApplicationThan(String id) {
+    return applications.stream().anyMatch(other -> !other.equals(id));
+  }
+
+  synchronized void onActivity(String id, boolean worked) {
+    if (worked && liveHostById.containsKey(id)) {
+      progress++;
+      expectingTask.remove(id);
+    }
+  }
+
+  /** Grows whenever an executor reports that its tasks have got somewhere. */
+  synchronized long progress() {
+    return progress;
+  }
+
+  /** A stage is about to begin that needs no other, and has tasks that prefer these nodes. */
+  synchronized void expectTasks(Set<String> nodes) {
+    expectingTask.clear();
+    nodes.forEach(node -> usableOn(node).ifPresent(executor -> expectingTask.add(executor.id)));
+    offeredNanos = null;
+  }
+
+  @Override
+  public void onTaskStart(SparkListenerTaskStart event) {
+    recordTask(event.taskInfo().executorId());
+  }
+
+  synchronized void recordTask(String id) {
+    expectingTask.remove(id);
+    if (offeredNanos == null) {
+      offeredNanos = nanoTime.getAsLong();
+    }
+  }
+
+  /**
+   * Whether Spark has given others their tasks, and this idle executor none. When a task has failed
+   * everywhere, Spark asks the master to replace an executor, and asks only once. If that request
+   * is lost, the executor never gets a task again, but tasks go on waiting for it.
+   */
+  synchronized boolean isPassedOver(String id) {
+    return expectingTask.contains(id)
+        && offeredNanos != null
+        && nanoTime.getAsLong() - offeredNanos > OFFER_TIMEOUT.toNanos();
   }
 
   /** Among the executors that Spark has not removed. */

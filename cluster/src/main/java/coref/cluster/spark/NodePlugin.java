@@ -3,6 +3,8 @@ package coref.cluster.spark;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.PlacementCache;
 import coref.cluster.placement.PreferredBookies;
+import coref.cluster.process.DiskProbe;
+import coref.cluster.process.Watchdog;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
@@ -12,20 +14,31 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.spark.SparkContext;
+import org.apache.spark.TaskFailedReason;
 import org.apache.spark.api.plugin.DriverPlugin;
 import org.apache.spark.api.plugin.ExecutorPlugin;
 import org.apache.spark.api.plugin.PluginContext;
 import org.apache.spark.api.plugin.SparkPlugin;
 
-/** Opens the storage of the node beside an executor, and tells the driver which node that is. */
+/**
+ * Opens the storage of the node beside an executor, and tells the driver which node that is. From
+ * then on it reports whether the executor's tasks get anywhere.
+ */
 public class NodePlugin implements SparkPlugin {
+  private static final Duration REPORT_INTERVAL = Duration.ofSeconds(2);
+
   /** Spark makes the plug-in by its name, so this is the only way to reach it. */
   private static volatile ExecutorRegistry registry;
 
-  private record ExecutorReady(String executor, String node) implements Serializable {}
+  private record ExecutorReady(String executor, String node, String application)
+      implements Serializable {}
+
+  /** The driver answers whether the executor should go on. */
+  private record Activity(String executor, boolean worked) implements Serializable {}
 
   /** Call it before the driver starts. */
   static void reportTo(ExecutorRegistry executors) {
@@ -44,7 +57,12 @@ public class NodePlugin implements SparkPlugin {
 
       @Override
       public Object receive(Object message) {
+        if (message instanceof Activity activity) {
+          executors.onActivity(activity.executor, activity.worked);
+          return !executors.isPassedOver(activity.executor);
+        }
         ExecutorReady ready = (ExecutorReady) message;
+        executors.onApplication(ready.application);
         executors.onExecutorReady(ready.executor, ready.node);
         return null;
       }
@@ -53,23 +71,55 @@ public class NodePlugin implements SparkPlugin {
 
   @Override
   public ExecutorPlugin executorPlugin() {
+    TaskActivity tasks = new TaskActivity();
     return new ExecutorPlugin() {
+      @Override
+      public void onTaskStart() {
+        tasks.onTaskStart();
+      }
+
+      @Override
+      public void onTaskSucceeded() {
+        tasks.onTaskEnd();
+      }
+
+      @Override
+      public void onTaskFailed(TaskFailedReason reason) {
+        tasks.onTaskEnd();
+      }
+
       @Override
       public void init(PluginContext context, Map<String, String> unused) {
         String usual = context.conf().get(SparkSettings.NODE_FOLDER);
         String folder = System.getenv().getOrDefault(ExecutorJvm.NODE_VARIABLE, usual);
         try {
           NodeConfig node = NodeConfig.load(Path.of(folder));
+          DiskProbe.haltIfDiskHangs(Path.of(node.dir()));
           if (SparkSettings.externalMaster(node).isEmpty()) {
             ExecutorJvm.takeOver(node);
           }
           NodeExecutor.install(node, openEnvironment(node));
-          context.send(new ExecutorReady(context.executorID(), node.id()));
+          context.send(
+              new ExecutorReady(context.executorID(), node.id(), context.conf().getAppId()));
+          Watchdog.repeat(
+              "activity",
+              REPORT_INTERVAL.multipliedBy(node.timeoutFactor()),
+              () -> report(context, tasks));
         } catch (IOException e) {
           throw new UncheckedIOException(e);
         }
       }
     };
+  }
+
+  private static void report(PluginContext context, TaskActivity tasks) {
+    try {
+      if (context.ask(new Activity(context.executorID(), tasks.hasWorked())).equals(false)) {
+        Watchdog.halt("Spark gives this executor no tasks; restarting");
+      }
+    } catch (Exception e) {
+      // Spark's own heartbeats end an executor that has lost its driver.
+    }
   }
 
   /** Tests have it use local files. */

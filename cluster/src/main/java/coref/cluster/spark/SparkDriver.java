@@ -12,6 +12,7 @@ import coref.inference.dataflow.Stage;
 import coref.spark.CompletedStage;
 import coref.spark.SparkWorkers;
 import coref.spark.StageFailedException;
+import coref.store.ThreadPools;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochWorkers;
@@ -19,8 +20,8 @@ import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.Set;
-import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.Supplier;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -39,15 +40,9 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   /** Without executors for this long, the fault may be this node's: let another lead. */
   private static final Duration NO_EXECUTORS_TIMEOUT = Duration.ofSeconds(40);
 
+  private static final Duration MASTER_CHECK_INTERVAL = Duration.ofSeconds(5);
   private static final Duration USUAL_START_TIME = Duration.ofSeconds(30);
   private static final Duration FIRST_EXECUTOR_TIMEOUT = Duration.ofMinutes(3);
-
-  /**
-   * After this many stages in a row whose code the executors could not fetch, this application is
-   * given up. A master that wakes from a pause can register a driver twice, and the driver then
-   * refuses every executor that is started under the second id.
-   */
-  private static final int MAX_UNDELIVERED_STAGES = 2;
 
   private final NodeConfig node;
   private final SparkConf conf = new SparkConf();
@@ -60,7 +55,9 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private volatile String startProblem;
   private volatile String stage;
   private volatile boolean stageFailed;
-  private final AtomicInteger undeliveredStages = new AtomicInteger();
+  private volatile boolean hasHadFailure;
+  private volatile boolean waiting;
+  private volatile boolean masterReplaced;
 
   /**
    * Call it once elected, since the application takes the cluster's cores. It returns at once: the
@@ -97,14 +94,31 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
           checkVersion(master);
         }
         master.kill(conf.get("spark.app.name"));
+        List<String> asked = master.addressesToRegisterWith();
         startProblem = null;
-        return master.masters().url();
+        ThreadPools.background("master-check").newThread(() -> watchRegistration(asked)).start();
+        return "spark://" + String.join(",", asked);
       } catch (IOException e) {
         if (!e.getMessage().equals(startProblem)) {
           LOG.warn("Waiting. {}", e.getMessage());
         }
         startProblem = e.getMessage();
         MILLISECONDS.sleep(5 * POLL_INTERVAL.toMillis());
+      }
+    }
+  }
+
+  /** Spark would wait a minute in vain, if a master takes over that the driver has not asked. */
+  private void watchRegistration(List<String> asked) {
+    while (starter.isAlive()) {
+      try {
+        starter.join(MASTER_CHECK_INTERVAL.toMillis());
+        masterReplaced =
+            starter.isAlive() && !asked.contains(SparkMasters.of(node).active().address());
+      } catch (IOException e) {
+        LOG.debug("No master is active", e);
+      } catch (InterruptedException e) {
+        return;
       }
     }
   }
@@ -133,6 +147,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
 
   @Override
   public EpochWorkers begin(Manifest base, long mentions) throws IOException {
+    waiting = true;
     try {
       while (spark == null || shouldWaitForExecutors()) {
         MILLISECONDS.sleep(POLL_INTERVAL.toMillis());
@@ -140,12 +155,22 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
       throw new InterruptedIOException("Stopped while waiting for executors");
+    } finally {
+      waiting = false;
     }
     stageFailed = false;
     TaskLocality locality = new TaskLocality(executors, placement.get(), stragglers.nodes());
     return new SparkEpochWorkers(
         new SparkWorkers(new ShardsRdd(spark.sc(), base, ++attempts).toJavaRDD(), locality::of),
         locality);
+  }
+
+  @Override
+  public OptionalLong remoteProgress() {
+    // The wait for the first executor has a timeout of its own.
+    return (waiting || stage != null) && executors.hasHadAny()
+        ? OptionalLong.of(executors.progress())
+        : OptionalLong.empty();
   }
 
   /** Waiting for a JVM to start is cheaper than fetching its shards elsewhere. */
@@ -183,15 +208,17 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
       stage = next.name();
       try {
         Set<String> runners = locality.preferredNodes();
+        if (hasHadFailure && workers.completed().isEmpty()) {
+          executors.expectTasks(runners);
+        }
         Counters counters = workers.run(next);
-        undeliveredStages.set(0);
         stragglers.observe(
             runners, Iterables.getLast(workers.completed()).tasks(), executors::nodeOf);
         locality.avoid(stragglers.nodes());
         return counters;
       } catch (StageFailedException e) {
-        stageFailed = true;
-        undeliveredStages.addAndGet(e.isCodeUnavailable() ? 1 : 0);
+        stageFailed = e.failedExecutors() > 1;
+        hasHadFailure = true;
         throw e;
       } finally {
         stage = null;
@@ -245,7 +272,7 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
             .formatted(conf.get("spark.executor.memory"));
   }
 
-  /** Whether the latest attempt at an epoch failed in a task that Spark tried on several nodes. */
+  /** Whether the latest attempt at an epoch ended after tasks had failed on several nodes. */
   public boolean hasSharedFault() {
     return stageFailed;
   }
@@ -256,8 +283,12 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     if (!starting && (spark == null || spark.sc().isStopped())) {
       return true;
     }
-    if (undeliveredStages.get() >= MAX_UNDELIVERED_STAGES) {
-      LOG.warn("The executors cannot fetch their tasks from this driver");
+    if (starting && masterReplaced) {
+      LOG.warn("The master was replaced before it had registered this driver");
+      return true;
+    }
+    if (!starting && executors.hasOtherApplicationThan(spark.sc().applicationId())) {
+      LOG.warn("A master has registered this driver under a second id");
       return true;
     }
     if (hasUnremovedExecutor()) {

@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.ChildMain;
+import coref.cluster.process.Watchdog;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
@@ -11,7 +12,6 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.function.BooleanSupplier;
-import org.slf4j.LoggerFactory;
 
 /** Starts Spark's master as {@code sbin/start-master.sh} does, with the node's settings. */
 final class SparkMasterMain {
@@ -48,9 +48,7 @@ final class SparkMasterMain {
         new Thread(
             () -> {
               awaitStuckRecovery(() -> masters.isRecovering(node.address()), pause);
-              LoggerFactory.getLogger(SparkMasterMain.class)
-                  .warn("Recovery does not end; restarting");
-              Runtime.getRuntime().halt(1);
+              Watchdog.halt("Recovery does not end; restarting");
             },
             "recovery-check");
     watchdog.setDaemon(true);

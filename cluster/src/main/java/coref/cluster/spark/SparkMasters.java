@@ -1,6 +1,7 @@
 package coref.cluster.spark;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -16,9 +17,11 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
@@ -105,6 +108,16 @@ record SparkMasters(String url, List<URI> pages, SparkPages.Client client) {
     return JSON.readTree(read(page.resolve("/json/" + name))).path(name);
   }
 
+  private String addressOf(URI page) throws IOException {
+    return field(page, "url").asText().replace("spark://", "");
+  }
+
+  private Optional<String> addressIfStandingBy(URI page) throws IOException {
+    return field(page, "status").asText().equals("STANDBY")
+        ? Optional.of(addressOf(page))
+        : Optional.empty();
+  }
+
   private ActiveMaster ask(URI page) throws IOException {
     String status = field(page, "status").asText();
     if (!status.matches("ALIVE|RECOVERING|COMPLETING_RECOVERY")) {
@@ -123,6 +136,39 @@ record SparkMasters(String url, List<URI> pages, SparkPages.Client client) {
           .filter(worker -> worker.path("host").asText().equals(node.host()))
           .filter(worker -> worker.path("port").asInt() == node.port(NodePort.SPARK_WORKER))
           .anyMatch(worker -> !worker.path("state").asText().equals("DEAD"));
+    }
+
+    /** As in {@code spark.master}, without the scheme. */
+    String address() throws IOException {
+      return masters.addressOf(page);
+    }
+
+    /**
+     * This master's address, and those of the others that say that they stand by. A driver
+     * registers with each that it is given, and one that was paused while active still accepts when
+     * it wakes. A master that is elected later finds a registered driver by itself, in ZooKeeper.
+     */
+    List<String> addressesToRegisterWith() throws IOException, InterruptedException {
+      List<String> addresses = new ArrayList<>(List.of(address()));
+      List<Callable<Optional<String>>> questions = new ArrayList<>();
+      for (URI other : masters.pages) {
+        if (!other.equals(page)) {
+          questions.add(() -> masters.addressIfStandingBy(other));
+        }
+      }
+      ExecutorService pool = Executors.newCachedThreadPool();
+      try {
+        for (Future<Optional<String>> answer : pool.invokeAll(questions, 1, SECONDS)) {
+          try {
+            answer.get().ifPresent(addresses::add);
+          } catch (ExecutionException | CancellationException silent) {
+            // It is left out.
+          }
+        }
+      } finally {
+        pool.shutdownNow();
+      }
+      return addresses;
     }
 
     Optional<String> version() throws IOException {

@@ -5,7 +5,9 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.ChildMain;
+import coref.cluster.process.DiskProbe;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.process.Watchdog;
 import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -25,9 +27,6 @@ final class SparkWorkerMain {
   /** From its start until it has registered, on a busy core. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
-  /** With less, an executor cannot start, and the master would try again without a pause. */
-  private static final long MIN_FREE_BYTES = 16 << 20;
-
   private SparkWorkerMain() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
@@ -35,16 +34,14 @@ final class SparkWorkerMain {
     ProcessHandle.allProcesses()
         .filter(process -> JvmOptions.isExecutorOf(process, node))
         .forEach(ProcessHandle::destroyForcibly);
-    DurableFiles.deleteTree(node.path("spark"));
-    while (isDiskFull(node)) {
-      MILLISECONDS.sleep(CHECK_INTERVAL.toMillis());
-    }
+    awaitWritableFolder(node);
     // Spark insists on this folder in its home. The jars are on SPARK_DIST_CLASSPATH.
     Files.createDirectories(node.path("spark").resolve("jars"));
     ExecutorJvm.writeArgumentFile(node);
     System.getProperties().putAll(SparkSettings.forDaemon(node));
     String masters = awaitMaster(node);
 
+    Watchdog.repeat("launch-check", POLL_INTERVAL, () -> exitUnlessExecutorCanStart(node));
     Thread watchdog = new Thread(() -> exitWhenUnregistered(node), "registration-check");
     watchdog.setDaemon(true);
     watchdog.start();
@@ -64,6 +61,46 @@ final class SparkWorkerMain {
             "--work-dir",
             JvmOptions.executorsFolder(node).toString(),
             masters));
+  }
+
+  /** Empties Spark's folder. Until that works, the worker stays away from the master. */
+  private static void awaitWritableFolder(NodeConfig node) throws InterruptedException {
+    for (int attempt = 0; ; attempt++) {
+      try {
+        DurableFiles.deleteTree(node.path("spark"));
+        Files.createDirectories(JvmOptions.executorsFolder(node));
+        if (canStartExecutor(node)) {
+          return;
+        }
+        throw new IOException("The disk is full, or cannot be written");
+      } catch (IOException e) {
+        if (attempt % 100 == 0) {
+          LOG.warn("No executor can start in {}: {}", node.path("spark"), e.toString());
+        }
+        MILLISECONDS.sleep(CHECK_INTERVAL.toMillis());
+      }
+    }
+  }
+
+  /**
+   * The master would launch hundreds each second, and remember them all. So this looks at the very
+   * moment that an executor ends.
+   */
+  private static void exitUnlessExecutorCanStart(NodeConfig node) {
+    ProcessHandle.current().children().findAny().ifPresent(executor -> executor.onExit().join());
+    if (!canStartExecutor(node)) {
+      Watchdog.halt("No executor can start on this node; restarting");
+    }
+  }
+
+  static boolean canStartExecutor(NodeConfig node) {
+    Path work = JvmOptions.executorsFolder(node);
+    try {
+      Files.delete(Files.createTempDirectory(work, "probe"));
+      return !DiskProbe.isFull(work);
+    } catch (IOException e) {
+      return false;
+    }
   }
 
   private static String awaitMaster(NodeConfig node) throws InterruptedException {
@@ -91,7 +128,7 @@ final class SparkWorkerMain {
       try {
         MILLISECONDS.sleep(CHECK_INTERVAL.toMillis() * node.timeoutFactor() * node.timeoutFactor());
         if (ProcessHandle.current().children().findAny().isPresent()
-            || (!isDiskFull(node) && SparkMasters.of(node).active().hasWorker(node.address()))) {
+            || SparkMasters.of(node).active().hasWorker(node.address())) {
           registered = true;
           misses = 0;
         } else if (registered || System.nanoTime() - began > START_TIMEOUT.toNanos()) {
@@ -103,11 +140,6 @@ final class SparkWorkerMain {
         return;
       }
     }
-    LOG.warn("The active master does not know this worker, or the disk is full; restarting");
-    Runtime.getRuntime().halt(1);
-  }
-
-  private static boolean isDiskFull(NodeConfig node) {
-    return Path.of(node.dir()).toFile().getUsableSpace() < MIN_FREE_BYTES;
+    Watchdog.halt("The active master does not know this worker; restarting");
   }
 }

@@ -39,6 +39,7 @@ public final class NodeRegistration implements AutoCloseable {
   private volatile CuratorFramework curator;
   private volatile MembershipCache membership;
   private volatile boolean joined;
+  private volatile boolean withdrawn;
   private long registeredSession;
   private int disconnectedChecks;
 
@@ -70,6 +71,26 @@ public final class NodeRegistration implements AutoCloseable {
     return membership == null ? ClusterMembers.NONE : membership.get();
   }
 
+  /**
+   * A node that is withdrawn is not live, although its session lasts. This touches no disk, and
+   * does not wait for the thread that registers, which may hang in a write.
+   */
+  public void setWithdrawn(boolean withdrawn) {
+    this.withdrawn = withdrawn;
+    if (withdrawn && curator != null) {
+      joined = false;
+      try {
+        curator.delete().quietly().forPath(MembershipCache.LIVE + znode());
+      } catch (Exception e) {
+        // ZooKeeper is out of reach, and so the session ends too.
+      }
+    }
+  }
+
+  private String znode() {
+    return "/" + new ClusterMember(node.id(), node.address(), node.zone(), true, false).znode();
+  }
+
   private void check() {
     boolean before = joined;
     try {
@@ -79,7 +100,7 @@ public final class NodeRegistration implements AutoCloseable {
       }
       if (curator.getZookeeperClient().isConnected()) {
         learn(membership.ensemble());
-        joined = ZooKeeperClients.call(this::register);
+        joined = !withdrawn && ZooKeeperClients.call(this::register);
       } else {
         joined = false;
         // Seldom in a large cluster: all would ask the voters' nodes, in the middle of an election.
@@ -125,8 +146,7 @@ public final class NodeRegistration implements AutoCloseable {
   private boolean register() throws Exception {
     long session = curator.getZookeeperClient().getZooKeeper().getSessionId();
     Optional<ClusterMember> listed = membership.get().get(node.id());
-    String znode =
-        "/" + new ClusterMember(node.id(), node.address(), node.zone(), true, false).znode();
+    String znode = znode();
     if (listed.isPresent() && !znode.equals("/" + listed.get().znode())) {
       if (listed.get().live() && !listed.get().address().equals(node.address())) {
         LOG.error("The node at {} has this id too: choose another --id", listed.get().address());

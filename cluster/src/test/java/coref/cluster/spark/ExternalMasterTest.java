@@ -12,6 +12,7 @@ import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.net.InetAddress;
 import java.net.InetSocketAddress;
+import java.net.ServerSocket;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -71,6 +72,30 @@ final class ExternalMasterTest {
     try {
       assertThat(problemWith("http://127.0.0.1:" + pages.getAddress().getPort()))
           .contains("runs Spark 3.5.7, and the service needs 4.");
+    } finally {
+      pages.stop(0);
+    }
+  }
+
+  @Test
+  void aDriverDoesNotRegisterWithAMasterThatIsSilent() throws Exception {
+    HttpServer pages =
+        HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
+    pages.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          String page = "{\"status\":\"ALIVE\",\"url\":\"spark://active:7077\"}";
+          exchange.getResponseBody().write(page.getBytes(UTF_8));
+          exchange.close();
+        });
+    pages.start();
+    try (ServerSocket paused = new ServerSocket(0, 50, InetAddress.getLoopbackAddress())) {
+      String both =
+          "http://127.0.0.1:%d,http://127.0.0.1:%d"
+              .formatted(paused.getLocalPort(), pages.getAddress().getPort());
+      assertThat(SparkMasters.of(external(both)).active().addressesToRegisterWith())
+          .containsExactly("active:7077");
     } finally {
       pages.stop(0);
     }

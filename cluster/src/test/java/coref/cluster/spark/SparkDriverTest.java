@@ -25,6 +25,7 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterAll;
@@ -253,6 +254,7 @@ class SparkDriverTest {
     assertThatThrownBy(() -> epoch(fixture.driver, broken))
         .isInstanceOf(StageFailedException.class)
         .hasMessageContaining("No space left");
+    assertThat(fixture.driver.hasSharedFault()).isTrue();
     assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
   }
 
@@ -317,23 +319,41 @@ class SparkDriverTest {
     assertThat(new File(nodes).list()).hasSize(2);
   }
 
-  /** The message is Spark's own, from a driver that a master had registered twice. */
   @Test
   @Order(13)
-  void aDriverWhoseExecutorsCannotFetchItsStagesIsGivenUp() throws Exception {
-    Stage unfetchable =
+  void aStageMakesProgressWhileItsTasksComputeAndNotOtherwise() throws Exception {
+    String go = dir.resolve("go").toString();
+    Stage computingThenBlocked =
         (shard, exchange, counters) -> {
-          throw new IllegalStateException(
-              "[INTERNAL_ERROR_BROADCAST] Failed to get broadcast_153_piece0 of broadcast_153");
+          try {
+            while (!new File(go).exists()) {
+              Thread.sleep(10);
+            }
+            Thread.sleep(Long.MAX_VALUE);
+          } catch (InterruptedException e) {
+            throw new IllegalStateException(e);
+          }
         };
-    awaitExecutors();
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThat(fixture.driver.isStopped()).isFalse();
-      try (EpochWorkers workers = fixture.driver.begin(BASE, 0)) {
-        assertThatThrownBy(() -> workers.run(unfetchable)).isInstanceOf(StageFailedException.class);
+    assertThat(fixture.driver.remoteProgress()).isEmpty();
+    try (EpochWorkers workers = fixture.driver.begin(BASE, 0)) {
+      Thread loop = new Thread(new FutureTask<>(() -> workers.run(computingThenBlocked)));
+      loop.start();
+      while (fixture.driver.remoteProgress().isEmpty()) {
+        Thread.sleep(10);
       }
+      long before = fixture.driver.remoteProgress().orElseThrow();
+      // More than the tasks' beginnings account for.
+      while (fixture.driver.remoteProgress().orElseThrow() <= before + NODES) {
+        Thread.sleep(50);
+      }
+      Files.createFile(Path.of(go));
+      do {
+        before = fixture.driver.remoteProgress().orElseThrow();
+        Thread.sleep(2_500);
+      } while (fixture.driver.remoteProgress().orElseThrow() != before);
+      loop.interrupt();
+      loop.join();
     }
-    assertThat(fixture.driver.isStopped()).isTrue();
   }
 
   private static void requireHaltedInATask(ProcessHandle executor) {

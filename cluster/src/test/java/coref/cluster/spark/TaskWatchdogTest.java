@@ -25,7 +25,7 @@ class TaskWatchdogTest {
             Thread.onSpinWait();
           }
           long own = threads.getThreadCpuTime(task.getId());
-          return TaskWatchdog.cpuNanos(task) - own;
+          return ThreadPools.cpuNanosWith(task) - own;
         };
     ExecutorService pool = Executors.newSingleThreadExecutor(ThreadPools.daemons("writer"));
     try {

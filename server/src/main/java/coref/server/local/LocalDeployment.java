@@ -13,6 +13,7 @@ import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -49,6 +50,11 @@ record LocalDeployment(
   @Override
   public long mentionCapacity() {
     return DiskReserve.mentionsThatFit(segments.freeBytes());
+  }
+
+  @Override
+  public boolean isStalled(Duration oldestWaiting) {
+    return epochs.sinceProgress().compareTo(EpochLoop.STALL_WARNING) >= 0;
   }
 
   @Override

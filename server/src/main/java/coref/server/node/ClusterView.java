@@ -49,6 +49,11 @@ final class ClusterView {
     return membership.get();
   }
 
+  /** Empty while nobody leads. May block. */
+  Optional<DistributorStatus> distributor() throws IOException {
+    return DistributorStatus.read(curator);
+  }
+
   List<String> gateways() {
     return members().all().stream().filter(ClusterMember::live).map(ClusterMember::id).toList();
   }

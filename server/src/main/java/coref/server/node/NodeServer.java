@@ -5,6 +5,8 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
+import coref.cluster.election.DistributorStatus;
+import coref.cluster.node.NodeSupervisor;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.ThreadPriority;
 import coref.cluster.rpc.EventLoop;
@@ -13,6 +15,7 @@ import coref.cluster.rpc.RpcServer;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.distributor.EpochLoop;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.query.shard.ShardTransport;
@@ -91,7 +94,7 @@ public final class NodeServer implements Deployment {
     var unused = List.of(listener(node), limits(node));
     return List.of(
         ChildSpec.everywhere(
-            "server",
+            NodeSupervisor.SERVER,
             NodeServer.class,
             HEAP_MB,
             // A heap that starts small is collected in full, again and again, on its way up.
@@ -251,6 +254,14 @@ public final class NodeServer implements Deployment {
   /** The distributor looks for work by itself. */
   @Override
   public void wake() {}
+
+  @Override
+  public boolean isStalled(Duration oldestWaiting) throws IOException {
+    return cluster
+        .distributor()
+        .map(DistributorStatus::stalled)
+        .orElse(oldestWaiting.compareTo(EpochLoop.STALL_WARNING) >= 0);
+  }
 
   @Override
   public Optional<String> outageReason() throws IOException {

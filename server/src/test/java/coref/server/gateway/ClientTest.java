@@ -116,6 +116,17 @@ class ClientTest {
   }
 
   @Test
+  void theStatusAndTheMetricsSayWhenNothingMoves() throws Exception {
+    for (boolean stalled : List.of(true, false)) {
+      fixture.stalled = stalled;
+      assertThat(fixture.get("/v1/status").json().at("/epochs/stalled").asBoolean())
+          .isEqualTo(stalled);
+      assertThat(fixture.get("/metrics").response().body())
+          .contains("coref_epoch_stalled " + (stalled ? 1 : 0));
+    }
+  }
+
+  @Test
   void aBadLineIsNamedByFileAndLine() throws Exception {
     List<Path> files = file("\n\n" + GatewayFixture.mentions(0, 30_000) + "\n{\"id\":\"x\"}\n");
     String where = files.get(0) + ":30004: \"type\" is missing";

@@ -109,6 +109,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   volatile long room = Long.MAX_VALUE;
   volatile long bulkBacklog;
   volatile long backlogOfOthers;
+  volatile boolean stalled;
   URI url;
 
   GatewayFixture(Path folder, GatewayLimits limits) throws IOException {
@@ -412,6 +413,11 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
     return completedFuture(bearable);
+  }
+
+  @Override
+  public boolean isStalled(Duration oldestWaiting) {
+    return stalled;
   }
 
   @Override

@@ -5,6 +5,7 @@ import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.List;
+import java.util.OptionalLong;
 
 /** The workers of one attempt at an epoch. Each stage is a {@link ShardTask} for every shard. */
 public interface EpochWorkers extends Workers, AutoCloseable {
@@ -12,6 +13,14 @@ public interface EpochWorkers extends Workers, AutoCloseable {
   interface Factory {
     /** Workers whose shards start as those of this snapshot, for about so many new mentions. */
     EpochWorkers begin(Manifest base, long mentions) throws IOException;
+
+    /**
+     * While a caller waits for other processes: a figure that changes whenever those get anywhere.
+     * Empty while the work is this process's own.
+     */
+    default OptionalLong remoteProgress() {
+      return OptionalLong.empty();
+    }
   }
 
   /** The stages so far. */

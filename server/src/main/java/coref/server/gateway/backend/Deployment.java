@@ -6,6 +6,7 @@ import coref.store.Storage;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -48,6 +49,15 @@ public interface Deployment {
 
   /** Hears that there is new work: mentions, or a request for a refit. */
   void wake();
+
+  /**
+   * Whether work waits for an epoch, and nothing has moved for half a minute. May block.
+   *
+   * @param oldestWaiting how long the oldest of this gateway's mentions has waited
+   */
+  default boolean isStalled(Duration oldestWaiting) throws IOException {
+    return false;
+  }
 
   /** Why the newest epoch cannot be learned, if that is known. May block. */
   default Optional<String> outageReason() throws IOException {

@@ -5,21 +5,28 @@ import coref.store.snapshot.Manifest;
 import java.time.Instant;
 
 /**
- * Whether the next epoch is failing, and why, as the API reports it.
+ * Whether the next epoch is failing or has stalled, and why, as the API reports it.
  *
  * @param next the epoch that is published next
+ * @param stalled whether work waits for it, and nothing has moved for half a minute
  * @param since when the first attempt at it failed; null like the rest, unless it is failing
  */
 public record EpochHealth(
-    long next, boolean failing, int failures, String since, String cause, String error) {
+    long next,
+    boolean stalled,
+    boolean failing,
+    int failures,
+    String since,
+    String cause,
+    String error) {
 
-  public static EpochHealth of(EpochAttempts attempts, Manifest newest) {
+  public static EpochHealth of(EpochAttempts attempts, Manifest newest, boolean stalled) {
     long next = newest.epoch() + 1;
     if (!attempts.areFailingAfter(newest)) {
-      return new EpochHealth(next, false, 0, null, null, null);
+      return new EpochHealth(next, stalled, false, 0, null, null, null);
     }
     String since = Instant.ofEpochMilli(attempts.firstFailedAt()).toString();
     return new EpochHealth(
-        next, true, attempts.failures(), since, attempts.cause(), attempts.error());
+        next, stalled, true, attempts.failures(), since, attempts.cause(), attempts.error());
   }
 }

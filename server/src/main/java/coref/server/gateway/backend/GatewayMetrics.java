@@ -62,6 +62,7 @@ public final class GatewayMetrics {
   private volatile DataLoss dataLoss = DataLoss.NONE;
   private volatile IdleSearchProgress idle = IdleSearchProgress.NONE;
   private volatile EpochAttempts attempts = EpochAttempts.NONE;
+  private volatile boolean stalled;
 
   public void watch(Supplier<Manifest> snapshot, LongSupplier waiting) {
     Supplier<ResolutionState> resolution = () -> snapshot.get().resolution();
@@ -78,7 +79,11 @@ public final class GatewayMetrics {
         "quarantined_mentions",
         "Mentions in that epoch that are left alone, since epochs failed on them",
         () -> resolution.get().quarantine().mentions());
-    Supplier<EpochHealth> health = () -> EpochHealth.of(attempts, snapshot.get());
+    Supplier<EpochHealth> health = () -> EpochHealth.of(attempts, snapshot.get(), stalled);
+    gauge(
+        "epoch_stalled",
+        "1 if work waits, and nothing has moved for half a minute",
+        () -> stalled ? 1 : 0);
     gauge(
         "settled",
         "1 if that epoch is settled, and the next is not failing",
@@ -145,6 +150,10 @@ public final class GatewayMetrics {
     idle = progress;
     dataLoss = found;
     attempts = latest;
+  }
+
+  public void recordStalled(boolean now) {
+    stalled = now;
   }
 
   public void answered(String route, int status, long nanos) {

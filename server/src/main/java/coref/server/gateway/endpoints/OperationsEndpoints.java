@@ -126,6 +126,7 @@ public final class OperationsEndpoints {
                   EpochPointer pointer = deployment.storage().pointer();
                   metrics.recordSnapshot(
                       pointer.attempts(), pointer.dataLoss(), pointer.idleProgress());
+                  metrics.recordStalled(deployment.isStalled(ingest.oldestWaiting()));
                   return null;
                 })
             .orTimeout(METRICS_TIMEOUT_SECONDS, SECONDS);
@@ -144,7 +145,10 @@ public final class OperationsEndpoints {
   }
 
   private EpochHealth epochHealth(Manifest snapshot) throws IOException {
-    return EpochHealth.of(deployment.storage().pointer().attempts(), snapshot);
+    return EpochHealth.of(
+        deployment.storage().pointer().attempts(),
+        snapshot,
+        deployment.isStalled(ingest.oldestWaiting()));
   }
 
   private ApiResponse status(Manifest snapshot, Map<String, Object> description)

@@ -1,0 +1,33 @@
+package coref.cluster.node;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.OptionalLong;
+import org.junit.jupiter.api.Test;
+
+class ServerCheckTest {
+  private final ServerCheck check = new ServerCheck();
+
+  private int pingsUntilKilled(long pid) {
+    int pings = 1;
+    while (!check.hasHung(OptionalLong.of(pid), false)) {
+      pings++;
+    }
+    return pings;
+  }
+
+  @Test
+  void aSilentServerIsKilledAndItsSuccessorIsGivenTimeToStart() {
+    assertThat(check.hasHung(OptionalLong.of(1), true)).isFalse();
+    assertThat(pingsUntilKilled(1)).isEqualTo(ServerCheck.MAX_UNANSWERED);
+    assertThat(pingsUntilKilled(2)).isEqualTo(ServerCheck.MAX_UNANSWERED_AT_START);
+  }
+
+  @Test
+  void aServerThatAnswersNowAndThenIsLeftAlone() {
+    for (int ping = 0; ping < 1_000; ping++) {
+      assertThat(check.hasHung(OptionalLong.of(1), ping % ServerCheck.MAX_UNANSWERED == 0))
+          .isFalse();
+    }
+  }
+}

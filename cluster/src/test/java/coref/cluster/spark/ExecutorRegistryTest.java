@@ -1,0 +1,40 @@
+package coref.cluster.spark;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.List;
+import java.util.Set;
+import org.junit.jupiter.api.Test;
+
+class ExecutorRegistryTest {
+  private long now;
+  private final ExecutorRegistry executors = new ExecutorRegistry(() -> now);
+
+  @Test
+  void anIdleExecutorThatGetsNoneOfItsTasksWhileOthersDoIsPassedOver() {
+    List<String> ids = List.of("served", "busy", "forgotten", "unwanted");
+    for (String id : ids) {
+      executors.add(id, "host");
+      executors.onExecutorReady(id, id);
+    }
+    executors.expectTasks(Set.of("served", "busy", "forgotten"));
+    now += SECONDS.toNanos(100);
+    assertThat(ids).as("while the driver is slow to begin").noneMatch(executors::isPassedOver);
+
+    executors.recordTask("served");
+    executors.onActivity("busy", true);
+    executors.onActivity("forgotten", false);
+    assertThat(ids).noneMatch(executors::isPassedOver);
+    now += SECONDS.toNanos(11);
+    assertThat(ids).filteredOn(executors::isPassedOver).containsExactly("forgotten");
+  }
+
+  @Test
+  void anExecutorOfAnotherApplicationShowsThatTheDriverWasRegisteredTwice() {
+    executors.onApplication("app-1");
+    assertThat(executors.hasOtherApplicationThan("app-1")).isFalse();
+    executors.onApplication("app-2");
+    assertThat(executors.hasOtherApplicationThan("app-1")).isTrue();
+  }
+}

@@ -1,0 +1,31 @@
+package coref.cluster.spark;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.process.JvmOptions;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+class SparkWorkerMainTest {
+  /** A file in the folder's place refuses even root, on a disk that has room. */
+  @Test
+  void noExecutorCanStartWhereNoFolderCanBeMade(@TempDir Path dir) throws IOException {
+    List<NodeAddress> seeds = Stream.of("a", "b", "c").map(NodeAddress::parse).toList();
+    NodeConfig node =
+        new NodeConfig("a", dir.toString(), seeds.get(0), seeds, "", 4, 1, 4096, 60, Map.of());
+    Path work = Files.createDirectories(JvmOptions.executorsFolder(node));
+    assertThat(SparkWorkerMain.canStartExecutor(node)).isTrue();
+
+    Files.delete(work);
+    Files.createFile(work);
+    assertThat(SparkWorkerMain.canStartExecutor(node)).isFalse();
+  }
+}

@@ -1,0 +1,17 @@
+# Epochs stopped for good after a fault had healed, and the status said that all was well
+
+**How it showed.** `cases/executor-never-removed`: a bookie is paused while no Spark master is active. Seven minutes after both had healed, acknowledged mentions were in no snapshot.
+
+**Cause.** When a task has failed everywhere, Spark asks the master to replace an executor, and asks once. That request was lost. The executor never got a task again, but tasks went on waiting for it. Nothing watched for progress.
+
+**Fix.** Each executor tells the driver every 2 s whether its tasks have begun, computed or ended.
+
+- One that is idle, and gets none of its tasks in an attempt's first stage while others do, is told to exit, and is replaced.
+- A distributor resigns after 60 s without progress, whatever the reason. In a stage, progress is those reports. Between stages it is any CPU time of the epoch's thread.
+- After 30 s, `epochs.stalled` in the status and `coref_epoch_stalled` say so, also with `serve`. The alert is `CorefNothingMoves`.
+
+A task that computes for ever still looks like a long one. Another distributor would do no better, and `CorefEpochStalled` reports it.
+
+**Test.** `ExecutorRegistryTest`, `ResignationPolicyTest`, `SparkDriverTest.aStageMakesProgressWhileItsTasksComputeAndNotOtherwise`, `EpochLoopTest.aLoopThatIsBlockedMakesNoProgressAndAnIdleOneDoes`.
+
+**Cost.** One small message from each executor every 2 s, or 8 s in a large cluster. The status has a new field.

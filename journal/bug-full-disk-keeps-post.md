@@ -1,0 +1,12 @@
+# A distributor with a full disk kept its post for a quarter of an hour
+
+**How it showed.** `cases/full-disk-keeps-post`: 29 failed attempts under the same leader, and no task ever started.
+
+**Cause.** Every failed stage counted as a fault of the whole cluster, for which a distributor waits out the retention.
+
+**Fix.** A fault counts as shared only if tasks failed on several executors, and another distributor has failed at the same epoch. A distributor whose own disk is full resigns at its first failure, and no candidate stands on such a disk.
+One that resigns first ends the trial under way, so that no mention is blamed for it.
+
+**Test.** `ResignationPolicyTest`.
+
+**Cost.** A fault that really is shared now costs one change of distributor. That restarts the retention period once.
