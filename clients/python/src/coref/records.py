@@ -87,6 +87,7 @@ class Decision:
     author: str | None = None
     note: str | None = None
     contradicts: list[str] = field(default_factory=list)
+    also_made: list[Json] = field(default_factory=list)
 
 
 @dataclass(frozen=True)

@@ -57,7 +57,12 @@ export async function decisionTable(list) {
       h("a", { href: address("compare", { a: decision.mentions[0], b: decision.mentions[1] }) }, label(decision.kind)),
     ),
     decision.mentions.map((id) => h("div", {}, mentionLink(id, names.get(id)), " ", code(id))),
-    text(decision.note),
+    [
+      text(decision.note),
+      decision.also_made?.map(({ author, note, time }) =>
+        h("small", { title: time }, "also by ", text(author ?? "someone unnamed"), note && ": ", text(note)),
+      ),
+    ],
     signature(decision),
     standing(decision),
     decision.status !== "revoked" && mayDecide() && revokeButton(decision, outcome),

@@ -30,6 +30,7 @@ import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.MentionInput.NamePass;
+import coref.inference.stages.erasure.ErasedBodies;
 import coref.inference.stages.idle.IdleSearch;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
@@ -223,7 +224,23 @@ final class EpochBuilder {
       long start = System.nanoTime();
       new PassPlanner(this, attempts)
           .run(plan.passes(), built.resolution().quarantine().pending() > 0);
+      for (boolean left = totals.get(ErasedBodies.LEFT) > 0; left; ) {
+        left = deleteErasedBodies();
+      }
       return finish(start);
+    }
+
+    /** A pass that resolves nothing. Returns whether another is needed. */
+    private boolean deleteErasedBodies() throws IOException {
+      try (EpochWorkers workers = factory.begin(built, mentions)) {
+        FusingWorkers pipeline = beginPass(workers);
+        boolean left = pipeline.run(ErasedBodies.deleteMore(search)).get(ErasedBodies.LEFT) > 0;
+        Counters written = write(pipeline, limits(allowance().mergedBytes()));
+        built = built.withSegments(WriteSegmentsStage.stacks(written));
+        written.sums().forEach(totals::add);
+        totals.add(PASSES, 1);
+        return left;
+      }
     }
 
     Optional<Manifest> buildIdle(
@@ -274,7 +291,8 @@ final class EpochBuilder {
     }
 
     @Override
-    public void run(PassScope scope, String error, boolean last) throws IOException {
+    public void run(PassScope scope, String error, boolean last, boolean limited)
+        throws IOException {
       RecoveryAction action = actionFor(scope.kind());
       MentionInput taken = mentionsOf(scope);
       long before = base.resolution().mentions();
@@ -287,8 +305,7 @@ final class EpochBuilder {
       } else if (expectedCorpus > 0 && first) {
         taken = taken.beginningLoad(expectedCorpus);
       }
-      // The last-resort pass has no work left that it could omit, so it gets no limit.
-      long taskBytes = action == RecoveryAction.ABANDON_REFIT ? Long.MAX_VALUE : search.taskBytes();
+      long taskBytes = limited ? search.taskBytes() : Long.MAX_VALUE;
       boolean refit = last && refitRequests > base.refitRequests();
       try (EpochWorkers workers = factory.begin(built, mentions)) {
         FusingWorkers pipeline = beginPass(new MemoryBoundedWorkers(workers, taskBytes));

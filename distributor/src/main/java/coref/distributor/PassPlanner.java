@@ -44,8 +44,13 @@ final class PassPlanner {
 
   /** Runs passes, each on what the successful ones before it have built. */
   interface PassRunner {
-    /** Only the last pass processes a request for a refit, and lists the epoch's changes. */
-    void run(PassScope scope, String error, boolean last) throws IOException;
+    /**
+     * Only the last pass processes a request for a refit, and lists the epoch's changes.
+     *
+     * @param limited whether its tasks are held to their budget. Work that can be neither divided
+     *     nor left out is not, since the heap has more room than the budget admits
+     */
+    void run(PassScope scope, String error, boolean last, boolean limited) throws IOException;
 
     /** Throws unless the infrastructure works. It keeps nothing. */
     void runControlPass() throws IOException;
@@ -133,10 +138,10 @@ final class PassPlanner {
     return kind == Kind.ORDINARY || kind == Kind.CLOSING;
   }
 
-  /** A share that overflows is replaced by less work. If it cannot be, that is a failure. */
+  /** A share that overflows is replaced by less work. If it cannot be, it runs with no limit. */
   private boolean runUnlessTooLarge(PassScope scope, boolean last) throws IOException {
     try {
-      runner.run(scope, null, last);
+      runner.run(scope, null, last, true);
       return true;
     } catch (ShardOverflowException e) {
       if (scope.kind() == Kind.CLOSING) {
@@ -150,10 +155,12 @@ final class PassPlanner {
       // If it was halved before, the optional work may be the cause, and halving does not shrink
       // that.
       boolean again = scope.kind() == Kind.ORDINARY && scope.every() > passes;
-      for (PassScope half : halve(scope, e)) {
-        queue.push(again ? half.as(Kind.ISOLATED) : half);
+      List<PassScope> halves = halve(scope);
+      halves.forEach(half -> queue.push(again ? half.as(Kind.ISOLATED) : half));
+      if (halves.isEmpty()) {
+        runner.run(scope, null, last, false);
       }
-      return false;
+      return halves.isEmpty();
     }
   }
 
@@ -162,17 +169,17 @@ final class PassPlanner {
         "epoch {} fails without any mention, so its refit is given up: {}",
         log.current().epoch(),
         error);
-    runner.run(PassScope.of(Kind.ABANDONING, KeyRange.NONE), error, true);
+    runner.run(PassScope.of(Kind.ABANDONING, KeyRange.NONE), error, true, false);
   }
 
-  private List<PassScope> halve(PassScope scope, ShardOverflowException overflow)
-      throws IOException {
+  /** Smaller shares that take its place, or none if it is one item without optional work. */
+  private List<PassScope> halve(PassScope scope) throws IOException {
     CountInputStage.Result census = runner.countInput(scope);
     if (census.items() <= 1 && scope.kind() == Kind.ORDINARY) {
       return List.of(scope.as(Kind.ISOLATED));
     }
     if (census.items() <= 1) {
-      throw overflow;
+      return List.of();
     }
     return scope.kind() == Kind.RETRIED ? bisect(scope.within(census.keys())) : scope.halves();
   }
@@ -216,9 +223,13 @@ final class PassPlanner {
   private void quarantine(PassScope scope, String error) throws IOException {
     LOG.error("epoch {}: quarantining {}: {}", log.current().epoch(), scope, error);
     try {
-      runner.run(scope, error, false);
+      runner.run(scope, error, false, true);
     } catch (ShardOverflowException e) {
-      for (PassScope half : halve(scope, e)) {
+      List<PassScope> halves = halve(scope);
+      if (halves.isEmpty()) {
+        runner.run(scope, error, false, false);
+      }
+      for (PassScope half : halves) {
         quarantine(half, error);
       }
     }

@@ -9,6 +9,7 @@ import coref.inference.dataflow.Table;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.DecisionStages;
 import coref.model.Decision;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
@@ -244,6 +245,73 @@ final class EpochBuilderTest {
     build(0, i -> null);
     assertThat(snapshot.resolution().decisions()).isEqualTo(20);
     assertThat(passes).isOne();
+  }
+
+  @Test
+  void anIdWithMoreBodiesThanATaskCanDeleteIsErasedInPasses() throws IOException {
+    build(3000, i -> mention(i % 10 == 0 ? "other" : "one", "Maria " + i, null, i % 2));
+    limitTasksTo(100_000);
+    build(1, i -> Mention.tombstone("one"));
+    assertThat(passes).isGreaterThan(4);
+    assertThat(snapshot.resolution().conflicts()).isEqualTo(299);
+    List<String> left = new ArrayList<>();
+    scan(InferenceTables.CONFLICTS, row -> left.add(ShardLookup.idOf(row)));
+    scan(InferenceTables.SUPERSEDED, row -> left.add(ShardLookup.idOf(row)));
+    assertThat(left).hasSize(299).containsOnly("other");
+  }
+
+  @Test
+  void anErasureRechecksItsOwnChainAndNotThoseThatItIsDifferentFrom() throws IOException {
+    build(42, i -> mention("m" + i, "Maria " + i / 10, null, 0));
+    for (int i = 0; i < 40; i++) {
+      Decision.Kind kind = i % 10 == 0 ? Decision.Kind.DIFFERENT : Decision.Kind.SAME;
+      decide(kind, "m" + i, "m" + (i % 10 == 0 ? 40 : i - 1), i + 1);
+    }
+    decide(Decision.Kind.SAME, "m40", "m41", 41);
+    build(0, i -> null);
+    build(1, i -> Mention.tombstone("m40"));
+    assertThat(snapshot.report().totals()).containsEntry(DecisionStages.RECHECKED, 2L);
+    assertThat(snapshot.resolution().decisions()).isEqualTo(36);
+  }
+
+  @Test
+  void aDecisionOrAnErasureThatOverflowsAloneIsCarriedOutAllTheSame() throws IOException {
+    build(300, i -> filing(i, 0, 20));
+    limitTasksTo(20_000);
+    decide(Decision.Kind.DIFFERENT, "m0", "m1", 1);
+    build(0, i -> null);
+    assertThat(entitiesOf(2)).doesNotHaveDuplicates();
+    build(1, i -> Mention.tombstone("m2"));
+    assertThat(snapshot.resolution().mentions()).isEqualTo(299);
+    assertThat(snapshot.resolution().quarantine().mentions()).isZero();
+  }
+
+  @Test
+  void revisionsDoNotGrowAnEntityWithoutLimit() throws IOException {
+    build(300, i -> filing(i, 0, 0));
+    assertThat(snapshot.resolution().entities()).isOne();
+    limitTasksTo(160_000);
+    for (int from = 0; from < 300; from += 30) {
+      int first = from;
+      build(30, i -> filing(first + i, 1, 40));
+    }
+    scan(
+        InferenceTables.of(snapshot.resolution().generation()).entities(),
+        row -> assertThat(row.length).isLessThan(160_000 / 4));
+  }
+
+  private static Mention filing(int number, long revision, int values) {
+    Map<String, String> attrs = new HashMap<>(Map.of("identifier", "40417735"));
+    IntStream.range(0, values).forEach(key -> attrs.put("k" + key, "v" + key + "x" + number));
+    return new Mention(
+        "m" + number, null, Mention.Type.COMPANY, "Northgate Ltd", attrs, null, revision, Map.of());
+  }
+
+  private void decide(Decision.Kind kind, String one, String other, long ticket)
+      throws IOException {
+    var signed = new DecisionEvent.Attribution(ticket, 0, "", "");
+    DecisionEvent event = new DecisionEvent(new Decision(kind, one, other), false, signed);
+    local.storage.log().appender().append(LogEntry.of(event)).join();
   }
 
   private static Mention mention(String id, String name, String context, long revision) {

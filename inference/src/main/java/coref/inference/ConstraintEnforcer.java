@@ -1,7 +1,6 @@
 package coref.inference;
 
 import coref.inference.context.RoundContext;
-import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.stages.decisions.DecisionStages;
@@ -24,7 +23,6 @@ final class ConstraintEnforcer {
    * Returns the counters of any further rounds.
    *
    * @param totals of the epoch's reading and dispatching; the decision store's counts are added
-   * @throws ShardOverflowException if the decisions concern too much for one shard
    */
   static List<Counters> enforce(FusingWorkers workers, RoundContext context, Counters totals) {
     List<Counters> rounds = new ArrayList<>();
@@ -34,11 +32,7 @@ final class ConstraintEnforcer {
             + totals.get(RemoveErasedMentionsStage.REMOVED);
     if (pending > 0) {
       totals.add(DecisionStages.storeDecisions(workers));
-      long rechecked = totals.get(DecisionStages.RECHECKED);
-      if (rechecked > DecisionStages.MAX_RECHECKED) {
-        throw new ShardOverflowException("decisions concern over " + rechecked + " mentions");
-      }
-      if (rechecked > 0) {
+      if (totals.get(DecisionStages.RECHECKED) > 0) {
         rounds.addAll(regroup(workers, context, totals));
       }
     }

@@ -4,18 +4,19 @@ import static coref.inference.TestPopulation.MODEL;
 import static coref.model.Decision.Kind.DIFFERENT;
 import static coref.model.Decision.Kind.SAME;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.InferenceSettings.PlacementStrategy;
-import coref.inference.context.ShardOverflowException;
+import coref.inference.dataflow.RowReader;
 import coref.inference.sampler.SamplerSettings;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionState.Status;
@@ -348,21 +349,74 @@ final class DecisionsTest {
   }
 
   @Test
-  void aChainTooLongForOneWorkerIsCutWithAReasonAndSeveralAtOnceAskForPasses() {
+  void everyDecisionStandsHoweverLongItsChainAndHoweverManyComeAtOnce() {
     add("m", 30_010, "Maria Okafor", MARIA);
     advance(false);
     for (int i = 0; i < 10_001; i++) {
       make(SAME, "m" + i, "m" + (i + 1));
     }
-    assertThat(advance(false).decisions()).isEqualTo(10_000);
-    DecisionState refused = verdictOn(new Decision(SAME, "m10000", "m10001"));
-    assertThat(refused.status()).isEqualTo(Status.REVOKED);
-    assertThat(refused.revoked().note()).contains("10000 decisions");
-
-    for (int i = 10_000; i < 30_008; i += 2) {
+    for (int i = 10_002; i < 30_008; i += 2) {
       make(DIFFERENT, "m" + i, "m" + (i + 1));
     }
-    assertThatThrownBy(() -> advance(false)).isInstanceOf(ShardOverflowException.class);
+    assertThat(advance(false).decisions()).isEqualTo(standing.size());
+    Map<String, Long> found = new HashMap<>();
+    resolver.forEachAssignment(found::put);
+    assertThat(standing)
+        .allMatch(
+            one -> found.get(one.first()).equals(found.get(one.second())) == (one.kind() == SAME));
+
+    RowReader store = resolver.shardFor(DecisionStore.FIRST_KEY).rows();
+    Decision further = new Decision(SAME, "m5", "m30009");
+    assertThat(ChainSize.isOverLimit(further, store)).isTrue();
+    assertThat(ChainSize.isOverLimit(new Decision(SAME, "m10002", "m30009"), store)).isFalse();
+    revoke(new Decision(SAME, "m0", "m1"));
+    advance(false);
+    assertThat(ChainSize.isOverLimit(further, resolver.shardFor(DecisionStore.FIRST_KEY).rows()))
+        .isFalse();
+  }
+
+  @Test
+  void aDecisionDependsOnItsEventsTicketsAloneAndKeepsEveryNote() {
+    add("m", 40, "Maria Okafor", MARIA);
+    epoch(false);
+    List<Decision> all = new ArrayList<>();
+    List<DecisionEvent> events = new ArrayList<>();
+    for (int i = 0; i < 40; i += 2) {
+      Decision decision = new Decision(DIFFERENT, "m" + i, "m" + (i + 1));
+      all.add(0, decision);
+      for (String note : List.of("first", "second", "", "anew", "first")) {
+        var signed = new DecisionEvent.Attribution(++tickets, 0, "ana", note);
+        events.add(new DecisionEvent(decision, note.isEmpty(), signed));
+      }
+    }
+    Collections.shuffle(events, random);
+    for (int from = 0; from < events.size(); from += 20) {
+      rulings.addAll(events.subList(from, from + 20));
+      advance(false);
+    }
+    standing.addAll(all);
+    epoch(false);
+    for (Decision decision : all) {
+      assertThat(verdictOn(decision).made().note()).isEqualTo("anew");
+      assertThat(verdictOn(decision).alsoMade())
+          .map(DecisionEvent.Attribution::note)
+          .containsExactly("first", "second");
+    }
+
+    revoke(all.get(7));
+    all.add(0, make(DIFFERENT, all.get(7).first(), all.remove(7).second()));
+    IntStream.range(0, 200).forEach(i -> make(DIFFERENT, all.get(0).first(), all.get(0).second()));
+    epoch(false);
+    List<Decision> listed = new ArrayList<>();
+    resolver
+        .shardFor(DecisionStore.FIRST_KEY)
+        .rows()
+        .scan(
+            InferenceTables.DECISION_STATES,
+            (key, row) -> listed.add(DecisionState.fromRow(row).decision()));
+    assertThat(listed).as("the newest first").isEqualTo(all);
+    assertThat(verdictOn(all.get(0)).alsoMade()).hasSize(3);
+    assertThat(verdictOn(all.get(0)).others()).hasSizeLessThan(40);
   }
 
   @Test

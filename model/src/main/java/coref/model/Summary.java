@@ -221,14 +221,15 @@ public final class Summary {
   /**
    * The {@link #gain} if that reaches {@code floor}, and otherwise any number below the floor. Most
    * pairs that a search tries are far below, and their commonest values show that at a fraction of
-   * the cost. The pruning is a heuristic and not a bound: very seldom it overlooks a gain.
+   * the cost. The pruning is a heuristic and not a bound: very seldom it overlooks a gain. A join
+   * that a decision forbids is below any floor.
    */
   public long gainAbove(Summary other, long floor) {
     if (other.size > size) {
       return other.gainAbove(this, floor);
     }
     if (other.size == 0 || !sameType(other) || (constraints != null && other.constraints != null)) {
-      return gain(other);
+      return mustStayApartFrom(other) ? FORBIDDEN_GAIN : gain(other);
     }
     if (!hasSameMainSource(other)) {
       return gain(other);
@@ -268,6 +269,21 @@ public final class Summary {
   /** f(this) - f(this - part) - f(part), for a subset. Changes neither; costs the part. */
   public long gainOfSubset(Summary part) {
     return score - scoreWith(part, -1) - part.score;
+  }
+
+  /** Whether it has a mention on which a decision is in force. */
+  public boolean isConstrained() {
+    return constraints != null && !constraints.isEmpty();
+  }
+
+  /** Whether joining a disjoint set would break a "different". No gain makes up for that. */
+  public boolean mustStayApartFrom(Summary other) {
+    return isConstrained() && other.isConstrained() && constraints.separates(other.constraints);
+  }
+
+  /** Whether taking a subset away would break a "same". No gain makes up for that. */
+  public boolean mustStayWith(Summary part) {
+    return isConstrained() && part.isConstrained() && constraints.holds(part.constraints);
   }
 
   private void change(Summary other, int sign) {
@@ -357,7 +373,8 @@ public final class Summary {
         : documents.scoreWith(other.documents, sign);
   }
 
-  private long constraintScore() {
+  /** The term of the decisions, which is highest when all are obeyed. */
+  public long constraintScore() {
     return constraints == null ? 0 : constraints.score();
   }
 

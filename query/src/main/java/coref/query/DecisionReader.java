@@ -9,6 +9,7 @@ import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
 import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
+import coref.query.shard.ChainLimitQuery;
 import coref.query.shard.DecisionsQuery;
 import coref.query.shard.DecisionsQuery.DecisionFilter;
 import coref.query.shard.ShardClient;
@@ -39,6 +40,11 @@ public final class DecisionReader {
         .thenApply(
             found ->
                 found.states().stream().filter(one -> one.decision().equals(decision)).findAny());
+  }
+
+  /** Whether its mentions' chains of "same" have too many decisions to take this one. */
+  public CompletableFuture<Boolean> isOverChainLimit(Decision decision) {
+    return client.query(new ChainLimitQuery(decision));
   }
 
   /**

@@ -140,6 +140,17 @@ public final class OwnedEntities {
     return copy;
   }
 
+  /** Whether the move would break a decision that is obeyed now. */
+  public boolean breaksDecision(Move move) {
+    OwnedEntity source = entityOf[move.units.getInt(0)];
+    if (!source.summary.isConstrained()) {
+      return false;
+    }
+    Summary moved = move.units.size() == source.units.size() ? source.summary : sum(move.units);
+    return source.summary.mustStayWith(moved)
+        || (move.target != null && move.target.summary.mustStayApartFrom(moved));
+  }
+
   /** Moves units of one entity into another, or into a new one if that is null. Returns it. */
   public OwnedEntity move(IntList moved, OwnedEntity target) {
     OwnedEntity source = entityOf[moved.getInt(0)];

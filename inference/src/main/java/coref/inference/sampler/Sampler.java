@@ -208,7 +208,8 @@ public final class Sampler {
   }
 
   private boolean acceptOrReject(double temperature) {
-    if (!acceptance.accepts(move.delta, move.logProposalRatio, temperature)) {
+    if (!acceptance.accepts(move.delta, move.logProposalRatio, temperature)
+        || entities.breaksDecision(move)) {
       return false;
     }
     OwnedEntity source = entities.entityOf(move.units.getInt(0));

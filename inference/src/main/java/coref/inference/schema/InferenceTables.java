@@ -49,6 +49,12 @@ public record InferenceTables(Table assignments, Table entities, Table pages, Ta
   /** The handles of the mentions that this pass erases, with empty rows. */
   public static final Table ERASING = new Table(25, "erasing", Kind.SCRATCH);
 
+  /**
+   * Between the passes of an epoch: the handles of the erased ids that still have conflicts or old
+   * revisions, with empty rows. It is empty in every snapshot.
+   */
+  public static final Table ERASED_WITH_BODIES = new Table(27, "erased with bodies", Kind.PACKED);
+
   /** The state of each decision, newest first. */
   public static final Table DECISION_STATES = new Table(8, "verdicts", Kind.PACKED);
 
@@ -59,10 +65,16 @@ public record InferenceTables(Table assignments, Table entities, Table pages, Ta
   public static final Table DECISIONS_BY_MENTION = new Table(10, "decided", Kind.PACKED);
 
   /**
-   * The keys of the decisions that a salvage has left to be rechecked, with empty rows. The first
-   * pass after it rechecks all, since the score is inexact until then.
+   * The keys of the decisions that are still to be rechecked, with empty rows: by further batches
+   * of this pass, or after a salvage. A pass rechecks all, since the score is inexact until then.
    */
   public static final Table STALE_DECISIONS = new Table(26, "stale decisions", Kind.PACKED);
+
+  /**
+   * A hash of a mention's id to the size of its chain of "same", as it was last judged. Only the
+   * refusal of further decisions depends on it, so a row may be missing.
+   */
+  public static final Table CHAIN_SIZES = new Table(28, "chain sizes", Kind.PACKED);
 
   /** Handle to constraints, for each mention that was ever decided on. */
   public static final Table CONSTRAINTS = new Table(11, "ties", Kind.PACKED);

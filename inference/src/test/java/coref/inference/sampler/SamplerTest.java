@@ -10,6 +10,7 @@ import coref.inference.moves.WorkCounter;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.comparison.FixedPoint;
+import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -55,6 +56,33 @@ final class SamplerTest {
     sampler.anneal();
     sampler.finishGreedily();
     assertThat(made).containsExactlyInAnyOrder(Move.Kind.values());
+  }
+
+  /** Two further decisions stand in for the evidence of large entities, which can gain as much. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void noMoveBreaksADecisionWhateverItWouldGain(boolean same) {
+    List<MoveUnit> two = new ArrayList<>();
+    for (boolean first : List.of(true, false)) {
+      long[] ends = {
+        ConstraintFactor.end(1, same, first),
+        ConstraintFactor.end(2, !same, first),
+        ConstraintFactor.end(3, !same, first)
+      };
+      two.add(
+          MoveUnit.newMention(two.size(), MODEL.summarize(HANDFUL.get(0)).withConstraints(ends)));
+    }
+    OwnedEntities entities =
+        new OwnedEntities(
+            MODEL,
+            same
+                ? List.of(UnpackedEntity.of(two, MODEL))
+                : two.stream().map(UnpackedEntity::of).toList());
+    Sampler sampler = new Sampler(entities, SamplerSettings.STANDARD, 1, new WorkCounter());
+    sampler.anneal();
+    sampler.tryEdgeMoves(0, 1, 0);
+    sampler.finishGreedily();
+    assertThat(entities.partition()).hasSize(same ? 1 : 2);
   }
 
   @Test

@@ -6,12 +6,15 @@ import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 
 /**
- * The factor of analysts' decisions: must-link and cannot-link constraints, as weights that no
- * evidence outweighs. Each of a decision's two mentions carries one <i>end</i> of the constraint.
- * An entity that holds both ends gains the weight for "same", and loses it for "different".
+ * The factor of analysts' decisions: must-link and cannot-link constraints. Each of a decision's
+ * two mentions carries one <i>end</i> of the constraint. An entity that holds both ends gains the
+ * weight for "same", and loses it for "different".
  */
 public final class ConstraintFactor {
-  /** Ten million nats, which no evidence outweighs. */
+  /**
+   * Ten million nats. Large entities have more evidence than that, so the search also asks {@link
+   * #separates} and {@link #holds} before it moves anything.
+   */
   public static final long WEIGHT = 10_000_000_000L;
 
   private static final long FIRST = 1;
@@ -49,6 +52,19 @@ public final class ConstraintFactor {
       across += other.ends.contains(end ^ FIRST) ? 0 : weightAt(end);
     }
     return score + sign * (other.score + across);
+  }
+
+  /** Whether a "different" lies between this set and a disjoint one. */
+  public boolean separates(ConstraintFactor other) {
+    if (other.ends.size() > ends.size()) {
+      return other.separates(this);
+    }
+    return other.ends.longStream().anyMatch(end -> weightAt(end) < 0);
+  }
+
+  /** Whether a "same" lies between a subset and the rest of this set. */
+  public boolean holds(ConstraintFactor part) {
+    return part.ends.longStream().anyMatch(end -> weightAt(end) > 0 && part.weightAt(end) == 0);
   }
 
   private void add(long end) {

@@ -6,6 +6,8 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -16,7 +18,9 @@ import java.util.Map;
  * shows, and the {@link TermCounts} by which a search is narrowed.
  *
  * <p>Spellings and values are counted by their hashes, and only those that are shown are kept as
- * text. Another one takes over when a mention brings it and it then has the higher count.
+ * text. Another one takes over when a mention brings it and it then has the higher count. Different
+ * texts may share a hash, so each that is shown has a count of its own, and goes when no mention is
+ * known to have it any more.
  */
 public final class EntityProfile {
 
@@ -29,6 +33,9 @@ public final class EntityProfile {
 
   /** Empty if all the mentions that had it have left, and none has joined since. */
   private NameSpelling shown;
+
+  /** How many mentions are known to have that spelling. */
+  private long shownHolders;
 
   /** Its size is 0 if the id is retired or unknown. */
   public EntityProfile(RowReader rows, long entity) {
@@ -43,6 +50,7 @@ public final class EntityProfile {
     long header = in.varint();
     size = header >>> 2;
     shown = new NameSpelling(TypeBit.in(header), in.string());
+    shownHolders = in.varint();
     previewAttributes = PreviewAttribute.read(in);
     terms.readFrom(in, (header & OVERFLOWED) != 0);
   }
@@ -70,28 +78,44 @@ public final class EntityProfile {
 
   /** Applies the contributions, and writes the profile. */
   void update(Shard shard, List<ProfileDelta> contributions) {
-    boolean anyLeft = false;
     for (ProfileDelta mentions : contributions) {
       size += mentions.mentions();
       terms.add(mentions.spelling().term(), mentions.mentions());
       for (int i = 0; i < mentions.terms().length; i++) {
         terms.add(mentions.terms()[i], mentions.count(i));
       }
-      anyLeft |= mentions.mentions() < 0 || mentions.counts() != null;
     }
     if (size > 0) {
-      chooseShown(contributions, anyLeft);
+      dropUnheld(contributions);
+      chooseShown(contributions);
     }
     save(shard);
   }
 
-  private void chooseShown(List<ProfileDelta> contributions, boolean anyLeft) {
-    if (anyLeft && shown != null) {
-      previewAttributes.removeIf(previewAttribute -> terms.count(previewAttribute.term()) == 0);
-      shown = terms.count(shown.term()) == 0 ? new NameSpelling(shown.type(), "") : shown;
-    }
+  private void dropUnheld(List<ProfileDelta> contributions) {
+    Long2LongMap withdrawn = new Long2LongOpenHashMap(0);
     for (ProfileDelta mentions : contributions) {
-      shown = isBetter(mentions.spelling()) ? mentions.spelling() : shown;
+      mentions.addWithdrawnTo(withdrawn);
+      shownHolders += mentions.spelling().equals(shown) ? Math.min(0, mentions.mentions()) : 0;
+    }
+    if (!withdrawn.isEmpty()) {
+      previewAttributes.replaceAll(
+          one -> one.withHolders(one.holders() - withdrawn.get(one.textHash())));
+      previewAttributes.removeIf(one -> one.holders() <= 0);
+    }
+    if (shown != null && shownHolders <= 0) {
+      shown = new NameSpelling(shown.type(), "");
+      shownHolders = 0;
+    }
+  }
+
+  private void chooseShown(List<ProfileDelta> contributions) {
+    for (ProfileDelta mentions : contributions) {
+      if (mentions.mentions() > 0 && isBetter(mentions.spelling())) {
+        shown = mentions.spelling();
+        shownHolders = 0;
+      }
+      shownHolders += mentions.spelling().equals(shown) ? Math.max(0, mentions.mentions()) : 0;
       mentions
           .previewAttributes()
           .forEach(previewAttribute -> previewAttribute.offer(previewAttributes, terms::count));
@@ -119,7 +143,7 @@ public final class EntityProfile {
     ByteWriter row = new ByteWriter(256);
     if (size > 0) {
       row.varint(size << 2 | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
-      PreviewAttribute.write(previewAttributes, row.string(shown.text()));
+      PreviewAttribute.write(previewAttributes, row.string(shown.text()).varint(shownHolders));
     }
     terms.save(shard, row);
     if (size > 0) {

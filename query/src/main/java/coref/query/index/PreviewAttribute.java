@@ -2,8 +2,10 @@ package coref.query.index;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
@@ -11,8 +13,13 @@ import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
 
-/** An attribute that a search result shows, to tell an entity from its namesakes. */
-record PreviewAttribute(int rank, String key, String value) {
+/**
+ * An attribute that a search result shows, to tell an entity from its namesakes.
+ *
+ * @param holders how many mentions are known to offer this very text. There may be more, since it
+ *     is counted only while it is a candidate
+ */
+record PreviewAttribute(int rank, String key, String value, long holders) {
   /** How many an entity shows. */
   static final int SHOWN = 3;
 
@@ -39,7 +46,7 @@ record PreviewAttribute(int rank, String key, String value) {
       (a, b) -> a.rank == b.rank ? a.key.compareTo(b.key) : a.rank - b.rank;
 
   PreviewAttribute(String key, String value) {
-    this(RANKS.getOrDefault(key, PREFERRED_KEYS.size()), key, value);
+    this(RANKS.getOrDefault(key, PREFERRED_KEYS.size()), key, value, 1);
   }
 
   /** The most telling of a mention's attributes, under their canonical keys. */
@@ -77,8 +84,9 @@ record PreviewAttribute(int rank, String key, String value) {
     for (int i = 0; i < candidates.size(); i++) {
       PreviewAttribute rival = candidates.get(i);
       if (rival.key.equals(key)) {
-        if (!rival.equals(this)
-            && countOfTerm.applyAsLong(term()) > countOfTerm.applyAsLong(rival.term())) {
+        if (rival.value.equals(value)) {
+          candidates.set(i, withHolders(rival.holders + holders));
+        } else if (isCommonerThan(rival, countOfTerm)) {
           candidates.set(i, this);
         }
         return;
@@ -90,8 +98,29 @@ record PreviewAttribute(int rank, String key, String value) {
     }
   }
 
-  long term() {
-    return AttributeTerms.of(key, value);
+  private boolean isCommonerThan(PreviewAttribute rival, LongUnaryOperator countOfTerm) {
+    long term = AttributeTerms.of(key, value);
+    long rivalTerm = AttributeTerms.of(key, rival.value);
+    if (term == rivalTerm) {
+      return holders > rival.holders;
+    }
+    long ours = countOfTerm.applyAsLong(term);
+    long theirs = countOfTerm.applyAsLong(rivalTerm);
+    // The term of a year or a month also counts each full date in it.
+    return ours - (rival.countsFor(term) ? theirs : 0) > theirs - (countsFor(rivalTerm) ? ours : 0);
+  }
+
+  private boolean countsFor(long term) {
+    return Arrays.stream(AttributeTerms.indexed(Map.of(key, value))).anyMatch(own -> own == term);
+  }
+
+  PreviewAttribute withHolders(long holders) {
+    return new PreviewAttribute(rank, key, value, holders);
+  }
+
+  /** Stands for the text of a mention that leaves. A collision can only hide an attribute. */
+  long textHash() {
+    return Hashes.of(Hashes.of(key), Hashes.of(value));
   }
 
   static void write(List<PreviewAttribute> highlights, ByteWriter out) {
@@ -102,7 +131,7 @@ record PreviewAttribute(int rank, String key, String value) {
       if (rank == PREFERRED_KEYS.size()) {
         out.string(previewAttribute.key);
       }
-      out.string(previewAttribute.value);
+      out.string(previewAttribute.value).varint(previewAttribute.holders);
     }
   }
 
@@ -114,7 +143,8 @@ record PreviewAttribute(int rank, String key, String value) {
           new PreviewAttribute(
               rank,
               rank < PREFERRED_KEYS.size() ? PREFERRED_KEYS.get(rank) : in.string(),
-              in.string()));
+              in.string(),
+              in.varint()));
     }
     return highlights;
   }

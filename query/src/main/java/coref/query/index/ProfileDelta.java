@@ -6,37 +6,61 @@ import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.LongStream;
 
 /**
  * What mentions with one spelling add to an entity by joining it, less what others take away by
  * leaving.
  *
  * @param counts one for each term, or null if each is {@code mentions}
+ * @param previewAttributes some that the joining mentions offer
+ * @param withdrawn pairs of a {@linkplain PreviewAttribute#textHash text} that leaving mentions had
+ *     offered, and how many of them did
  */
 record ProfileDelta(
     NameSpelling spelling,
     int mentions,
     long[] terms,
     int[] counts,
-    List<PreviewAttribute> previewAttributes) {
+    List<PreviewAttribute> previewAttributes,
+    long[] withdrawn) {
+  private static final long[] NONE = {};
+
   static ProfileDelta adding(Mention mention) {
     return new ProfileDelta(
         NameSpelling.of(mention),
         1,
         AttributeTerms.indexed(mention.attrs()),
         null,
-        PreviewAttribute.of(mention.attrs()));
+        PreviewAttribute.of(mention.attrs()),
+        NONE);
   }
 
   static ProfileDelta removing(Mention mention) {
     return new ProfileDelta(
-        NameSpelling.of(mention), -1, AttributeTerms.indexed(mention.attrs()), null, List.of());
+        NameSpelling.of(mention),
+        -1,
+        AttributeTerms.indexed(mention.attrs()),
+        null,
+        List.of(),
+        PreviewAttribute.of(mention.attrs()).stream()
+            .flatMapToLong(one -> LongStream.of(one.textHash(), 1))
+            .toArray());
   }
 
   int count(int index) {
     return counts == null ? mentions : counts[index];
+  }
+
+  /** Adds how many of its leaving mentions had offered each text. */
+  void addWithdrawnTo(Long2LongMap byText) {
+    for (int i = 0; i < withdrawn.length; i += 2) {
+      byText.mergeLong(withdrawn[i], withdrawn[i + 1], Long::sum);
+    }
   }
 
   void writeTo(ByteWriter out) {
@@ -49,6 +73,10 @@ record ProfileDelta(
       out.signed(counts[i]);
     }
     PreviewAttribute.write(previewAttributes, out);
+    out.varint(withdrawn.length / 2);
+    for (int i = 0; i < withdrawn.length; i += 2) {
+      out.fixed64(withdrawn[i]).varint(withdrawn[i + 1]);
+    }
   }
 
   static ProfileDelta readFrom(ByteReader in) {
@@ -60,8 +88,13 @@ record ProfileDelta(
     for (int i = 0; counts != null && i < counts.length; i++) {
       counts[i] = (int) in.signed();
     }
-    return new ProfileDelta(
-        spelling, (int) (header >> 2), terms, counts, PreviewAttribute.read(in));
+    List<PreviewAttribute> offered = PreviewAttribute.read(in);
+    long[] withdrawn = new long[2 * in.items()];
+    for (int i = 0; i < withdrawn.length; i += 2) {
+      withdrawn[i] = in.fixed64();
+      withdrawn[i + 1] = in.varint();
+    }
+    return new ProfileDelta(spelling, (int) (header >> 2), terms, counts, offered, withdrawn);
   }
 
   /** Adds up contributions, in memory that follows their distinct values and not their number. */
@@ -72,6 +105,7 @@ record ProfileDelta(
     private final MemoryBudget budget;
     private final Long2IntMap counts = new Long2IntLinkedOpenHashMap();
     private final List<PreviewAttribute> previewAttributes = new ArrayList<>();
+    private final Long2LongMap withdrawn = new Long2LongLinkedOpenHashMap(0);
     private int mentions;
 
     Accumulator(MemoryBudget budget) {
@@ -80,20 +114,30 @@ record ProfileDelta(
     }
 
     void add(ProfileDelta more) {
-      int before = counts.size();
+      int before = counts.size() + withdrawn.size();
+      more.addWithdrawnTo(withdrawn);
       mentions += more.mentions;
       for (int i = 0; i < more.terms.length; i++) {
         counts.mergeInt(more.terms[i], more.count(i), Integer::sum);
       }
       more.previewAttributes.forEach(
           previewAttribute -> previewAttribute.offer(previewAttributes, counts::get));
-      budget.reserve((long) HEAP_BYTES_PER_TERM * (counts.size() - before));
+      budget.reserve((long) HEAP_BYTES_PER_TERM * (counts.size() + withdrawn.size() - before));
     }
 
     ProfileDelta total(NameSpelling spelling) {
       long[] terms = counts.keySet().toLongArray();
       return new ProfileDelta(
-          spelling, mentions, terms, counts.values().toIntArray(), previewAttributes);
+          spelling,
+          mentions,
+          terms,
+          counts.values().toIntArray(),
+          previewAttributes,
+          withdrawn
+              .keySet()
+              .longStream()
+              .flatMap(text -> LongStream.of(text, withdrawn.get(text)))
+              .toArray());
     }
   }
 }

@@ -27,7 +27,8 @@ interface ShardQuery<A> {
     CHANGE_HISTORY(ChangeHistoryQuery::readFrom),
     BLOCK_MEMBERS(BlockMembersQuery::readFrom),
     ENTITY_SUMMARY(EntitySummaryQuery::readFrom),
-    QUARANTINE(QuarantineQuery::readFrom);
+    QUARANTINE(QuarantineQuery::readFrom),
+    CHAIN_LIMIT(ChainLimitQuery::readFrom);
 
     @SuppressWarnings("ImmutableEnumChecker")
     final Function<ByteReader, ShardQuery<?>> reader;

@@ -304,6 +304,42 @@ class EntitySearchTest {
                 Map.of("birth_date", "1971-04-09", "city", "Leeds", "org", "Acme")));
   }
 
+  /** The identifier has the fingerprint of the first name, and all the dates have one term. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 30})
+  void showsNoTextThatOnlyMentionsWhichLeftHad(int leaving) {
+    Map<String, String> plain = Map.of("identifier", "39569459", "birth_date", "1971-04-09");
+    Map<String, String> telling = Map.of("identifier", "39569459", "dob", "1971-04-09 (adopted)");
+    for (int i = 0; i < leaving; i++) {
+      corpus.put(
+          new Mention("x" + i, null, PERSON, "Maria Witness Okafor", telling, null), entity(1));
+    }
+    corpus.publish();
+    add(1, "Maria Okafor", plain);
+    corpus.publish();
+    for (int i = 0; i < leaving; i++) {
+      corpus.put(new Mention("x" + i, null, PERSON, "Ann Lee", Map.of(), null), entity(2));
+    }
+    EntityPreview shown = previewOf(1);
+    assertThat(shown.name()).isEqualTo("Maria Okafor");
+    assertThat(plain).containsAllEntriesOf(shown.attrs());
+    assertThat(shown.attrs()).containsKey("identifier");
+  }
+
+  @Test
+  void aYearGivesWayToAFullDateInItThatIsUsedMore() {
+    add(1, "Maria Okafor", Map.of("birth_date", "1971"));
+    corpus.publish();
+    add(1, "Maria Okafor", Map.of("birth_date", "1971-04-19"));
+    add(1, "Maria Okafor", Map.of("birth_date", "1971-04-19"));
+    assertThat(previewOf(1).attrs()).isEqualTo(Map.of("birth_date", "1971-04-19"));
+  }
+
+  private EntityPreview previewOf(int number) {
+    String id = EntityIds.format(entity(number));
+    return corpus.publish().entity(id, 1, null).join().orElseThrow().entity();
+  }
+
   @Test
   void aHotNameAndAGiantEntityKeepRowsShortAndQueriesCheap() {
     int namesakes = 40_000;

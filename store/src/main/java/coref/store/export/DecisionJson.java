@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionEvent.Attribution;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionStore;
@@ -40,6 +41,9 @@ public final class DecisionJson {
     ObjectNode json = of(state.decision(), state.made());
     json.put("status", state.status().label()).put("in_force", state.inForce());
     state.contradicts().stream().map(Decision::id).forEach(json.putArray("contradicts")::add);
+    for (Attribution other : state.alsoMade()) {
+      putAttribution(json.withArrayProperty("also_made").addObject(), other);
+    }
     return json.set(
         "revoked", state.isActive() ? null : putAttribution(json.objectNode(), state.revoked()));
   }
@@ -63,13 +67,19 @@ public final class DecisionJson {
         json.hasNonNull("revoked")
             ? parseAttribution(json.path("revoked"), ticket + 1)
             : Attribution.NONE;
+    Decision decision = parseDecision(json);
+    List<DecisionEvent> others = new ArrayList<>();
+    for (JsonNode other : json.path("also_made")) {
+      others.add(new DecisionEvent(decision, false, parseAttribution(other, 0)));
+    }
     return new DecisionState(
-        parseDecision(json),
+        decision,
         parseAttribution(json, ticket),
         ticket,
         revoked,
         json.path("in_force").asBoolean(),
-        contradicts);
+        contradicts,
+        others);
   }
 
   private static Attribution parseAttribution(JsonNode json, long ticket) {

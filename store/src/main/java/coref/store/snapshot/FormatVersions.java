@@ -16,10 +16,10 @@ import java.io.Serializable;
  */
 public record FormatVersions(int record, int tables, int model, long words)
     implements Serializable {
-  private static final int RECORD = 4;
+  private static final int RECORD = 5;
 
   /** Raise it whenever a derived table changes. Nothing else is needed. */
-  private static final int TABLES = 4;
+  private static final int TABLES = 5;
 
   /** {@code SearchTokenizerTest} keeps it true. It changes with ICU's transliterations, too. */
   private static final long WORDS = -971426464540415720L;

@@ -8,6 +8,7 @@ import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.entities.StoredEntity;
 import coref.inference.sampler.Sampler;
+import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState.Slice;
@@ -54,7 +55,12 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
         (entity, revisions) -> {
           unsettled.remove(entity);
           reworked.add(entity);
+          List<NewMention> excess =
+              takeExcess(shard.get(context.tables().entities(), entity), revisions);
           revise(worker.load(entity), revisions, worker, exchange);
+          if (!excess.isEmpty()) {
+            resolve(Sharding.colocatedKey(entity, ~entity + 1), excess, worker);
+          }
         });
     exchange.forEachKey(
         MessageChannels.SUPER_ENTITY_MEMBERS,
@@ -78,6 +84,34 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
         NewMention::read,
         (home, newMentions) -> resolve(home, newMentions, worker));
     worker.report(counters);
+  }
+
+  /**
+   * Takes out the revised mentions for which the entity's row may have no room. They start afresh,
+   * and a round lets them join it if they do fit. The limit is above that for new mentions, so that
+   * a full entity keeps those that are merely corrected.
+   */
+  private List<NewMention> takeExcess(byte[] row, List<SummaryRevision> revisions) {
+    long room = context.settings().entityBytes() * 3 / 2 - row.length;
+    List<NewMention> excess = new ArrayList<>(0);
+    List<SummaryRevision> kept = new ArrayList<>(revisions.size());
+    boolean first = revisions.stream().filter(SummaryRevision::isRemoval).count() == sizeOf(row);
+    for (SummaryRevision revision : revisions) {
+      room -= revision.isRemoval() ? 0 : revision.summary().length;
+      if (revision.isRemoval() || room >= 0 || first) {
+        kept.add(revision);
+        first &= revision.isRemoval(); // If all are revised, one keeps the id alive.
+      } else {
+        excess.add(new NewMention(revision.handle(), revision.summary()));
+      }
+    }
+    revisions.clear();
+    revisions.addAll(kept);
+    return excess;
+  }
+
+  private static long sizeOf(byte[] row) {
+    return EntityMembers.readFrom(new ByteReader(row)).size();
   }
 
   /** The entities to look at again, and by which keys. */

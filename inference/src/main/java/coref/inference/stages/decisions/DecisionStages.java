@@ -29,9 +29,6 @@ public final class DecisionStages {
   /** The change in the number of those that are contradicted. */
   public static final String CONTRADICTED = "contradicted";
 
-  /** The most that one pass can recheck. One decision concerns two components, which always fit. */
-  public static final int MAX_RECHECKED = 3 * MustLinkComponents.MAX_DEGREE_SUM / 2;
-
   private DecisionStages() {}
 
   /** Processes the epoch's decision events and revisions, once every mention has its entity. */

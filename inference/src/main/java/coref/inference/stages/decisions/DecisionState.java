@@ -5,8 +5,11 @@ import coref.model.Decision;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
+import java.util.Set;
 
 /**
  * What has become of a decision.
@@ -17,6 +20,8 @@ import java.util.Locale;
  * @param revoked the revocation with the highest ticket
  * @param inForce whether its mentions carry its constraints
  * @param contradicts some of the decisions that it cannot hold together with
+ * @param others the decision events besides {@code made} and {@code revoked}, by ticket. Of the
+ *     older ones, only those are kept that have an author or a note of their own
  */
 public record DecisionState(
     Decision decision,
@@ -24,7 +29,24 @@ public record DecisionState(
     long lastMade,
     Attribution revoked,
     boolean inForce,
-    List<Decision> contradicts) {
+    List<Decision> contradicts,
+    List<DecisionEvent> others) {
+  /** So many of the newest events are all kept, for those that arrive out of order. */
+  private static final int RECENT_EVENTS = 32;
+
+  private static final int IN_FORCE = 1;
+  private static final int HAS_OTHERS = 2;
+
+  /** One that was made once. */
+  public DecisionState(
+      Decision decision,
+      Attribution made,
+      long lastMade,
+      Attribution revoked,
+      boolean inForce,
+      List<Decision> contradicts) {
+    this(decision, made, lastMade, revoked, inForce, contradicts, List.of());
+  }
 
   public enum Status {
     HELD,
@@ -41,20 +63,70 @@ public record DecisionState(
     return new DecisionState(decision, Attribution.NONE, 0, Attribution.NONE, false, List.of());
   }
 
-  /** The highest ticket holds, in whatever order the decision events come. */
+  /** The outcome depends on the events' tickets, and not on the order in which they come. */
   DecisionState apply(DecisionEvent event) {
-    Attribution signed = event.attribution();
-    if (signed.ticket() <= (event.revokes() ? revoked.ticket() : lastMade)) {
+    List<DecisionEvent> events = new ArrayList<>(others);
+    events.add(new DecisionEvent(decision, false, made));
+    events.add(new DecisionEvent(decision, true, revoked));
+    events.removeIf(one -> one.attribution().equals(Attribution.NONE));
+    if (events.contains(event)) {
       return this;
     }
-    return event.revokes()
-        ? new DecisionState(decision, made, lastMade, signed, inForce, contradicts)
-        : new DecisionState(
-            decision, isActive() ? made : signed, signed.ticket(), revoked, inForce, contradicts);
+    events.add(event);
+    events.sort(Comparator.comparingLong(one -> one.attribution().ticket()));
+    long last = event.revokes() ? lastMade : Math.max(lastMade, event.attribution().ticket());
+    // It has stood since the first making after the last revocation that a making has followed.
+    DecisionEvent undone = null;
+    DecisionEvent since = null;
+    DecisionEvent revocation = null;
+    for (DecisionEvent one : events) {
+      if (one.revokes()) {
+        revocation = one;
+        undone = one.attribution().ticket() < last ? one : undone;
+      } else if (one.attribution().ticket() > 0 && (since == null || isBefore(since, undone))) {
+        since = one;
+      }
+    }
+    events.remove(since);
+    events.remove(revocation);
+    dropOldRepeats(events, undone);
+    return new DecisionState(
+        decision,
+        since == null ? Attribution.NONE : since.attribution(),
+        last,
+        revocation == null ? Attribution.NONE : revocation.attribution(),
+        inForce,
+        contradicts,
+        events);
+  }
+
+  private static boolean isBefore(DecisionEvent one, DecisionEvent other) {
+    return other != null && one.attribution().ticket() <= other.attribution().ticket();
+  }
+
+  private static void dropOldRepeats(List<DecisionEvent> events, DecisionEvent needed) {
+    Set<List<String>> seen = new HashSet<>();
+    events
+        .subList(0, Math.max(0, events.size() - RECENT_EVENTS))
+        .removeIf(
+            one -> one.revokes() ? !one.equals(needed) : !seen.add(textOf(one.attribution())));
+  }
+
+  private static List<String> textOf(Attribution attribution) {
+    return List.of(attribution.author(), attribution.note());
+  }
+
+  /** Each other author and note with which it was ever made, the oldest first. */
+  public List<Attribution> alsoMade() {
+    Set<List<String>> seen = new HashSet<>(Set.of(textOf(made)));
+    return others.stream()
+        .filter(one -> !one.revokes() && seen.add(textOf(one.attribution())))
+        .map(DecisionEvent::attribution)
+        .toList();
   }
 
   DecisionState withOutcome(boolean inForce, List<Decision> contradicts) {
-    return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts);
+    return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts, others);
   }
 
   /** Whether anybody has made it. A revocation can overtake the decision event that did. */
@@ -79,24 +151,31 @@ public record DecisionState(
     decision.writeTo(out);
     made.writeTo(out);
     revoked.writeTo(out.varint(lastMade));
-    out.varint(inForce ? 1 : 0);
+    out.varint((inForce ? IN_FORCE : 0) | (others.isEmpty() ? 0 : HAS_OTHERS));
+    if (!others.isEmpty()) {
+      out.varint(others.size());
+      others.forEach(one -> one.attribution().writeTo(out.varint(one.revokes() ? 1 : 0)));
+    }
     contradicts.forEach(other -> other.writeTo(out));
     return out.toBytes();
   }
 
   public static DecisionState fromRow(byte[] row) {
     ByteReader in = new ByteReader(row);
-    DecisionState state =
-        new DecisionState(
-            Decision.readFrom(in),
-            Attribution.readFrom(in),
-            in.varint(),
-            Attribution.readFrom(in),
-            in.varint() == 1,
-            new ArrayList<>(0));
-    while (in.hasMore()) {
-      state.contradicts.add(Decision.readFrom(in));
+    Decision decision = Decision.readFrom(in);
+    Attribution made = Attribution.readFrom(in);
+    long lastMade = in.varint();
+    Attribution revoked = Attribution.readFrom(in);
+    int flags = in.count();
+    List<DecisionEvent> others = new ArrayList<>(0);
+    for (int left = (flags & HAS_OTHERS) == 0 ? 0 : in.count(); left > 0; left--) {
+      others.add(new DecisionEvent(decision, in.varint() == 1, Attribution.readFrom(in)));
     }
-    return state;
+    List<Decision> contradicts = new ArrayList<>(0);
+    while (in.hasMore()) {
+      contradicts.add(Decision.readFrom(in));
+    }
+    return new DecisionState(
+        decision, made, lastMade, revoked, (flags & IN_FORCE) != 0, contradicts, others);
   }
 }

@@ -39,17 +39,29 @@ final class DecisionStoreWriter {
     return key < 0 ? DecisionState.none(decision) : store.state(key);
   }
 
-  /** Writes a decision state, which is placed by the ticket if it is new. */
+  /**
+   * Writes a decision state. Its place is that of the request that made it stand, so that the
+   * newest come first; or that of the given ticket, if nobody has made it yet.
+   */
   void put(DecisionState before, DecisionState after, long ticket) {
     long key = find(after.decision());
-    if (key < 0) {
-      key = DecisionStore.LAST_KEY - ticket;
+    if (key < 0 || after.made().ticket() != before.made().ticket()) {
+      if (key >= 0) {
+        delete(key, before);
+        before = DecisionState.none(after.decision());
+      }
+      key = DecisionStore.LAST_KEY - (after.wasMade() ? after.made().ticket() : ticket);
       while (shard.get(InferenceTables.DECISION_STATES, key) != null) {
         key--; // Only if tickets were given out again, as after a restore from a backup.
       }
       list(key, after.decision());
     }
     replace(key, before, after);
+  }
+
+  /** Has a later batch recheck both of its mentions. */
+  void markStale(Decision decision) {
+    shard.put(InferenceTables.STALE_DECISIONS, find(decision), new byte[0]);
   }
 
   /** Lists and counts a decision state that is stored already. */
@@ -73,13 +85,20 @@ final class DecisionStoreWriter {
         .statesOn(mention)
         .forEach(
             (key, state) -> {
-              shard.delete(InferenceTables.DECISION_STATES, key);
-              shard.delete(InferenceTables.STALE_DECISIONS, key);
-              count(key, state, DecisionState.none(state.decision()));
-              state.decision().mentions().forEach(id -> listOf(id).remove((long) key));
+              delete(key, state);
+              for (String id : state.decision().mentions()) {
+                shard.delete(InferenceTables.CHAIN_SIZES, DecisionStore.keyOf(id));
+              }
             });
     finish();
     lists.clear();
+  }
+
+  private void delete(long key, DecisionState state) {
+    shard.delete(InferenceTables.DECISION_STATES, key);
+    shard.delete(InferenceTables.STALE_DECISIONS, key);
+    count(key, state, DecisionState.none(state.decision()));
+    state.decision().mentions().forEach(id -> listOf(id).remove(key));
   }
 
   private void count(long key, DecisionState before, DecisionState after) {

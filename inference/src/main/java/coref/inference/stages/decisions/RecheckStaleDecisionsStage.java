@@ -5,8 +5,6 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
-import coref.inference.schema.MessageChannels;
-import coref.inference.schema.ShardLookup;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 
@@ -15,17 +13,13 @@ import it.unimi.dsi.fastutil.longs.LongList;
  * one time, and hands their mentions to {@link LocateMentionsStage}. It counts those that are left.
  */
 record RecheckStaleDecisionsStage() implements Stage {
-  /** Leaves room for the two components of one more decision. */
-  private static final int ENOUGH_MENTIONS =
-      DecisionStages.MAX_RECHECKED - MustLinkComponents.MAX_DEGREE_SUM;
-
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     MustLinkComponents components = new MustLinkComponents(new DecisionStore(shard));
     LongList keys = new LongArrayList();
     shard.scan(InferenceTables.STALE_DECISIONS, (key, row) -> keys.add(key));
     for (long key : keys) {
-      if (components.mentions().size() < ENOUGH_MENTIONS) {
+      if (components.hasRoom()) {
         byte[] row = shard.get(InferenceTables.DECISION_STATES, key);
         if (row != null) {
           DecisionState.fromRow(row).decision().mentions().forEach(components::add);
@@ -33,13 +27,7 @@ record RecheckStaleDecisionsStage() implements Stage {
         shard.delete(InferenceTables.STALE_DECISIONS, key);
       }
     }
-    components
-        .mentions()
-        .forEach(
-            id ->
-                exchange
-                    .send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id))
-                    .string(id));
+    components.sendToLocate(exchange);
     DecisionStages.countStale(shard, counters);
   }
 }

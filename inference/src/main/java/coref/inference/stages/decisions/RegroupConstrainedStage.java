@@ -131,13 +131,19 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     if (!intact.isEmpty()) {
       OwnedEntities one = search(intact, false, center, work);
       OwnedEntities other = search(inPieces, true, center, work);
-      after.addAll((other.score() > one.score() ? other : one).entities());
+      // Only the first start obeys the decisions on the mentions that were not extracted.
+      boolean better = other.score() > one.score() && obeyed(other) >= obeyed(one);
+      after.addAll((better ? other : one).entities());
     }
     if (largest != null) {
       absorb(largest, after, unit -> true);
       after.add(largest);
     }
     worker.storeUnchanged(new SuperEntity(center, before, after, true, SuperEntityWorker.ALL_KEYS));
+  }
+
+  private static long obeyed(OwnedEntities entities) {
+    return entities.entities().stream().mapToLong(one -> one.summary().constraintScore()).sum();
   }
 
   /** An entity that holds mentions which the decisions name. */
@@ -185,7 +191,7 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
             .map(Map.Entry::getValue)
             .toList();
     for (UnpackedEntity candidate : bestFirst) {
-      if (sum.gain(candidate.summary()) > 0) {
+      if (sum.gain(candidate.summary()) > 0 && !sum.mustStayApartFrom(candidate.summary())) {
         sum.add(candidate.summary());
         entity.units().addAll(candidate.units());
         candidates.remove(candidate);

@@ -39,8 +39,9 @@ record ResolveConstraintsStage() implements Stage {
     List<String> ids = new ArrayList<>(mentions.stream().map(LocatedMention::id).toList());
     exchange.forEach(MessageChannels.QUARANTINED_MENTIONS, (storeKey, in) -> ids.add(in.string()));
     List<ActiveDecision> standing = activeOn(ids, writer.store());
-    ConstraintResolver resolver =
-        new ConstraintResolver(mentions, standing.stream().map(ActiveDecision::decision).toList());
+    List<Decision> decisions = standing.stream().map(ActiveDecision::decision).toList();
+    ConstraintResolver resolver = new ConstraintResolver(mentions, decisions);
+    ChainSize.store(ids, decisions, shard);
     Map<String, LongArrayList> constraints = new LinkedHashMap<>();
     mentions.forEach(mention -> constraints.put(mention.id(), new LongArrayList(1)));
     for (ActiveDecision one : standing) {

@@ -39,11 +39,9 @@ public record SendDecisionsStage() implements Stage {
     shard.scan(
         InferenceTables.PREVIOUS_CONSTRAINTS,
         (handle, row) -> {
-          int channel =
-              lookup.isErased(handle)
-                  ? MessageChannels.ERASED_MENTIONS
-                  : MessageChannels.MENTIONS_TO_RECHECK;
-          exchange.send(channel, DecisionStore.FIRST_KEY).string(lookup.idAt(handle));
+          exchange
+              .send(MessageChannels.MENTIONS_TO_RECHECK, DecisionStore.FIRST_KEY)
+              .string(lookup.idAt(handle));
           return true;
         });
   }

@@ -4,84 +4,74 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
-import coref.inference.schema.ShardLookup;
-import coref.inference.stages.decisions.DecisionEvent.Attribution;
+import coref.model.Decision;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashSet;
 import java.util.List;
+import java.util.Set;
 
 /**
  * Enters the decision events in the {@link DecisionStore}, and finds the mentions whose decisions
- * have to be rechecked: the {@link MustLinkComponents} of those that were decided on or revised.
+ * have to be rechecked: the {@link MustLinkComponents} of those that were decided on, revised or
+ * erased. What does not fit into one batch is marked as {@linkplain InferenceTables#STALE_DECISIONS
+ * stale}, for further ones.
  */
 record StoreDecisionsStage() implements Stage {
-  private static final String COMPONENT_TOO_LARGE =
-      "The mentions that \"same\" joins to these already have about "
-          + MustLinkComponents.MAX_DEGREE_SUM / 2
-          + " decisions. Revoke some, or give the mentions one identifier instead.";
-
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
+    List<DecisionEvent> events = new ArrayList<>();
+    exchange.forEach(
+        MessageChannels.DECISION_EVENTS, (storeKey, in) -> events.add(DecisionEvent.readFrom(in)));
+    events.sort(Comparator.comparingLong(event -> event.attribution().ticket()));
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
-    MustLinkComponents components = new MustLinkComponents(writer.store());
-    exchange.forEach(
-        MessageChannels.MENTIONS_TO_RECHECK, (storeKey, in) -> addIfFits(in.string(), components));
-    exchange.forEach(
-        MessageChannels.ERASED_MENTIONS,
-        (storeKey, in) -> {
-          for (DecisionState state : writer.store().statesOn(in.string()).values()) {
-            state.decision().mentions().forEach(id -> addIfFits(id, components));
-          }
-        });
-    List<DecisionEvent> decisions = new ArrayList<>();
-    exchange.forEach(
-        MessageChannels.DECISION_EVENTS,
-        (storeKey, in) -> decisions.add(DecisionEvent.readFrom(in)));
-    decisions.sort(Comparator.comparingLong(event -> event.attribution().ticket()));
-    for (int i = 0; i < decisions.size() && !isFull(components); i++) {
-      store(decisions.get(i), writer, components);
+    Set<Decision> changed = new LinkedHashSet<>();
+    for (DecisionEvent event : events) {
+      if (store(event, writer)) {
+        changed.add(event.decision());
+      }
     }
     writer.finish();
-    components
-        .mentions()
-        .forEach(
-            id ->
-                exchange
-                    .send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id))
-                    .string(id));
-    counters.add(DecisionStages.RECHECKED, components.mentions().size());
-  }
 
-  private static void addIfFits(String mention, MustLinkComponents components) {
-    if (!isFull(components)) {
-      components.add(mention);
+    MustLinkComponents batch = new MustLinkComponents(writer.store());
+    for (Decision decision : changed) {
+      if (batch.hasRoom()) {
+        decision.mentions().forEach(batch::add);
+      } else if (!decision.mentions().stream().allMatch(batch::contains)) {
+        writer.markStale(decision);
+      }
     }
+    exchange.forEach(
+        MessageChannels.MENTIONS_TO_RECHECK,
+        (storeKey, in) -> {
+          // Those that an erased mention is "different" from are left alone: no verdict in their
+          // components rests on that, and a constraint with one end has no effect.
+          String id = in.string();
+          if (batch.hasRoom()) {
+            batch.add(id);
+          } else if (!batch.contains(id)) {
+            writer.store().statesOn(id).values().stream()
+                .findFirst()
+                .ifPresent(state -> writer.markStale(state.decision()));
+          }
+        });
+    counters.add(DecisionStages.RECHECKED, batch.sendToLocate(exchange));
+    DecisionStages.countStale(shard, counters);
   }
 
-  /** If so, the stage's result is discarded, and the cut is split over several passes. */
-  private static boolean isFull(MustLinkComponents components) {
-    return components.mentions().size() > DecisionStages.MAX_RECHECKED;
-  }
-
-  private static void store(
-      DecisionEvent event, DecisionStoreWriter writer, MustLinkComponents components) {
+  /** Returns whether the decision has to be judged again. */
+  private static boolean store(DecisionEvent event, DecisionStoreWriter writer) {
     DecisionState before = writer.stateOf(event.decision());
     DecisionState after = before.apply(event);
-    if (!before.wasMade()) {
-      // One of its mentions may have been erased, and only locating them would show it.
-      event.decision().mentions().forEach(components::add);
-    }
     if (after.isActive() != before.isActive()) {
-      event.decision().mentions().forEach(components::add);
-      if (after.isActive() && !components.tryAdd(event.decision())) {
-        Attribution made = event.attribution();
-        Attribution refusal =
-            new Attribution(made.ticket(), made.time(), "coref", COMPONENT_TOO_LARGE);
-        after = after.apply(new DecisionEvent(event.decision(), true, refusal));
-      }
       after = after.withOutcome(after.isActive(), List.of());
     }
     writer.put(before, after, event.attribution().ticket());
+    // One of a new decision's mentions may have been erased, and only locating them would show it.
+    return !before.wasMade()
+        || after.isActive() != before.isActive()
+        || after.made().ticket() != before.made().ticket();
   }
 }

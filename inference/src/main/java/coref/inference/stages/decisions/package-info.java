@@ -4,8 +4,8 @@
  * in force become a factor in the summaries of their mentions.
  *
  * <p>The search is not trusted to find its way to a decision. So an epoch takes the mentions
- * concerned out of their entities, and starts them in groups that obey it; no move that breaks a
- * constraint gains. The stages are {@link SendDecisionsStage}, {@link StoreDecisionsStage}, {@link
+ * concerned out of their entities, and starts them in groups that obey it; no move may break a
+ * constraint. The stages are {@link SendDecisionsStage}, {@link StoreDecisionsStage}, {@link
  * LocateMentionsStage}, {@link ResolveConstraintsStage}, {@link ExtractConstrainedStage} and {@link
  * RegroupConstrainedStage}.
  */

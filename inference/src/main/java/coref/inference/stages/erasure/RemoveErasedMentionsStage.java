@@ -5,9 +5,7 @@ import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
-import coref.inference.dataflow.Table;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
@@ -18,8 +16,6 @@ import coref.inference.updates.SubEntityExpander;
 import coref.inference.updates.SummaryRevision;
 import coref.model.Summary;
 import coref.model.mentions.Mention;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
-import it.unimi.dsi.fastutil.longs.LongList;
 
 /**
  * Deletes every row of the mentions that this pass erases, and tells their entities to take them
@@ -34,6 +30,7 @@ public record RemoveErasedMentionsStage(RoundContext context, long retryRequests
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, context.tables());
+    ErasedBodies bodies = new ErasedBodies(shard, counters, context.settings());
     shard.scan(
         InferenceTables.ERASING,
         (handle, row) -> {
@@ -41,6 +38,8 @@ public record RemoveErasedMentionsStage(RoundContext context, long retryRequests
           if (lookup.assignment(handle) != null) {
             removeFromEntity(handle, lookup, shard, exchange);
             deleteRows(handle, lookup, shard, counters);
+            counters.add(CounterNames.CONFLICTS, -bodies.countConflicts(handle));
+            bodies.delete(handle);
           }
           return true;
         });
@@ -68,25 +67,9 @@ public record RemoveErasedMentionsStage(RoundContext context, long retryRequests
     Mention mention = lookup.mention(handle);
     counters.add(REMOVED, 1);
     counters.add(CounterNames.COMPANIES, mention.type() == Mention.Type.COMPANY ? -1 : 0);
-    counters.add(
-        CounterNames.CONFLICTS,
-        -deleteBodies(InferenceTables.CONFLICTS, handle, mention.id(), shard));
-    deleteBodies(InferenceTables.SUPERSEDED, handle, mention.id(), shard);
     UpdateQuarantineStage.remove(handle, retryRequests, shard, counters);
     SubEntityExpander.unmark(handle, shard);
     shard.delete(context.tables().assignments(), handle);
     shard.delete(InferenceTables.MENTIONS, handle);
-  }
-
-  /** An id's other bodies lie in the bucket of its handle. Returns how many there were. */
-  private static int deleteBodies(Table table, long handle, String id, Shard shard) {
-    LongList keys = new LongArrayList();
-    shard.scan(
-        table,
-        Sharding.colocatedKey(handle, 0),
-        Sharding.colocatedKey(handle, -1),
-        (key, body) -> !ShardLookup.idOf(body).equals(id) || keys.add(key));
-    keys.forEach(key -> shard.delete(table, key));
-    return keys.size();
   }
 }

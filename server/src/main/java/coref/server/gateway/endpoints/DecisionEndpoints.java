@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionState.Status;
 import coref.model.Decision;
 import coref.model.mentions.BadInputException;
+import coref.query.DecisionReader;
 import coref.query.SnapshotReader;
 import coref.query.results.PageCursor;
 import coref.query.results.ResolvedMention;
@@ -29,6 +31,8 @@ import coref.store.export.DecisionJson;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -39,6 +43,17 @@ public final class DecisionEndpoints implements AutoCloseable {
   private static final int AUTHOR_LENGTH = 256;
   private static final int NOTE_LENGTH = 2000;
   private static final int TIMEOUT_SECONDS = 10;
+  private static final int MAX_NOTES = 100;
+
+  private static final String CHAIN_TOO_LONG =
+      "In epoch %d, the mentions that \"same\" joins to these have over %d decisions. Revoke some"
+          + " and wait until a snapshot holds that, or give the mentions one identifier instead."
+          + " Nothing was stored.";
+
+  private static final String TOO_MANY_NOTES =
+      "This decision has "
+          + MAX_NOTES
+          + " notes already; send it without a note. Nothing was stored.";
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
@@ -113,6 +128,11 @@ public final class DecisionEndpoints implements AutoCloseable {
                       (first, second) -> rejectionReason(draft, first, second, snapshot.epoch()))
                   .thenCompose(
                       objection ->
+                          objection.isPresent() || draft.revokes
+                              ? completedFuture(objection)
+                              : exceededLimit(draft, reader.decisions(), snapshot.epoch()))
+                  .thenCompose(
+                      objection ->
                           objection.isPresent()
                               ? completedFuture(objection.get().toReply())
                               : record(request, draft)
@@ -148,6 +168,31 @@ public final class DecisionEndpoints implements AutoCloseable {
       return Optional.of(new ProblemException(409, detail).member("epoch", epoch));
     }
     return Optional.empty();
+  }
+
+  /** Limits are judged here, by a snapshot, since nothing that was acknowledged may be dropped. */
+  private static CompletableFuture<Optional<ProblemException>> exceededLimit(
+      DecisionDraft draft, DecisionReader decisions, long epoch) {
+    return decisions
+        .state(draft.decision)
+        .thenCombine(
+            decisions.isOverChainLimit(draft.decision),
+            (state, overLimit) -> {
+              if (overLimit && state.filter(DecisionState::isActive).isEmpty()) {
+                return Optional.of(CHAIN_TOO_LONG.formatted(epoch, ChainSize.MAX_DECISIONS));
+              }
+              return state.filter(one -> hasNoRoomFor(draft, one)).map(one -> TOO_MANY_NOTES);
+            })
+        .thenApply(
+            reason -> reason.map(text -> new ProblemException(409, text).member("epoch", epoch)));
+  }
+
+  private static boolean hasNoRoomFor(DecisionDraft draft, DecisionState state) {
+    List<DecisionEvent.Attribution> kept = new ArrayList<>(state.alsoMade());
+    kept.add(state.made());
+    return kept.size() >= MAX_NOTES
+        && !draft.note.isEmpty()
+        && kept.stream().noneMatch(one -> one.note().equals(draft.note));
   }
 
   private CompletableFuture<Void> record(ApiRequest request, DecisionDraft draft) {

@@ -1,0 +1,69 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.dataflow.RowReader;
+import coref.inference.dataflow.Shard;
+import coref.inference.schema.InferenceTables;
+import coref.model.Decision;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.Arrays;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * How many decisions stand on the mentions that a chain of "same" joins. One worker judges and
+ * samples a chain as a whole, so the gateway refuses to extend a long one. An epoch refuses
+ * nothing, since what it reads was acknowledged.
+ *
+ * @param chain alike for the mentions of one chain
+ * @param ends the standing decisions, counted at each of their ends that is in the chain
+ */
+public record ChainSize(long chain, long ends) {
+  /** A chain with more decisions than this takes no further one. */
+  public static final int MAX_DECISIONS = 10_000;
+
+  /** Whether the decision's chains are too long for it already. */
+  public static boolean isOverLimit(Decision decision, RowReader store) {
+    ChainSize one = of(decision.first(), store);
+    ChainSize other = of(decision.second(), store);
+    boolean joins = decision.kind() == Decision.Kind.SAME && one.chain != other.chain;
+    return (joins ? one.ends + other.ends : Math.max(one.ends, other.ends)) > 2 * MAX_DECISIONS;
+  }
+
+  private static ChainSize of(String mention, RowReader store) {
+    byte[] row = store.get(InferenceTables.CHAIN_SIZES, DecisionStore.keyOf(mention));
+    if (row == null) {
+      return new ChainSize(DecisionStore.keyOf(mention), 0);
+    }
+    ByteReader in = new ByteReader(row);
+    return new ChainSize(in.fixed64(), in.varint());
+  }
+
+  /** Takes the mentions of whole chains, and all decisions that stand on them. */
+  static void store(List<String> mentions, List<Decision> standing, Shard shard) {
+    Map<String, Integer> numbers = new HashMap<>();
+    for (int i = 0; i < mentions.size(); i++) {
+      numbers.put(mentions.get(i), i);
+    }
+    UnionFind chains = new UnionFind(mentions.size());
+    for (Decision link : standing) {
+      if (link.kind() == Decision.Kind.SAME && numbers.keySet().containsAll(link.mentions())) {
+        chains.union(numbers.get(link.first()), numbers.get(link.second()));
+      }
+    }
+    long[] ends = new long[mentions.size()];
+    standing.stream()
+        .flatMap(decision -> decision.mentions().stream())
+        .filter(numbers::containsKey)
+        .forEach(mention -> ends[chains.find(numbers.get(mention))]++);
+    for (int i = 0; i < mentions.size(); i++) {
+      long key = DecisionStore.keyOf(mentions.get(i));
+      long chain = DecisionStore.keyOf(mentions.get(chains.find(i)));
+      byte[] row = new ByteWriter().fixed64(chain).varint(ends[chains.find(i)]).toBytes();
+      if (!Arrays.equals(row, shard.get(InferenceTables.CHAIN_SIZES, key))) {
+        shard.put(InferenceTables.CHAIN_SIZES, key, row);
+      }
+    }
+  }
+}
