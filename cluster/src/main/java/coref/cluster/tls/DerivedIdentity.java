@@ -33,7 +33,7 @@ import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
  * Every node makes the same ones and trusts only those, so nothing has to be issued or copied.
  */
 final class DerivedIdentity {
-  private static final X500Name NAME = new X500Name("CN=coref node");
+  static final X500Name NAME = new X500Name("CN=coref node");
 
   /** Always valid, so that no clock decides anything. RFC 5280 has this date for "no expiry". */
   private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");

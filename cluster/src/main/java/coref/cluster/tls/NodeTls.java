@@ -153,6 +153,12 @@ public final class NodeTls {
     }
   }
 
+  /** Whether the key follows from the secret, so that showing it proves the secret. */
+  public boolean isDerived() {
+    return identity.chain().size() == 1
+        && identity.toString().equals(DerivedIdentity.NAME.toString());
+  }
+
   /** A PEM file with the key and the chain. It serves as the list of trusted certificates too. */
   public String pemFile() {
     return file.toString();

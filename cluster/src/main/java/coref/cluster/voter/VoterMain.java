@@ -60,7 +60,6 @@ public final class VoterMain {
           Map.entry("maxResponseCacheSize", "16"),
           Map.entry("maxGetChildrenResponseCacheSize", "16"),
           // Each hand-over to a pool is a context switch, and there may be one core.
-          Map.entry("nio.numWorkerThreads", "0"),
           Map.entry("commitProcessor.numWorkerThreads", "0"),
           Map.entry("cnxTimeout", "2000"),
           Map.entry("fastleader.maxNotificationInterval", "1000"),

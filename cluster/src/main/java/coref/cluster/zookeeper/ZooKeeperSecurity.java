@@ -34,11 +34,11 @@ public final class ZooKeeperSecurity {
   /** For its port for clients, its links to other voters, and its own clients. */
   public static void installForVoter(NodeConfig node) throws IOException {
     installForClients(node);
+    set("serverCnxnFactory", NettyServerCnxnFactory.class.getName());
     Optional<NodeTls> tls = NodeTls.of(node);
     if (tls.isPresent()) {
       setFiles("ssl.quorum.", tls.get());
       Map.of(
-              "serverCnxnFactory", NettyServerCnxnFactory.class.getName(),
               // It keeps the key in memory. Without it, the file is read for each connection.
               "authProvider.x509", X509AuthenticationProvider.class.getName(),
               "ssl.authProvider", "x509",
@@ -60,7 +60,8 @@ public final class ZooKeeperSecurity {
     }
     set(prefix + "enabledProtocols", "TLSv1.3");
     set(prefix + "hostnameVerification", "false");
-    set(prefix + "clientAuth", "none");
+    // An operator's certificate need not be fit for a client.
+    set(prefix + "clientAuth", tls.isDerived() ? "need" : "none");
   }
 
   private static void set(String name, String value) {

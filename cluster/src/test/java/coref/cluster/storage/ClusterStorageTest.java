@@ -468,8 +468,9 @@ class ClusterStorageTest extends StorageContract {
   @Test
   void statusPortsAndFourLetterWordsTellAStrangerNothing() throws Exception {
     SSLContext tls = SSLContext.getInstance("TLS");
-    tls.init(
-        null, NodeTls.of(fixture.node(0)).orElseThrow().trustManagers().getTrustManagers(), null);
+    NodeTls node = NodeTls.of(fixture.node(0)).orElseThrow();
+    // Even with the certificate, without which a voter does not finish the handshake.
+    tls.init(node.keyManagers().getKeyManagers(), node.trustManagers().getTrustManagers(), null);
     for (NodePort port :
         List.of(NodePort.VOTER_CLIENT, NodePort.VOTER_STATUS, NodePort.SUPERVISOR)) {
       try (Socket socket = tls.getSocketFactory().createSocket()) {

@@ -1,5 +1,7 @@
 package coref.cluster.patches.zookeeper;
 
+import coref.cluster.config.ClusterSecret;
+import javax.security.sasl.SaslException;
 import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.STRAYED;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 import static java.util.Comparator.naturalOrder;
@@ -72,6 +74,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
 
   private final NodeConfig node;
   private final StatusClient statuses;
+  private final ClusterSecret secret;
   private final VoterFolder folder;
   private final Set<NodeAddress> lost;
   private volatile boolean caughtUp;
@@ -95,6 +98,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   public RecoveringQuorumPeer(NodeConfig node, VoterFolder folder) throws IOException {
     this.node = node;
     this.statuses = StatusClient.of(node);
+    this.secret = node.secret();
     this.folder = folder;
     this.lost =
         Splitter.on(',')
@@ -121,6 +125,21 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     if (secure != null) {
       setCnxnFactory(secure);
     }
+  }
+
+  /** ZooKeeper calls this once all is set up, and before any port is open. */
+  @Override
+  public void initialize() throws SaslException {
+    super.initialize();
+    ShortLoginServer.install(this);
+  }
+
+  @Override
+  public void setCnxnFactory(ServerCnxnFactory factory) {
+    if (factory != null) {
+      new ClientPortGuard(secret, ZooKeeperClients.sessionMillis(node)).install(factory);
+    }
+    super.setCnxnFactory(factory);
   }
 
   @Override
