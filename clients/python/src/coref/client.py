@@ -123,12 +123,12 @@ class Client:
         """
         ruling = {"kind": kind, "mentions": [a, b], "author": author, "note": note}
         body = json.dumps({key: value for key, value in ruling.items() if value is not None}).encode()
-        return parse(Decision, self._transport.send("POST", "/v1/decisions", {"reference": reference}, body).json())
+        query = {"reference": reference, "ticket": self._ticket("decisions")}
+        return parse(Decision, self._transport.send("POST", "/v1/decisions", query, body).json())
 
     def revoke(self, decision: str, *, author: str | None = None, reference: str | None = None) -> None:
-        self._transport.send(
-            "DELETE", f"/v1/decisions/{_segment(decision)}", {"author": author, "reference": reference}
-        )
+        query = {"author": author, "reference": reference, "ticket": self._ticket("decisions")}
+        self._transport.send("DELETE", f"/v1/decisions/{_segment(decision)}", query)
 
     def decisions(
         self, *, mention: str | None = None, status: Literal["held", "contradicted", "revoked"] | None = None
@@ -150,7 +150,7 @@ class Client:
 
     def set_rights(self, user: str, rights: Iterable[Right]) -> None:
         """Adds the user, or replaces their rights."""
-        self._send_json("PUT", f"/v1/users/{_segment(user)}", rights=list(rights))
+        self._send_json("PUT", f"/v1/users/{_segment(user)}?ticket={self._ticket('users')}", rights=list(rights))
 
     def remove_user(self, user: str) -> None:
         """Takes all their rights, and revokes their tokens."""
@@ -166,7 +166,7 @@ class Client:
         self._transport.send("DELETE", f"/v1/tokens/{_segment(id)}")
 
     def log_searches(self, on: bool) -> None:
-        self._send_json("PUT", "/v1/audit/settings", log_searches=on)
+        self._send_json("PUT", f"/v1/audit/settings?ticket={self._ticket('users')}", log_searches=on)
 
     def audit(
         self,
@@ -179,6 +179,10 @@ class Client:
         """The oldest first. `about` is the id of a mention, entity, decision or token, or a user's name."""
         items = self._items("/v1/audit", "entries", user=user, action=action, about=about, reference=reference)
         return (parse(AuditEntry, item) for item in items)
+
+    def _ticket(self, kind: str) -> int:
+        """Every try of a change carries the same one, so that a late try undoes nothing that came after it."""
+        return int(self._transport.send("POST", f"/v1/tickets/{kind}").json()["ticket"])
 
     def _send_json(self, method: str, path: str, /, **body: object) -> Json:
         return self._transport.send(method, path, body=json.dumps(body).encode()).json()

@@ -78,6 +78,12 @@ export async function firstFilled(resource, query, field) {
   return page;
 }
 
+/** Makes or revokes a decision. Each try has the same ticket, so a late one undoes nothing that came after it. */
+export async function rule(method, resource, { body, query }) {
+  const { ticket } = await call("POST", "tickets/decisions", {});
+  return call(method, resource, { body, query: { ...query, ticket } });
+}
+
 /** Every request of the API is safe to repeat, so a short outage goes unnoticed. */
 export async function call(method, resource, options) {
   for (let attempt = 1; ; attempt++) {

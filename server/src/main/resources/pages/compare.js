@@ -1,6 +1,6 @@
 // Two mentions side by side, and the analyst's decision on them.
 
-import { Problem, call, get, mayDecide, path, user } from "./api.js";
+import { Problem, get, mayDecide, path, rule, user } from "./api.js";
 import { decisionTable, decisionsOn, takeEffect } from "./decisions.js";
 import { form, h, text } from "./dom.js";
 import { count, label } from "./format.js";
@@ -104,7 +104,7 @@ function decisionForm(sides) {
     if (kind === "same" && entities[0] !== entities[1]) entitiesBeforeSame.set(JSON.stringify(mentions), entities);
     const body = { kind, mentions, author: user().name, note: note.trim() || undefined };
     takeEffect(
-      () => call("POST", "decisions", { body, query: { reference: reference || null } }),
+      () => rule("POST", "decisions", { body, query: { reference: reference || null } }),
       ({ status }) => status !== "revoked",
       outcome,
     );

@@ -1,6 +1,6 @@
 // The analysts' decisions: listing them, revoking one, and waiting for either to show.
 
-import { call, find, firstFilled, mayDecide, path, pause, user } from "./api.js";
+import { call, find, firstFilled, mayDecide, path, pause, rule, user } from "./api.js";
 import { address, fill, h, refresh, text } from "./dom.js";
 import { ago, count, label } from "./format.js";
 import { badge, card, code, empty, heading, mentionLink, notice, pager, table, tabs } from "./parts.js";
@@ -88,7 +88,7 @@ function standing({ id, status, in_force: inForce, contradicts, revoked }) {
 function revokeButton({ id }, outcome) {
   function onclick() {
     if (!confirm("Revoke this decision? The model will then decide anew.")) return;
-    const revoke = () => call("DELETE", path`decisions/${id}`, { query: { author: user().name } });
+    const revoke = () => rule("DELETE", path`decisions/${id}`, { query: { author: user().name } });
     takeEffect(
       () => revoke().then(() => ({ id })),
       ({ status }) => status === "revoked",

@@ -177,7 +177,13 @@ public final class SnapshotReader {
 
   /** The start of the slice's lines of this kind. For decisions, see {@link #decisions}. */
   public CompletableFuture<LineChunk> lines(ExportFile kind, HandleRange slice) {
-    return client.query(new ExportLinesQuery(slice, shardEnd(slice.first()), kind));
+    return lines(kind, slice, /* withReplaced= */ true);
+  }
+
+  /** The same, with or without the conflicts of revisions that a higher one has replaced. */
+  public CompletableFuture<LineChunk> lines(
+      ExportFile kind, HandleRange slice, boolean withReplaced) {
+    return client.query(new ExportLinesQuery(slice, shardEnd(slice.first()), kind, withReplaced));
   }
 
   private long shardEnd(long key) {

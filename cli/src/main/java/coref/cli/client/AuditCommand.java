@@ -60,7 +60,7 @@ public final class AuditCommand implements Callable<Integer> {
     PrintWriter out = spec.commandLine().getOut();
     if (logSearches != null) {
       boolean on = logSearches == Switch.ON;
-      client.put("/v1/audit/settings", Map.of("log_searches", on));
+      client.putInOrder("/v1/audit/settings", Map.of("log_searches", on));
       out.println(on ? "Searches are logged." : "Searches are not logged.");
       return 0;
     }

@@ -33,7 +33,7 @@ public final class UserCommand {
               description = "Any of read, decide, ingest, erase and admin; or proxy.")
           List<String> rights)
       throws IOException, InterruptedException {
-    JsonNode user = service.client(TIMEOUT).put(path(name), Map.of("rights", rights));
+    JsonNode user = service.client(TIMEOUT).putInOrder(path(name), Map.of("rights", rights));
     spec.commandLine().getOut().println(name + "\t" + rightsOf(user));
   }
 

@@ -22,8 +22,8 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
 /**
- * What a voter gives to a peer that has not logged in. Most of these peers have the certificate, and
- * so get as far as anyone does without TLS.
+ * What a voter gives to a peer that has not logged in. Most of these peers have the certificate,
+ * and so get as far as anyone does without TLS.
  */
 @Tag("slow")
 class VoterPortsTest {
@@ -67,7 +67,8 @@ class VoterPortsTest {
     assertThat(replyTo(NodePort.VOTER_ELECTION, true, login.array(), 1)).isEmpty();
     StorageTestCluster.await(
         "the refusal",
-        () -> Files.readString(voters.node(1).path("logs/voter.log")).contains("announces a token"));
+        () ->
+            Files.readString(voters.node(1).path("logs/voter.log")).contains("announces a token"));
   }
 
   @Test

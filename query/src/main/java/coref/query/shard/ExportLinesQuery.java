@@ -17,7 +17,8 @@ import coref.store.export.ExportFile;
 import java.io.ByteArrayOutputStream;
 
 /** The start of a slice, on one shard, as the lines of one kind of an export's files. */
-public record ExportLinesQuery(HandleRange slice, long shardEnd, ExportFile file)
+public record ExportLinesQuery(
+    HandleRange slice, long shardEnd, ExportFile file, boolean withReplaced)
     implements ShardQuery<LineChunk> {
   /** A chunk ends with the line that reaches this: a few milliseconds, which queries can wait. */
   private static final int CHUNK_BYTES = 128 << 10;
@@ -35,18 +36,21 @@ public record ExportLinesQuery(HandleRange slice, long shardEnd, ExportFile file
   @Override
   public void writeTo(ByteWriter out) {
     out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).string(file.label());
+    out.varint(withReplaced ? 1 : 0);
   }
 
   static ExportLinesQuery readFrom(ByteReader in) {
     return new ExportLinesQuery(
         new HandleRange(in.fixed64(), in.fixed64()),
         in.fixed64(),
-        ExportFile.withLabel(in.string()));
+        ExportFile.withLabel(in.string()),
+        in.count() == 1);
   }
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
     ByteArrayOutputStream lines = new ByteArrayOutputStream();
+    int[] withheldBytes = {0};
     long[] covered = {Math.min(slice.last(), shardEnd)};
     shard
         .rows()
@@ -55,14 +59,27 @@ public record ExportLinesQuery(HandleRange slice, long shardEnd, ExportFile file
             slice.first(),
             covered[0],
             (handle, row) -> {
-              lines.writeBytes(line(shard, handle, row));
-              lines.write('\n');
-              if (lines.size() >= CHUNK_BYTES) {
+              if (isWithheld(shard, row)) {
+                withheldBytes[0] += row.length;
+              } else {
+                lines.writeBytes(line(shard, handle, row));
+                lines.write('\n');
+              }
+              boolean isFull = lines.size() + withheldBytes[0] >= CHUNK_BYTES;
+              if (isFull) {
                 covered[0] = handle;
               }
-              return lines.size() < CHUNK_BYTES;
+              return !isFull;
             });
     out.bytes(lines.toByteArray()).fixed64(covered[0]);
+  }
+
+  private boolean isWithheld(ShardLookup shard, byte[] row) {
+    if (withReplaced || file != ExportFile.CONFLICTS) {
+      return false;
+    }
+    byte[] kept = shard.rows().get(InferenceTables.MENTIONS, shard.handleOf(ShardLookup.idOf(row)));
+    return ShardLookup.mentionOf(row).revision() < ShardLookup.mentionOf(kept).revision();
   }
 
   private Table table() {

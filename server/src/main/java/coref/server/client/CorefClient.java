@@ -185,6 +185,12 @@ public final class CorefClient {
     return parse(send(path, request, ResponseReceiver.IN_MEMORY).body());
   }
 
+  /** A change of users or settings that undoes no later one, however late a try of it arrives. */
+  public JsonNode putInOrder(String path, Map<String, ?> body)
+      throws IOException, InterruptedException {
+    return put(path + "?ticket=" + post("/v1/tickets/users", "").path("ticket").asLong(), body);
+  }
+
   public JsonNode delete(String path) throws IOException, InterruptedException {
     return parse(send(path, HttpRequest.newBuilder().DELETE(), ResponseReceiver.IN_MEMORY).body());
   }

@@ -30,7 +30,11 @@ public final class ExportClient {
       Pattern.compile(
           Arrays.stream(ExportFile.values())
               .map(kind -> kind.fileName(0).replace("00000.", "\\d{5}\\."))
-              .collect(joining("|", "(snapshot\\.json|model|audit\\.ndjson|", ")(\\.partial)?")));
+              .collect(
+                  joining(
+                      "|",
+                      "(snapshot\\.json|model|audit\\.ndjson|restrictions\\.json|",
+                      ")(\\.partial)?")));
 
   /** A stream that breaks is fetched again, so none should be long. */
   private static final long MENTIONS_PER_FILE = 250_000;
@@ -91,6 +95,9 @@ public final class ExportClient {
     try (ParallelTasks streams = new ParallelTasks(MAX_CONCURRENT_STREAMS)) {
       streams.start(() -> client.download(path + "/model", partial("model")));
       streams.start(() -> download(path, ExportFile.DECISIONS, part, parts));
+      if (part == 0) {
+        new RestrictionsClient(client).exportTo(partial(RestrictionsClient.EXPORT_FILE));
+      }
       if (withAuditTrail && part == 0) {
         streams.start(() -> new AuditClient(client).exportTo(partial(AuditClient.EXPORT_FILE)));
       }

@@ -143,6 +143,9 @@ public final class RestoreClient {
       uploads.awaitAll();
     }
     new AuditClient(client).importFrom(slice.folder().resolve(AuditClient.EXPORT_FILE));
+    if (header.part() == 0) {
+      new RestrictionsClient(client).importFrom(slice.folder(), progress);
+    }
     progress.accept("Uploaded " + slice.folder());
     RestoreSubmission submission =
         new RestoreSubmission(header.claim(), header.part(), header.parts(), above, chunks);

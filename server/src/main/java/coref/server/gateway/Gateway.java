@@ -33,6 +33,7 @@ import coref.server.gateway.endpoints.SalvageEndpoints;
 import coref.server.gateway.endpoints.ScoringExecutor;
 import coref.server.gateway.endpoints.SnapshotEndpoints;
 import coref.server.gateway.endpoints.StaticPages;
+import coref.server.gateway.endpoints.Tickets;
 import coref.server.gateway.endpoints.UserEndpoints;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.ConnectionLimiter;
@@ -49,6 +50,7 @@ import io.vertx.core.net.PemKeyCertOptions;
 import java.io.IOException;
 import java.net.URI;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 
 /** The HTTP API of one node, or of {@code coref serve}. */
@@ -83,7 +85,8 @@ public final class Gateway implements AutoCloseable {
     AccessStore access = deployment.access();
     users = new UserCache(access);
     audit = new AuditTrail(access);
-    UserEndpoints userEndpoints = new UserEndpoints(users, uploads);
+    Tickets tickets = new Tickets(deployment, blocking);
+    UserEndpoints userEndpoints = new UserEndpoints(users, uploads, tickets);
     AuditEndpoints auditEndpoints = new AuditEndpoints(access, audit, uploads, blocking);
     ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
@@ -97,7 +100,7 @@ public final class Gateway implements AutoCloseable {
     SnapshotEndpoints snapshots = new SnapshotEndpoints(deployment, epochs, blocking);
     OperationsEndpoints operations =
         new OperationsEndpoints(deployment, epochs, ingest, metrics, healthMetrics, blocking);
-    restores = new RestoreEndpoints(deployment, epochs, uploads, ingest);
+    restores = new RestoreEndpoints(deployment, epochs, uploads, ingest, audit);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, blocking);
     StaticPages pages = new StaticPages();
     routes =
@@ -139,8 +142,11 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/status", ANY, operations::status),
             Route.get("/v1/status/epochs", ANY, operations::epochStatus),
             Route.get("/v1/quarantine", READ, new QuarantineEndpoint(queries)::list),
-            Route.post("/v1/quarantine/retry", ADMIN, operations::retryQuarantine),
-            Route.post("/v1/refit", ADMIN, operations::refit),
+            Route.post(
+                "/v1/quarantine/retry",
+                ADMIN,
+                audited("retry_quarantine", operations::retryQuarantine)),
+            Route.post("/v1/refit", ADMIN, audited("refit", operations::refit)),
             Route.get("/v1/restore", ADMIN, restores::state),
             Route.post("/v1/restore", ADMIN, restores::submit),
             Route.delete("/v1/restore", ADMIN, restores::abort),
@@ -149,6 +155,9 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/salvage", ADMIN, salvage::salvage),
             Route.get("/v1/salvage/list", ADMIN, salvage::list),
             Route.get("/v1/me", ANY, userEndpoints::me),
+            Route.get("/v1/restrictions", ANY, userEndpoints::restrictions),
+            Route.post("/v1/tickets/decisions", DECIDE, tickets::draw),
+            Route.post("/v1/tickets/users", ADMIN, tickets::draw),
             Route.get("/v1/users", ADMIN, userEndpoints::list),
             Route.put("/v1/users/{name}", ADMIN, userEndpoints::setRights),
             Route.delete("/v1/users/{name}", ADMIN, userEndpoints::remove),
@@ -165,19 +174,27 @@ public final class Gateway implements AutoCloseable {
             Route.get("/pages/{file}", null, pages::file));
   }
 
+  /** For a request that has no body, and is never refused as wrong. */
+  private Route.Endpoint audited(String action, Route.Endpoint endpoint) {
+    return request ->
+        audit.record(request, action, Map.of()).thenCompose(stored -> endpoint.answer(request));
+  }
+
   /** Serves until the loop is closed, and returns the URL. */
   public URI listen(EventLoop loop, ListenAddress listener, AccessTokens tokens)
       throws IOException {
+    users.useSecret(tokens.fingerprint());
     Router router =
         new Router(routes, new Authenticator(tokens, users), audit, connections, metrics);
+    HttpServerOptions options = options(listener);
     HttpServer server =
         loop.listen(
             listener.host() + ":" + listener.port(),
             vertx -> {
               vertx.setPeriodic(SWEEP_MILLIS, timer -> sweep());
               return vertx
-                  .createHttpServer(options(listener))
-                  .connectionHandler(connections::opened)
+                  .createHttpServer(options)
+                  .connectionHandler(connection -> connections.opened(connection, options))
                   .requestHandler(router::handle)
                   .invalidRequestHandler(router::handleMalformed)
                   .listen(listener.port(), listener.host());

@@ -67,6 +67,7 @@ final class Router {
               ? target.parameters().get(ReconciliationEndpoint.TOKEN)
               : null;
       String argument = route.argument(target.segments());
+      Standing standing = new Standing(http, inUrl, route);
       reply =
           whenAuthorized(
               http,
@@ -75,7 +76,12 @@ final class Router {
                   answer(
                       route,
                       new ApiRequest(
-                          http, argument, target.parameters(), response.finished(), caller)));
+                          http,
+                          argument,
+                          target.parameters(),
+                          response.finished(),
+                          caller,
+                          standing)));
     } catch (RuntimeException e) {
       reply = failedFuture(e);
     }
@@ -100,38 +106,79 @@ final class Router {
         : caller;
   }
 
-  /** Goes on on the event loop. Meanwhile the body is held back, so that none of it is missed. */
-  private static CompletableFuture<ApiResponse> whenAuthorized(
+  /** Goes on on the event loop. Only then is the body read, so that none of it is missed. */
+  private CompletableFuture<ApiResponse> whenAuthorized(
       HttpServerRequest http,
       CompletableFuture<Caller> caller,
       Function<Caller, CompletableFuture<ApiResponse>> next) {
-    if (caller.isDone()) {
-      return caller.thenCompose(next);
-    }
-    http.pause();
     Context loop = Vertx.currentContext();
-    Executor thenResume =
-        work ->
-            loop.runOnContext(
-                unused -> {
-                  work.run();
-                  http.resume();
-                });
-    return caller
-        .handleAsync((known, refusal) -> caller.thenCompose(next), thenResume)
-        .thenCompose(Function.identity());
+    Executor onLoop = caller.isDone() ? Runnable::run : work -> loop.runOnContext(v -> work.run());
+    return caller.thenComposeAsync(
+        known -> {
+          requireOpen(http);
+          connections.admit(http, known);
+          return next.apply(known);
+        },
+        onLoop);
+  }
+
+  private void requireOpen(HttpServerRequest http) {
+    if (!connections.isOpen(http)) {
+      throw ProblemException.unavailable("The client has hung up.");
+    }
+  }
+
+  /** Checks a request again, later. */
+  private final class Standing implements ApiRequest.Standing {
+    private final Context loop = Vertx.currentContext();
+    private final HttpServerRequest http;
+    private final String tokenInUrl;
+    private final Route route;
+
+    Standing(HttpServerRequest http, String tokenInUrl, Route route) {
+      this.http = http;
+      this.tokenInUrl = tokenInUrl;
+      this.route = route;
+    }
+
+    @Override
+    public CompletableFuture<?> stillAllowed() {
+      return completedFuture(null).thenCompose(now -> authorize(http, tokenInUrl, route));
+    }
+
+    /** The loop polls its sockets between two timers, and so sees a close that has arrived. */
+    @Override
+    public CompletableFuture<?> stillWanted() {
+      CompletableFuture<Void> polled = new CompletableFuture<>();
+      Vertx vertx = loop.owner();
+      loop.runOnContext(
+          now -> vertx.setTimer(1, first -> vertx.setTimer(1, second -> polled.complete(null))));
+      return polled.thenRun(() -> requireOpen(http)).thenCompose(open -> stillAllowed());
+    }
   }
 
   private CompletableFuture<ApiResponse> answer(Route route, ApiRequest request) {
-    CompletableFuture<ApiResponse> reply = route.endpoint().answer(request);
+    CompletableFuture<ApiResponse> reply =
+        route.endpoint().answer(request).thenApply(first -> whileAllowed(first, request));
     if (!route.reads() || !request.caller().logSearches()) {
       return reply;
     }
-    return reply.thenApply(
-        answer -> {
-          audit.recordRead(request, route.path(), answer);
-          return answer;
-        });
+    return reply.thenCompose(
+        answer -> audit.recordRead(request, route.path(), answer).thenApply(stored -> answer));
+  }
+
+  /** A download ends with the right to it. */
+  private static ApiResponse whileAllowed(ApiResponse part, ApiRequest request) {
+    if (part.rest() == null) {
+      return part;
+    }
+    return part.followedBy(
+        () ->
+            request
+                .standing()
+                .stillAllowed()
+                .thenCompose(allowed -> part.rest().get())
+                .thenApply(next -> whileAllowed(next, request)));
   }
 
   /** Under /v1, only a caller with a token learns that a path or a method is wrong. */

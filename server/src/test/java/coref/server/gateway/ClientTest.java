@@ -166,6 +166,7 @@ class ClientTest {
         .containsExactlyInAnyOrder(
             "snapshot.json",
             "model",
+            "restrictions.json",
             "mentions-00000.ndjson",
             "assignments-00000.tsv",
             "decisions-00000.ndjson",

@@ -24,6 +24,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
@@ -34,6 +35,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores the export of a service of three shards into one of five. */
 @Timeout(180)
@@ -125,11 +128,35 @@ class RestoreTest {
     client().restore(slices, verifier, 0);
 
     List<String> restored = new ArrayList<>();
+    List<String> own = new ArrayList<>();
     for (JsonNode entry : fixture.client().get("/v1/audit").path("entries")) {
+      if (!entry.has("imported")) {
+        own.add(entry.path("action").asText());
+        continue;
+      }
       assertThat(((ObjectNode) entry).remove("imported").path("token").asText()).isEqualTo("admin");
       restored.add(entry.toString());
     }
     assertThat(restored).hasSize(14).isEqualTo(exported);
+    assertThat(own).containsExactly("restore", "abort_restore", "restore", "restore");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"audit.ndjson", "restrictions.json"})
+  void revokedSharedTokensStayRevokedAndSearchesStayLogged(String lacking) throws Exception {
+    Path export = folder.resolve("restricted");
+    try (GatewayFixture old = new GatewayFixture(folder.resolve("old"), GatewayLimits.DEFAULT)) {
+      old.resolve(GatewayFixture.mentions(0, 2));
+      old.client().delete("/v1/tokens/write");
+      old.client().put("/v1/audit/settings", Map.of("log_searches", true));
+      new ExportClient(old.client(), export).write("latest", 0, 1);
+    }
+    Files.delete(export.resolve(lacking));
+
+    client().restore(List.of(export), verifier, 0);
+
+    assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(401);
+    assertThat(fixture.get("/v1/restrictions").json().path("log_searches").asBoolean()).isTrue();
   }
 
   @Test

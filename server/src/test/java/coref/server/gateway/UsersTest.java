@@ -3,20 +3,27 @@ package coref.server.gateway;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_16BE;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Iterables;
 import coref.cluster.rpc.EventLoop;
 import coref.server.client.AuditClient;
 import coref.server.client.CorefClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.access.Authenticator;
+import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.gateway.http.Right;
 import coref.server.gateway.http.Route;
 import coref.server.gateway.http.TokenRole;
 import java.io.IOException;
+import java.net.Socket;
 import java.net.URI;
 import java.net.http.HttpRequest;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -28,6 +35,8 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -253,6 +262,201 @@ class UsersTest {
       cutOff.set(false);
       problem(send(token, "POST", "/v1/mentions", GatewayFixture.mentions(0, 5000)), 401);
     }
+  }
+
+  @Test
+  void aRequestWhoseBodyIsHeldBackDoesNotOutliveItsSendersRights() throws Exception {
+    String eve = tokenOfNewUser("eve", "admin", "ingest");
+    String rights = "{\"rights\":[\"admin\"]}";
+    String mention = GatewayFixture.mentions(0, 1);
+    try (Socket grant = awaitingBody(eve, "PUT /v1/users/eve", rights);
+        Socket ingest = awaitingBody(eve, "POST /v1/mentions", mention)) {
+      fixture.client().delete("/v1/users/eve");
+      assertThat(finish(grant, rights)).isEqualTo("HTTP/1.1 401");
+      assertThat(finish(ingest, mention)).isEqualTo("HTTP/1.1 401");
+    }
+    assertThat(fixture.client().get("/v1/users").at("/users/0/rights")).isEmpty();
+    assertThat(fixture.stored()).isZero();
+  }
+
+  @Test
+  void aDownloadEndsWithItsToken() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 30));
+    String ana = tokenOfNewUser("ana", "read");
+    fixture.shardsWaitFor = new CompletableFuture<>();
+    FutureTask<TestResponse> download =
+        new FutureTask<>(() -> send(ana, "GET", "/v1/snapshots/latest/mentions", ""));
+    new Thread(download).start();
+    GatewayFixture.await(() -> fixture.unansweredReads.get() > 0);
+    fixture.client().delete("/v1/users/ana");
+    fixture.shardsWaitFor.complete(null);
+    assertThatThrownBy(download::get).hasCauseInstanceOf(IOException.class);
+  }
+
+  @Test
+  void aLateTryWithATicketUndoesNothing() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    String grant = "/v1/users/eve?ticket=" + ticket("users");
+    String decide = "/v1/decisions?ticket=" + ticket("decisions");
+    String admin = "{\"rights\":[\"admin\"]}";
+    assertThat(send(ADMIN, "PUT", grant, admin).status()).isEqualTo(200);
+    assertThat(send(ADMIN, "PUT", grant, admin).status()).isEqualTo(200);
+    String decision =
+        "/v1/decisions/" + send(ADMIN, "POST", decide, SAME + "}").json().path("id").asText();
+    fixture.client().put("/v1/users/eve", Map.of("rights", List.of("read")));
+    fixture.client().delete(decision);
+
+    problem(send(ADMIN, "PUT", grant, admin), 409);
+    send(ADMIN, "POST", decide, SAME + "}");
+    problem(send(ADMIN, "POST", "/v1/decisions?ticket=1000000", SAME + "}"), 400);
+
+    fixture.resolve(GatewayFixture.mentions(2, 1));
+    assertThat(fixture.client().get(decision).path("status").asText()).isEqualTo("revoked");
+    assertThat(fixture.client().get("/v1/users").at("/users/0/rights/0").asText())
+        .isEqualTo("read");
+  }
+
+  @Test
+  void aDecisionWhoseClientHasHungUpIsNotStored() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    fixture.shardsWaitFor = new CompletableFuture<>();
+    try (Socket socket = awaitingBody(ADMIN, "POST /v1/decisions", SAME + "}")) {
+      socket.getOutputStream().write((SAME + "}").getBytes(ISO_8859_1));
+      GatewayFixture.await(() -> fixture.unansweredReads.get() > 0);
+      socket.shutdownOutput();
+      assertThat(socket.getInputStream().read()).isNegative();
+    }
+    fixture.shardsWaitFor.complete(null);
+    String answered = "coref_request_seconds_count{route=\"/v1/decisions\"";
+    GatewayFixture.await(() -> fixture.get("/metrics").response().body().contains(answered));
+    assertThat(fixture.stored()).isEqualTo(2);
+  }
+
+  @Test
+  void aNewSecretEndsPersonalTokensAlsoThoseOfAnOlderVersion() throws Exception {
+    String old = tokenOfNewUser("ana", "read");
+    fixture.close();
+    Path table = folder.resolve("access/users.json");
+    ObjectNode json = (ObjectNode) new ObjectMapper().readTree(table.toFile());
+    json.remove("changedAt");
+    json.path("tokens").forEach(token -> ((ObjectNode) token).remove("issuer"));
+    Files.writeString(table, json.toString());
+    start();
+    assertThat(send(old, "GET", "/v1/me", "").status()).isEqualTo(200);
+    String newer = tokenOfNewUser("bob", "read");
+
+    try (EventLoop loop = new EventLoop();
+        Gateway other = new Gateway(fixture, GatewayLimits.DEFAULT)) {
+      URI url = other.listen(loop, ListenAddress.loopback(), new AccessTokens("another"));
+      for (String token : List.of(old, newer)) {
+        assertThatThrownBy(() -> new CorefClient(List.of(url), token, Duration.ZERO).get("/v1/me"))
+            .hasMessageContaining("secret was changed");
+      }
+    }
+  }
+
+  @Test
+  void aLoggedReadIsNotAnsweredWithoutItsEntry() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 1));
+    fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));
+    fixture.accessCutOff.set(true);
+    problem(fixture.get("/v1/mentions/m0"), 503);
+    fixture.accessCutOff.set(false);
+    assertThat(fixture.get("/v1/mentions/m0").status()).isEqualTo(200);
+    assertThat(trail(Map.of("about", "m0"))).hasSize(1);
+  }
+
+  @Test
+  void aLoggedReadNamesTheEntityHoweverItWasAskedFor() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 1));
+    fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));
+    String entity = fixture.get("/v1/mentions/m0").json().path("entity").asText();
+    fixture.get("/v1/mentions/m0/explanation");
+    fixture.get("/v1/entities/" + entity + "0000000");
+    assertThat(trail(Map.of("about", entity))).hasSize(3);
+  }
+
+  @Test
+  void noImportMakesTheTrailUnreadable() throws Exception {
+    String entry =
+        "{\"id\":\"x\",\"time\":\"t\",\"user\":null,\"token\":\"admin\",\"action\":\"purge\",\"details\":%s}";
+    String deep = entry.formatted("{\"a\":" + "[".repeat(997) + "]".repeat(997) + "}");
+    byte[] sameKeys = entry.formatted("{\"\\ud800\":1,\"\\ud801\":2}").getBytes(UTF_16BE);
+    problem(send(ADMIN, "POST", "/v1/audit", deep), 400);
+    problem(
+        GatewayFixture.send(
+            fixture.request("/v1/audit", ADMIN).POST(BodyPublishers.ofByteArray(sameKeys))),
+        400);
+
+    // As an older version has stored them.
+    String stored = deep + "\n{\"?\":1,\"?\":2}\n" + entry.formatted("{}") + "\n";
+    fixture.access().appendAudit(stored.getBytes(ISO_8859_1));
+    assertThat(trail(Map.of()))
+        .map(it -> it.path("action").asText())
+        .containsExactly("unreadable", "unreadable", "purge");
+  }
+
+  @Test
+  void anEntryKeepsEverybodyWhoImportedIt() throws Exception {
+    List<String> importers = List.of("ana", "bob", "cy");
+    List<String> tokens = new ArrayList<>();
+    for (String name : importers) {
+      tokens.add(tokenOfNewUser(name, "admin"));
+    }
+    JsonNode entry = trail(Map.of()).get(0);
+    for (String token : tokens) {
+      send(token, "POST", "/v1/audit", entry.toString());
+      entry = Iterables.getLast(trail(Map.of()));
+    }
+    assertThat(entry.at("/imported/user").asText()).isEqualTo("cy");
+    assertThat(entry.at("/imported/before").findValuesAsText("user")).containsExactly("ana", "bob");
+  }
+
+  @Test
+  void aRefitARetryAndARepeatedErasureLeaveEntries() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 2));
+    fixture.client().erase("m0");
+    GatewayFixture.await(() -> fixture.client().isErased("m0"));
+    fixture.client().erase("m0", "order/2");
+    fixture.client().post("/v1/quarantine/retry", "");
+    fixture.client().requestRefit();
+    assertThat(trail(Map.of()))
+        .map(it -> it.path("action").asText() + it.path("reference").asText())
+        .containsExactly("erase", "eraseorder/2", "retry_quarantine", "refit");
+  }
+
+  @Test
+  void aConflictOfAReplacedRevisionIsForAdministratorsOnly() throws Exception {
+    String revised = GatewayFixture.mention("m", "Redacted").replace("}", ",\"revision\":1}");
+    fixture.resolve(
+        GatewayFixture.mention("m", "Secret One")
+            + GatewayFixture.mention("m", "Secret Two")
+            + GatewayFixture.mention("n", "Open One")
+            + GatewayFixture.mention("n", "Open Two")
+            + revised);
+    for (String path : List.of("/v1/conflicts", "/v1/snapshots/latest/conflicts")) {
+      assertThat(send(ADMIN, "GET", path, "").response().body()).contains("Secret", "Open");
+      assertThat(fixture.get(path).response().body()).contains("Open").doesNotContain("Secret");
+    }
+  }
+
+  private long ticket(String kind) throws Exception {
+    return fixture.client().post("/v1/tickets/" + kind, "").path("ticket").asLong();
+  }
+
+  /** Returns once the head has been accepted. */
+  private Socket awaitingBody(String token, String line, String body) throws IOException {
+    Socket socket =
+        fixture.connect(
+            "%s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\nExpect: 100-continue\r\n\r\n"
+                .formatted(line, token, body.length()));
+    socket.getInputStream().skipNBytes("HTTP/1.1 100 Continue\r\n\r\n".length());
+    return socket;
+  }
+
+  private static String finish(Socket socket, String body) throws IOException {
+    socket.getOutputStream().write(body.getBytes(ISO_8859_1));
+    return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), ISO_8859_1);
   }
 
   private String tokenOfNewUser(String name, String... rights) throws Exception {

@@ -1,7 +1,5 @@
 package coref.cluster.patches.zookeeper;
 
-import coref.cluster.config.ClusterSecret;
-import javax.security.sasl.SaslException;
 import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.STRAYED;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 import static java.util.Comparator.naturalOrder;
@@ -9,6 +7,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
 import com.google.common.base.Splitter;
+import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
@@ -30,6 +29,7 @@ import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
+import javax.security.sasl.SaslException;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;

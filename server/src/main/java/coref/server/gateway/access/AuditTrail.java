@@ -2,6 +2,8 @@ package coref.server.gateway.access;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.time.temporal.ChronoUnit.MILLIS;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -14,7 +16,6 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.ProblemException;
 import coref.store.AccessStore;
-import coref.store.ThreadPools;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -23,13 +24,13 @@ import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
 import java.util.Map;
-import java.util.Queue;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.UUID;
 import java.util.concurrent.ArrayBlockingQueue;
+import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executors;
-import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.regex.Pattern;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -49,23 +50,36 @@ public final class AuditTrail implements AutoCloseable {
 
   private static final int RECORD_BYTES = 16 << 10;
   private static final int TIMEOUT_SECONDS = 8;
-  private static final int FLUSH_SECONDS = 1;
   private static final int MAX_WAITING_READS = 10_000;
+  private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile");
+  private static final Set<String> READS_OF_ENTITIES =
+      Set.of("/v1/entities/{id}", "/v1/mentions/{id}", "/v1/mentions/{id}/explanation");
+
+  private record WaitingRead(byte[] entry, CompletableFuture<Void> stored) {}
 
   private final AccessStore store;
   private final BoundedThreadPool appenders = new BoundedThreadPool("audit", 4);
-  private final Queue<byte[]> waitingReads = new ArrayBlockingQueue<>(MAX_WAITING_READS);
-  private final ScheduledExecutorService flusher =
-      Executors.newSingleThreadScheduledExecutor(ThreadPools.background("audit-flush"));
+  private final BlockingQueue<WaitingRead> waitingReads =
+      new ArrayBlockingQueue<>(MAX_WAITING_READS);
+  private final AtomicBoolean flushDue = new AtomicBoolean();
+  private final BoundedThreadPool flusher = new BoundedThreadPool("audit-flush", 1);
 
   public AuditTrail(AccessStore store) {
     this.store = store;
-    var unused = flusher.scheduleWithFixedDelay(this::flush, FLUSH_SECONDS, FLUSH_SECONDS, SECONDS);
   }
 
   /** The line that says who did this, and when. */
   public static byte[] entry(ApiRequest request, String action, Map<String, ?> details) {
-    Caller caller = request.caller();
+    return entry(request.caller(), action, details, request.parameter("reference"));
+  }
+
+  /** The same for what the service does by itself. */
+  static byte[] entryOfService(String action, Map<String, ?> details) {
+    return entry(new Caller(null, Set.of(), "coref", null, false), action, details, null);
+  }
+
+  private static byte[] entry(
+      Caller caller, String action, Map<String, ?> details, String reference) {
     ObjectNode entry = JSON.createObjectNode().put("id", UUID.randomUUID().toString());
     entry.put("time", Instant.now().truncatedTo(MILLIS).toString());
     entry.put("user", caller.user()).put("token", caller.token());
@@ -73,7 +87,6 @@ public final class AuditTrail implements AutoCloseable {
       entry.put("proxy", caller.proxy());
     }
     entry.put("action", action).set("details", JSON.valueToTree(new TreeMap<>(details)));
-    String reference = request.parameter("reference");
     if (reference != null) {
       if (!REFERENCE.matcher(reference).matches()) {
         throw new BadInputException(
@@ -91,70 +104,91 @@ public final class AuditTrail implements AutoCloseable {
 
   /**
    * Completes once the entry is durable. Call it after checking a request and before acting on it,
-   * so that nothing takes effect without an entry.
+   * so that nothing takes effect without an entry. It fails if the request is no longer wanted.
    */
   public CompletableFuture<Void> record(ApiRequest request, String action, Map<String, ?> details) {
-    return append(List.of(entry(request, action, details)));
+    byte[] entry = entry(request, action, details);
+    return request.standing().stillWanted().thenCompose(wanted -> append(List.of(entry)));
   }
 
   public CompletableFuture<Void> append(List<byte[]> entries) {
     return appenders
         .<Void>call(
             () -> {
-              for (List<byte[]> some : inRecords(entries)) {
-                store.appendAudit(join(some));
-              }
+              store(entries);
               return null;
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
   /**
-   * Queues the entry for a read, which must not wait for the storage. If too many wait, the read is
-   * refused rather than left out of the trail.
+   * Completes once the entry for a read is durable. Reads that wait together share a write.
    *
    * @param route as the OpenAPI file has it
    */
-  public void recordRead(ApiRequest request, String route, ApiResponse reply) {
+  public CompletableFuture<Void> recordRead(ApiRequest request, String route, ApiResponse reply) {
     if (reply.status() != 200) {
-      return;
+      return completedFuture(null);
     }
     Map<String, Object> details = new TreeMap<>(Map.of("route", route));
     if (request.argument() != null) {
       details.put("id", request.argument());
     }
-    boolean isSearch = route.equals("/v1/search") || route.equals("/v1/reconcile");
-    if (isSearch) {
-      details.put("entities", entitiesFound(reply));
+    boolean isSearch = SEARCHES.contains(route);
+    if (isSearch || READS_OF_ENTITIES.contains(route)) {
+      details.put("entities", entitiesIn(reply));
     }
-    if (!waitingReads.offer(entry(request, isSearch ? "search" : "read", details))) {
-      throw ProblemException.unavailable(
-          "Searches are logged, and this node cannot write to the audit trail; ask another node.");
+    WaitingRead read =
+        new WaitingRead(
+            entry(request, isSearch ? "search" : "read", details), new CompletableFuture<>());
+    if (!waitingReads.offer(read)) {
+      throw cannotLog();
     }
+    if (flushDue.compareAndSet(false, true)) {
+      flusher.execute(this::flush);
+    }
+    return read.stored
+        .orTimeout(TIMEOUT_SECONDS, SECONDS)
+        .exceptionallyCompose(failure -> failedFuture(cannotLog()));
   }
 
-  private static List<String> entitiesFound(ApiResponse reply) {
+  private static ProblemException cannotLog() {
+    return ProblemException.unavailable(
+        "Searches are logged, and this node cannot write to the audit trail; ask another node.");
+  }
+
+  /** As the answer has them, since a request may give a retired id, or a mention's. */
+  private static List<String> entitiesIn(ApiResponse reply) {
     try {
       JsonNode answer = JSON.readTree(reply.body());
-      List<String> ids = new ArrayList<>();
-      answer.path("entities").forEach(hit -> ids.add(hit.path("id").asText()));
+      List<JsonNode> ids = new ArrayList<>(List.of(answer.path("id"), answer.path("entity")));
+      answer.path("entities").forEach(hit -> ids.add(hit.path("id")));
+      answer.path("alternatives").forEach(other -> ids.add(other.path("entity")));
       // A reconciliation has a list of results for each of its queries.
-      answer.forEach(query -> query.path("result").forEach(it -> ids.add(it.path("id").asText())));
-      return ids.stream().filter(id -> !id.isEmpty()).distinct().toList();
+      answer.forEach(query -> query.path("result").forEach(it -> ids.add(it.path("id"))));
+      return ids.stream().filter(JsonNode::isTextual).map(JsonNode::textValue).distinct().toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
   }
 
-  /** Entries leave the queue only once they are durable, so a failure may store some twice. */
-  private synchronized void flush() {
+  private void flush() {
+    flushDue.set(false);
+    List<WaitingRead> reads = new ArrayList<>();
+    waitingReads.drainTo(reads);
+    reads.removeIf(timedOut -> timedOut.stored.isDone());
     try {
-      for (List<byte[]> some : inRecords(List.copyOf(waitingReads))) {
-        store.appendAudit(join(some));
-        some.forEach(stored -> waitingReads.remove());
-      }
+      store(reads.stream().map(WaitingRead::entry).toList());
+      reads.forEach(read -> read.stored.complete(null));
     } catch (IOException | RuntimeException e) {
-      LOG.warn("{} reads wait for the audit trail: {}", waitingReads.size(), e.toString());
+      LOG.warn("{} reads are refused for want of the audit trail: {}", reads.size(), e.toString());
+      reads.forEach(read -> read.stored.completeExceptionally(e));
+    }
+  }
+
+  private void store(List<byte[]> entries) throws IOException {
+    for (List<byte[]> some : inRecords(entries)) {
+      store.appendAudit(join(some));
     }
   }
 
@@ -180,8 +214,7 @@ public final class AuditTrail implements AutoCloseable {
 
   @Override
   public void close() {
-    flusher.shutdown();
+    flusher.close();
     appenders.close();
-    flush();
   }
 }

@@ -89,8 +89,7 @@ public final class Authenticator {
                     .thenApply(table -> check(offered, identify(offered, table), needed)));
   }
 
-  private static Optional<Caller> unlessRefused(
-      Credentials offered, UserTable table, Right needed) {
+  private Optional<Caller> unlessRefused(Credentials offered, UserTable table, Right needed) {
     try {
       return Optional.of(check(offered, identify(offered, table), needed));
     } catch (ProblemException refusal) {
@@ -130,7 +129,7 @@ public final class Authenticator {
     return header.substring(SCHEME.length()).strip();
   }
 
-  private static Caller identify(Credentials offered, UserTable table) {
+  private Caller identify(Credentials offered, UserTable table) {
     if (offered.role != null) {
       if (table.revokedSharedTokens().contains(offered.role.label())) {
         throw ProblemException.unauthorized(
@@ -149,6 +148,11 @@ public final class Authenticator {
     if (token.revoked()) {
       throw ProblemException.unauthorized(
           "The token %s of %s was revoked; ask the operator for a new one."
+              .formatted(id, token.user()));
+    }
+    if (token.isOfAnotherSecret(sharedTokens.fingerprint())) {
+      throw ProblemException.unauthorized(
+          "The token %s of %s ended when the service's secret was changed; ask the operator for a new one."
               .formatted(id, token.user()));
     }
     Set<Right> rights = table.rightsOf(token.user());

@@ -9,11 +9,11 @@ import coref.store.AccessStore;
 import coref.store.ThreadPools;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.Function;
 
 /**
  * A gateway's copy of the table of users, so that a request is authenticated from memory.
@@ -52,6 +52,11 @@ public final class UserCache implements AutoCloseable {
    */
   private record Copy(UserTable table, int version, long confirmedNanos, long seenNanos) {}
 
+  /** Makes a change to a table. It may block, and it refuses by throwing. */
+  public interface Changer {
+    Change apply(UserTable table) throws IOException;
+  }
+
   private record Applied(UserTable table, long holdsEverywhereNanos) {}
 
   private final AccessStore store;
@@ -59,6 +64,7 @@ public final class UserCache implements AutoCloseable {
   private final ScheduledExecutorService reader =
       Executors.newSingleThreadScheduledExecutor(ThreadPools.background("user-cache"));
   private volatile Copy copy;
+  private volatile String fingerprint;
   private volatile long usedNanos = System.nanoTime() - RENEW_FOR.toNanos();
   private long lastReadNanos = System.nanoTime() - MIN_READ_INTERVAL.toNanos();
 
@@ -73,6 +79,32 @@ public final class UserCache implements AutoCloseable {
     } else {
       read();
     }
+  }
+
+  /**
+   * Names the secret that tokens are bound to. Those of an older version are bound to it now, or as
+   * soon as the store can be written.
+   */
+  public void useSecret(String fingerprint) {
+    this.fingerprint = fingerprint;
+    Changer bind =
+        table ->
+            new Change(
+                table.withIssuerOfOldTokens(fingerprint),
+                AuditTrail.entryOfService("upgrade_tokens", Map.of()),
+                true);
+    var unused =
+        newest()
+            .thenCompose(table -> table.hasOldTokens() ? update(bind) : completedFuture(table))
+            .exceptionally(
+                failure -> {
+                  var unusedRetry = reader.schedule(() -> useSecret(fingerprint), 2, SECONDS);
+                  return null;
+                });
+  }
+
+  public String fingerprint() {
+    return fingerprint;
   }
 
   /** The table, unless the copy is too old. This never waits. */
@@ -144,9 +176,9 @@ public final class UserCache implements AutoCloseable {
    * Stores a change to the newest table, and completes once it holds at every gateway. One that
    * changes nothing waits too, since it may be the retry of one whose answer was lost.
    *
-   * @param change is called again if another change comes first. It refuses by throwing
+   * @param change is called again if another change comes first
    */
-  public CompletableFuture<UserTable> update(Function<UserTable, Change> change) {
+  public CompletableFuture<UserTable> update(Changer change) {
     return writer
         .call(() -> apply(change))
         .orTimeout(WRITE_TIMEOUT_SECONDS, SECONDS)
@@ -158,7 +190,7 @@ public final class UserCache implements AutoCloseable {
             });
   }
 
-  private Applied apply(Function<UserTable, Change> change) throws IOException {
+  private Applied apply(Changer change) throws IOException {
     while (true) {
       Copy base = read();
       Change next = change.apply(base.table);

@@ -4,6 +4,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.hash.Hashing;
+import coref.server.gateway.http.AccessTokens;
+import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.Right;
 import coref.server.gateway.http.TokenRole;
 import java.io.IOException;
@@ -21,12 +23,17 @@ import java.util.TreeSet;
  * @param users the rights of each name. A user who was removed stays, with none
  * @param tokens by their ids, the oldest first
  * @param revokedSharedTokens the labels of their roles
+ * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}
  */
 public record UserTable(
     Map<String, Set<Right>> users,
     Map<String, Token> tokens,
     Set<String> revokedSharedTokens,
-    boolean logSearches) {
+    boolean logSearches,
+    Map<String, Long> changedAt) {
+
+  /** No user has this name. */
+  public static final String SETTINGS = "";
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -38,13 +45,29 @@ public record UserTable(
    *
    * @param sha256 of the whole token. That has 256 random bits, so a slow hash would add nothing
    * @param readOnly whether it has, of its user's rights, only the right to read
+   * @param issuer the {@link AccessTokens#fingerprint} under which it is valid. It is null until
+   *     the upgrade of an older table
    */
   public record Token(
-      String user, String sha256, String created, boolean readOnly, boolean revoked) {}
+      String user,
+      String sha256,
+      String created,
+      boolean readOnly,
+      boolean revoked,
+      String issuer) {
+    /** Whether it was made before the service's secret was changed. */
+    public boolean isOfAnotherSecret(String fingerprint) {
+      return issuer != null && !issuer.equals(fingerprint);
+    }
+  }
+
+  public UserTable {
+    changedAt = changedAt == null ? Map.of() : changedAt;
+  }
 
   public static UserTable fromBytes(byte[] bytes) throws IOException {
     return bytes.length == 0
-        ? new UserTable(Map.of(), Map.of(), Set.of(), false)
+        ? new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of())
         : JSON.readValue(bytes, UserTable.class);
   }
 
@@ -70,7 +93,7 @@ public record UserTable(
   public UserTable withRights(String user, Set<Right> rights) {
     Map<String, Set<Right>> changed = new TreeMap<>(users);
     changed.put(user, rights);
-    return new UserTable(changed, tokens, revokedSharedTokens, logSearches);
+    return new UserTable(changed, tokens, revokedSharedTokens, logSearches, changedAt);
   }
 
   public UserTable withToken(String id, Token token) {
@@ -78,25 +101,58 @@ public record UserTable(
     List<String> revoked = tokens.keySet().stream().filter(it -> tokens.get(it).revoked).toList();
     revoked.subList(0, Math.max(0, revoked.size() - MAX_REVOKED_TOKENS)).forEach(changed::remove);
     changed.put(id, token);
-    return new UserTable(users, changed, revokedSharedTokens, logSearches);
+    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt);
   }
 
   public UserTable withRevoked(List<String> tokenIds) {
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
     for (String id : tokenIds) {
       Token old = tokens.get(id);
-      changed.put(id, new Token(old.user, old.sha256, old.created, old.readOnly, true));
+      changed.put(id, new Token(old.user, old.sha256, old.created, old.readOnly, true, old.issuer));
     }
-    return new UserTable(users, changed, revokedSharedTokens, logSearches);
+    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt);
   }
 
   public UserTable withRevoked(TokenRole sharedToken) {
     Set<String> changed = new TreeSet<>(revokedSharedTokens);
     changed.add(sharedToken.label());
-    return new UserTable(users, tokens, changed, logSearches);
+    return new UserTable(users, tokens, changed, logSearches, changedAt);
   }
 
   public UserTable withLogSearches(boolean on) {
-    return new UserTable(users, tokens, revokedSharedTokens, on);
+    return new UserTable(users, tokens, revokedSharedTokens, on, changedAt);
+  }
+
+  public UserTable withChangedAt(String subject, long ticket) {
+    Map<String, Long> changed = new LinkedHashMap<>(changedAt);
+    changed.put(subject, ticket);
+    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changed);
+  }
+
+  boolean hasOldTokens() {
+    return tokens.values().stream().anyMatch(token -> token.issuer == null);
+  }
+
+  /** Binds the tokens of an older version to the present secret. */
+  UserTable withIssuerOfOldTokens(String issuer) {
+    Map<String, Token> changed = new LinkedHashMap<>(tokens);
+    changed.replaceAll(
+        (id, it) ->
+            it.issuer != null
+                ? it
+                : new Token(it.user, it.sha256, it.created, it.readOnly, it.revoked, issuer));
+    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt);
+  }
+
+  /** Whether a caller who was admitted as an administrator is one by this table too. */
+  public boolean isStillAdmin(Caller caller) {
+    if (caller.user() == null) {
+      return true; // The admin token.
+    }
+    Token token = tokens.get(caller.token());
+    return token != null
+        && !token.revoked
+        && (caller.proxy() == null || rightsOf(caller.proxy()).contains(Right.PROXY))
+        && rightsOf(caller.user()).contains(Right.ADMIN);
   }
 }

@@ -4,7 +4,11 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ArrayNode;
+import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.fasterxml.jackson.databind.util.RawValue;
+import com.google.common.base.Ascii;
 import coref.model.mentions.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
@@ -15,9 +19,12 @@ import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
 import java.io.IOException;
+import java.time.Instant;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
 import java.util.stream.StreamSupport;
@@ -29,7 +36,12 @@ public record AuditEndpoints(
   private static final int MAX_LIMIT = 10_000;
   private static final int MAX_IMPORT_BYTES = 256 << 10;
   private static final int MAX_ENTRY_BYTES = 64 << 10;
+  private static final int PAGE_BYTES = 2 << 20;
+  private static final int MAX_DEPTH = 16;
+  private static final int MAX_EARLIER_IMPORTS = 32;
+  private static final int MAX_NAME_LENGTH = 128;
   private static final int TIMEOUT_SECONDS = 15;
+  private static final List<String> IMPORTER = List.of("time", "user", "token", "proxy");
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
     int limit = request.limit(DEFAULT_LIMIT, MAX_LIMIT);
@@ -44,13 +56,20 @@ public record AuditEndpoints(
 
   /** Entries that were stored together stay on one page, so it may pass the limit by a few. */
   private ApiResponse page(ApiRequest request, long from, int limit) throws IOException {
-    List<JsonNode> entries = new ArrayList<>();
+    List<RawValue> entries = new ArrayList<>();
+    long bytes = 0;
     Long next = null;
     for (AuditRecord stored : store.readAudit(from)) {
-      if (entries.size() >= limit) {
+      if (entries.size() >= limit || bytes >= PAGE_BYTES) {
         break;
       }
-      entriesIn(stored.bytes()).filter(entry -> matches(entry, request)).forEach(entries::add);
+      for (String line : linesIn(stored.bytes()).toList()) {
+        ObjectNode entry = readable(line).orElseGet(() -> unreadable(stored.number(), line));
+        if (matches(entry, request)) {
+          entries.add(new RawValue(new String(AuditTrail.line(entry), UTF_8).strip()));
+          bytes += line.length();
+        }
+      }
       next = stored.number() + 1;
     }
     String cursor = next == null ? null : next.toString();
@@ -61,11 +80,35 @@ public record AuditEndpoints(
         });
   }
 
-  private static Stream<ObjectNode> entriesIn(byte[] lines) {
-    return new String(lines, UTF_8)
-        .lines()
-        .filter(line -> !line.isBlank())
-        .map(line -> ApiJson.parseObject(line.getBytes(UTF_8)));
+  private static Stream<String> linesIn(byte[] lines) {
+    return new String(lines, UTF_8).lines().filter(line -> !line.isBlank());
+  }
+
+  /** Empty unless it can be given in a page, and read from there. */
+  private static Optional<ObjectNode> readable(String line) {
+    try {
+      return Optional.of(ApiJson.parseObject(line.getBytes(UTF_8)))
+          .filter(entry -> depth(entry) <= MAX_DEPTH);
+    } catch (BadInputException notJson) {
+      return Optional.empty();
+    }
+  }
+
+  private static int depth(JsonNode json) {
+    int deepest = 0;
+    for (JsonNode part : json) {
+      deepest = Math.max(deepest, depth(part));
+    }
+    return 1 + deepest;
+  }
+
+  /** Stands for a line that an older version has let in, which must not hide the others. */
+  private static ObjectNode unreadable(long number, String line) {
+    ObjectNode marker = JsonNodeFactory.instance.objectNode();
+    marker.put("id", UUID.nameUUIDFromBytes((number + line).getBytes(UTF_8)).toString());
+    marker.put("time", Instant.EPOCH.toString()).putNull("user").put("token", "coref");
+    marker.put("action", "unreadable").putObject("details").put("record", number);
+    return marker;
   }
 
   private static boolean matches(JsonNode entry, ApiRequest request) {
@@ -86,11 +129,10 @@ public record AuditEndpoints(
    */
   public CompletableFuture<ApiResponse> importEntries(ApiRequest request) {
     ObjectNode imported =
-        ApiJson.parseObject(AuditTrail.entry(request, "import", Map.of()))
-            .retain("time", "user", "token", "proxy");
+        ApiJson.parseObject(AuditTrail.entry(request, "import", Map.of())).retain(IMPORTER);
     return uploads
-        .receiveSmall(request.http(), MAX_IMPORT_BYTES)
-        .thenApply(body -> entriesIn(body).map(entry -> marked(entry, imported)).toList())
+        .receiveSmall(request, MAX_IMPORT_BYTES)
+        .thenApply(body -> linesIn(body).map(line -> marked(line, imported)).toList())
         .thenCompose(
             lines ->
                 trail
@@ -101,16 +143,50 @@ public record AuditEndpoints(
                                 json -> json.writeNumberField("imported", lines.size()))));
   }
 
-  private static byte[] marked(ObjectNode entry, JsonNode imported) {
+  private static byte[] marked(String given, JsonNode imported) {
+    ObjectNode entry = readable(given).orElseThrow(AuditEndpoints::notAnEntry);
+    JsonNode earlier = entry.remove("imported");
     boolean isEntry =
         Stream.of("id", "time", "token", "action").allMatch(field -> entry.path(field).isTextual())
             && (entry.path("user").isTextual() || entry.path("user").isNull())
             && entry.path("details").isObject();
-    byte[] line = isEntry ? AuditTrail.line(entry.set("imported", imported)) : null;
-    if (line == null || line.length > MAX_ENTRY_BYTES) {
-      throw new BadInputException(
-          "A line is not an entry of an audit trail; send what `coref audit` prints. Nothing was stored.");
+    if (!isEntry || AuditTrail.line(entry).length > MAX_ENTRY_BYTES) {
+      throw notAnEntry();
+    }
+    byte[] line = AuditTrail.line(entry.set("imported", after(earlier, imported)));
+    if (readable(new String(line, UTF_8)).isEmpty()) {
+      throw notAnEntry();
     }
     return line;
+  }
+
+  /** Who imports an entry now, and who has before, the first one first. The earlier may be null. */
+  private static JsonNode after(JsonNode earlier, JsonNode imported) {
+    if (earlier == null) {
+      return imported;
+    }
+    ObjectNode mark = imported.deepCopy();
+    ArrayNode before = mark.putArray("before");
+    Stream.concat(earlier.path("before").valueStream(), Stream.of(earlier))
+        .limit(MAX_EARLIER_IMPORTS)
+        .forEach(
+            old -> {
+              ObjectNode copy = before.addObject();
+              for (String field : IMPORTER) {
+                if (old.has(field)) {
+                  copy.put(field, shortText(old.get(field)));
+                }
+              }
+            });
+    return mark;
+  }
+
+  private static String shortText(JsonNode value) {
+    return value.isTextual() ? Ascii.truncate(value.textValue(), MAX_NAME_LENGTH, "") : null;
+  }
+
+  private static BadInputException notAnEntry() {
+    return new BadInputException(
+        "A line is not an entry of an audit trail; send what `coref audit` prints. Nothing was stored.");
   }
 }

@@ -83,7 +83,7 @@ public final class DecisionEndpoints implements AutoCloseable {
 
   public CompletableFuture<ApiResponse> create(ApiRequest request) {
     return uploads
-        .receiveSmall(request.http(), MAX_BYTES)
+        .receiveSmall(request, MAX_BYTES)
         .thenApply(DecisionJson::parse)
         .thenCompose(
             json ->
@@ -137,8 +137,9 @@ public final class DecisionEndpoints implements AutoCloseable {
                               ? completedFuture(objection.get().toReply())
                               : record(request, draft)
                                   .thenCompose(
-                                      done -> tickets.call(() -> attribute(draft, snapshot)))
-                                  .thenCompose(event -> store(request, event)));
+                                      done ->
+                                          tickets.call(() -> attribute(request, draft, snapshot)))
+                                  .thenCompose(event -> storeIfWanted(request, event)));
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
@@ -206,14 +207,20 @@ public final class DecisionEndpoints implements AutoCloseable {
             "mentions", decision.mentions()));
   }
 
-  private DecisionEvent attribute(DecisionDraft draft, Manifest snapshot) throws IOException {
+  private DecisionEvent attribute(ApiRequest request, DecisionDraft draft, Manifest snapshot)
+      throws IOException {
     long ticket =
-        deployment.storage().pointer().nextTicket() + snapshot.provenance().ticketOffset();
+        new Tickets(deployment, tickets).of(request).begun() + snapshot.provenance().ticketOffset();
     return new DecisionEvent(
         draft.decision,
         draft.revokes,
         new DecisionEvent.Attribution(
             ticket, System.currentTimeMillis(), draft.author, draft.note));
+  }
+
+  /** Asked once the ticket is drawn, so whatever follows the client's giving up has a later one. */
+  private CompletableFuture<ApiResponse> storeIfWanted(ApiRequest request, DecisionEvent event) {
+    return request.standing().stillWanted().thenCompose(wanted -> store(request, event));
   }
 
   private CompletableFuture<ApiResponse> store(ApiRequest request, DecisionEvent event) {

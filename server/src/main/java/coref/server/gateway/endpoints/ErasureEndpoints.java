@@ -97,7 +97,9 @@ public final class ErasureEndpoints implements AutoCloseable {
                     .exceptionallyCompose(
                         failure ->
                             failure.getCause() instanceof MentionErasedException
-                                ? completedFuture(reply(id, "erased"))
+                                ? audit
+                                    .record(request, "erase", Map.of("mention", id))
+                                    .thenApply(recorded -> reply(id, "erased"))
                                 : failedFuture(failure)));
   }
 

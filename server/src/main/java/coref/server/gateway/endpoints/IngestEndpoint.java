@@ -77,7 +77,7 @@ public final class IngestEndpoint implements AutoCloseable {
 
   public CompletableFuture<ApiResponse> mentions(ApiRequest request) {
     return uploads
-        .receive(request.http())
+        .receive(request)
         .toCompletionStage()
         .toCompletableFuture()
         .thenCompose(this::answer);

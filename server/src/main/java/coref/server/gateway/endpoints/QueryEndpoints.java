@@ -98,7 +98,9 @@ public final class QueryEndpoints {
     PageCursor cursor = cursor(request);
     SnapshotQuery<ResultPage<Conflict>> query =
         reader -> reader.conflicts(limit, cursor).thenApply(Optional::of);
-    return answer(request, cursor, limit, query, QueryEndpoints::writeConflicts);
+    boolean withReplaced = request.caller().seesReplacedBodies();
+    return answer(
+        request, cursor, limit, query, (page, json) -> writeConflicts(page, withReplaced, json));
   }
 
   /**
@@ -119,7 +121,8 @@ public final class QueryEndpoints {
   <T> SnapshotSelector.SnapshotHandler reading(
       ApiRequest request, int items, SnapshotQuery<T> query, ResultWriter<T> writer) {
     AdmissionQueue admissionQueue = items > DEFAULT_PAGE_SIZE ? longPages : others;
-    String url = request.http().uri();
+    // No URL has a space.
+    String url = request.http().uri() + (request.caller().seesReplacedBodies() ? " all" : "");
     return snapshot ->
         cache.getOrCompute(
             snapshot.epoch(),
@@ -215,10 +218,13 @@ public final class QueryEndpoints {
     json.writeEndArray();
   }
 
-  private static void writeConflicts(ResultPage<Conflict> page, JsonGenerator json)
-      throws IOException {
+  private static void writeConflicts(
+      ResultPage<Conflict> page, boolean withReplaced, JsonGenerator json) throws IOException {
     json.writeArrayFieldStart("conflicts");
     for (Conflict conflict : page.items()) {
+      if (!withReplaced && conflict.rejected().revision() < conflict.kept().revision()) {
+        continue;
+      }
       json.writeStartObject();
       json.writeStringField("id", conflict.rejected().id());
       json.writeNumberField("revision", conflict.rejected().revision());

@@ -64,7 +64,7 @@ public record ReconciliationEndpoint(
 
   public CompletableFuture<ApiResponse> post(ApiRequest request) {
     return uploads
-        .receiveSmall(request.http(), MAX_BYTES)
+        .receiveSmall(request, MAX_BYTES)
         .thenApply(form -> RequestTarget.parse("", new String(form, ISO_8859_1)).parameters())
         .thenCompose(form -> answer(form.getOrDefault("queries", request.parameter("queries"))))
         .thenApply(ReconciliationEndpoint::forAnyOrigin);

@@ -12,6 +12,7 @@ import coref.server.gateway.http.ProblemException;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.StringJoiner;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -19,6 +20,7 @@ import java.util.stream.Stream;
 final class ReconciliationQueryParser {
   static final int MAX_QUERIES = 50;
 
+  private static final int MAX_VALUES = 1000;
   private static final int LIMIT = 5;
   private static final ObjectMapper JSON =
       new ObjectMapper().enable(DeserializationFeature.FAIL_ON_TRAILING_TOKENS);
@@ -46,14 +48,22 @@ final class ReconciliationQueryParser {
   }
 
   private static ReconciliationRow row(JsonNode query) {
-    Map<String, String> attrs = new TreeMap<>();
+    Map<String, StringJoiner> values = new TreeMap<>();
+    int count = 0;
     for (JsonNode property : query.path("properties")) {
+      count += Math.max(1, property.path("v").size());
+      if (count > MAX_VALUES) {
+        throw new ProblemException(
+            413, "A query's properties have over %d values; send fewer.".formatted(MAX_VALUES));
+      }
+      String key = property.path("pid").asText();
       oneOrMore(property.path("v"))
           .map(value -> value.isObject() ? value.path("name").asText("") : value.asText(""))
           .filter(value -> !value.isBlank())
-          .forEach(
-              value -> attrs.merge(property.path("pid").asText(), value, (a, b) -> a + ";" + b));
+          .forEach(value -> values.computeIfAbsent(key, k -> new StringJoiner(";")).add(value));
     }
+    Map<String, String> attrs = new TreeMap<>();
+    values.forEach((key, joined) -> attrs.put(key, joined.toString()));
     int limit = Math.max(0, Math.min(query.path("limit").asInt(LIMIT), Reconciler.MAX_CANDIDATES));
     return new ReconciliationRow(
         types(query.path("type")), query.path("query").asText(""), attrs, limit);

@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
@@ -19,6 +20,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import java.io.IOException;
 import java.io.InputStream;
+import java.util.Map;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
@@ -32,6 +34,7 @@ public final class RestoreEndpoints implements AutoCloseable {
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
   private final IngestEndpoint ingest;
+  private final AuditTrail audit;
   private final RestoreStaging staging;
   private final BoundedThreadPool pool = BoundedThreadPool.lowPriority("restore", 4);
 
@@ -43,11 +46,13 @@ public final class RestoreEndpoints implements AutoCloseable {
       Deployment deployment,
       SnapshotSelector epochs,
       RequestBodyReceiver uploads,
-      IngestEndpoint ingest) {
+      IngestEndpoint ingest,
+      AuditTrail audit) {
     this.deployment = deployment;
     this.epochs = epochs;
     this.uploads = uploads;
     this.ingest = ingest;
+    this.audit = audit;
     this.staging = new RestoreStaging(deployment.storage().blobs());
   }
 
@@ -75,6 +80,9 @@ public final class RestoreEndpoints implements AutoCloseable {
             throw new ProblemException(
                 409, "Another export is being restored: " + before.slices().get(0).export() + ".");
           }
+          audit
+              .record(request, "restore", Map.of("export", slice.export(), "slice", slice.part()))
+              .join();
           staging.submit(slice);
           deployment.wake();
           return describe(epochs.lastSeen()).withStatus(202);
@@ -86,6 +94,11 @@ public final class RestoreEndpoints implements AutoCloseable {
     return whileEmpty(
         Manifest::isEmpty,
         () -> {
+          if (staging.state().slices().isEmpty()) {
+            request.standing().stillWanted().join();
+          } else {
+            audit.record(request, "abort_restore", Map.of()).join();
+          }
           staging.clear();
           return describe(epochs.lastSeen());
         });
@@ -98,7 +111,7 @@ public final class RestoreEndpoints implements AutoCloseable {
   private CompletableFuture<ApiResponse> withBody(ApiRequest request, BodyReader reader) {
     Context loop = Vertx.currentContext();
     return uploads
-        .receive(request.http())
+        .receive(request)
         .toCompletionStage()
         .toCompletableFuture()
         .thenCompose(

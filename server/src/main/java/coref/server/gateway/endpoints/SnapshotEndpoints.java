@@ -96,7 +96,11 @@ public final class SnapshotEndpoints {
   public Route.Endpoint lines(ExportFile kind) {
     String type = kind.isJson() ? NDJSON : "text/tab-separated-values; charset=utf-8";
     return request ->
-        stream(request, type, slice(request), (reader, rest) -> reader.lines(kind, rest));
+        stream(
+            request,
+            type,
+            slice(request),
+            (reader, rest) -> reader.lines(kind, rest, request.caller().seesReplacedBodies()));
   }
 
   public CompletableFuture<ApiResponse> decisions(ApiRequest request) {

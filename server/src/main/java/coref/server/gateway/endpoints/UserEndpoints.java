@@ -3,6 +3,7 @@ package coref.server.gateway.endpoints;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
 import coref.server.gateway.access.AuditTrail;
@@ -18,6 +19,7 @@ import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.server.gateway.http.Right;
 import coref.server.gateway.http.TokenRole;
+import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.EnumSet;
@@ -26,14 +28,16 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.TimeUnit;
 import java.util.regex.Pattern;
 
 /**
  * Users, their rights and their tokens. Each change is stored with its entry in the audit trail.
  */
-public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
+public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Tickets tickets) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@+'-]{0,127}");
   private static final int MAX_BODY_BYTES = 4096;
+  private static final int CHECK_SECONDS = 5;
 
   /** Of users, and of tokens. Every gateway fetches the whole table after each change. */
   private static final int MAX_ROWS = 10_000;
@@ -55,10 +59,10 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
   }
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
-    return users.newest().thenApply(UserEndpoints::listing);
+    return users.newest().thenApply(this::listing);
   }
 
-  private static ApiResponse listing(UserTable table) {
+  private ApiResponse listing(UserTable table) {
     Map<String, List<TokenJson>> tokens = new HashMap<>();
     table
         .tokens()
@@ -66,7 +70,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
             (id, it) ->
                 tokens
                     .computeIfAbsent(it.user(), user -> new ArrayList<>())
-                    .add(new TokenJson(id, it.created(), it.readOnly(), it.revoked())));
+                    .add(new TokenJson(id, it.created(), it.readOnly(), hasEnded(it))));
     List<UserJson> listed =
         table.users().keySet().stream()
             .map(it -> new UserJson(it, table.rightsOf(it), tokens.getOrDefault(it, List.of())))
@@ -74,8 +78,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
     return ApiResponse.object(
         json -> {
           json.writeObjectField("users", listed);
-          json.writeObjectField("revoked_shared_tokens", table.revokedSharedTokens());
-          json.writeBooleanField("log_searches", table.logSearches());
+          writeRestrictions(table, json);
         });
   }
 
@@ -88,18 +91,18 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
     }
     return body(request)
         .thenApply(UserEndpoints::rightsIn)
-        .thenCompose(rights -> users.update(table -> setRights(request, table, name, rights)))
+        .thenCompose(rights -> update(request, table -> setRights(request, table, name, rights)))
         .thenApply(table -> rightsOf(name, table));
   }
 
-  private static Change setRights(
-      ApiRequest request, UserTable table, String name, Set<Right> rights) {
+  private Change setRights(ApiRequest request, UserTable table, String name, Set<Right> rights)
+      throws IOException {
     if (!table.users().containsKey(name)) {
       requireRoom(table.users().size(), "users");
     }
     Set<Right> before = table.rightsOf(name);
     return new Change(
-        table.withRights(name, rights),
+        inOrder(request, name, table, table.withRights(name, rights)),
         AuditTrail.entry(
             request, "set_rights", Map.of("user", name, "rights", rights, "before", before)),
         rights.containsAll(before));
@@ -121,14 +124,17 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
   /** The name stays in the table, so that the request can be repeated. */
   public CompletableFuture<ApiResponse> remove(ApiRequest request) {
     String name = request.argument();
-    return users
-        .update(
+    return update(
+            request,
             table -> {
               requireUser(table, name);
               List<String> tokens = table.tokenIdsOf(name);
               var details = Map.of("user", name, "before", table.rightsOf(name));
+              // It yields to no ticket, or else the user could hold it off with changes of their
+              // own.
+              UserTable removed = table.withRights(name, Set.of()).withRevoked(tokens);
               return new Change(
-                  table.withRights(name, Set.of()).withRevoked(tokens),
+                  removed.withChangedAt(name, tickets.of(request).now()),
                   AuditTrail.entry(request, "remove_user", details),
                   false);
             })
@@ -146,7 +152,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
   public CompletableFuture<ApiResponse> createToken(ApiRequest request) {
     String token = Authenticator.newToken();
     return body(request)
-        .thenCompose(body -> users.update(table -> createToken(request, table, body, token)))
+        .thenCompose(body -> update(request, table -> createToken(request, table, body, token)))
         .thenApply(
             table ->
                 ApiResponse.object(
@@ -156,20 +162,21 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
                     }));
   }
 
-  private static Change createToken(
-      ApiRequest request, UserTable table, JsonNode body, String token) {
+  private Change createToken(ApiRequest request, UserTable table, JsonNode body, String token) {
     if (!body.path("user").isTextual()) {
       throw new BadInputException("\"user\" is not a string; give the name of the token's owner");
     }
     String user = body.path("user").textValue();
     boolean readOnly = body.has("read_only") && flag(body, "read_only");
     requireUser(table, user);
-    requireRoom(table.tokens().values().stream().filter(it -> !it.revoked()).count(), "tokens");
+    requireRoom(table.tokens().values().stream().filter(it -> !hasEnded(it)).count(), "tokens");
     String id = Authenticator.idOf(token);
     String now = Instant.now().truncatedTo(SECONDS).toString();
     return new Change(
         table.withToken(
-            id, new UserTable.Token(user, UserTable.sha256(token), now, readOnly, false)),
+            id,
+            new UserTable.Token(
+                user, UserTable.sha256(token), now, readOnly, false, users.fingerprint())),
         AuditTrail.entry(
             request, "create_token", Map.of("user", user, "token", id, "read_only", readOnly)),
         true);
@@ -177,8 +184,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
 
   public CompletableFuture<ApiResponse> revokeToken(ApiRequest request) {
     String id = request.argument();
-    return users
-        .update(
+    return update(
+            request,
             table ->
                 new Change(
                     withoutToken(table, id),
@@ -209,10 +216,11 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
         .thenApply(body -> flag(body, "log_searches"))
         .thenCompose(
             on ->
-                users.update(
+                update(
+                    request,
                     table ->
                         new Change(
-                            table.withLogSearches(on),
+                            inOrder(request, UserTable.SETTINGS, table, table.withLogSearches(on)),
                             AuditTrail.entry(request, "log_searches", Map.of("on", on)),
                             false)))
         .thenApply(
@@ -221,8 +229,57 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads) {
                     json -> json.writeBooleanField("log_searches", table.logSearches())));
   }
 
+  /** What has been taken away from everybody. An export keeps it, and a restore applies it. */
+  public CompletableFuture<ApiResponse> restrictions(ApiRequest request) {
+    return users
+        .newest()
+        .thenApply(table -> ApiResponse.object(json -> writeRestrictions(table, json)));
+  }
+
+  private static void writeRestrictions(UserTable table, JsonGenerator json) throws IOException {
+    json.writeObjectField("revoked_shared_tokens", table.revokedSharedTokens());
+    json.writeBooleanField("log_searches", table.logSearches());
+  }
+
+  /**
+   * The caller is checked against the very table that is changed, and only after that was read. So
+   * whatever is stored after the check makes the change start over.
+   */
+  private CompletableFuture<UserTable> update(ApiRequest request, UserCache.Changer change) {
+    return users.update(
+        table -> {
+          request.standing().stillWanted().orTimeout(CHECK_SECONDS, TimeUnit.SECONDS).join();
+          if (!table.isStillAdmin(request.caller())) {
+            throw new ProblemException(
+                403, "You have lost the right \"admin\" meanwhile. Nothing was changed.");
+          }
+          return change.apply(table);
+        });
+  }
+
+  /** Refuses a request that was begun before the last change of its subject, and would undo it. */
+  private UserTable inOrder(ApiRequest request, String subject, UserTable before, UserTable after)
+      throws IOException {
+    Tickets.Places ticket = tickets.of(request);
+    boolean isLate = ticket.begun() < before.changedAt().getOrDefault(subject, 0L);
+    if (after.equals(before) && (isLate || !ticket.wasDrawnAhead())) {
+      return before;
+    }
+    if (isLate) {
+      throw new ProblemException(
+          409,
+          "This was changed after the request had begun. Look at it, and ask anew if you still want"
+              + " to. Nothing was changed.");
+    }
+    return after.withChangedAt(subject, ticket.now());
+  }
+
+  private boolean hasEnded(UserTable.Token token) {
+    return token.revoked() || token.isOfAnotherSecret(users.fingerprint());
+  }
+
   private CompletableFuture<JsonNode> body(ApiRequest request) {
-    return uploads.receiveSmall(request.http(), MAX_BODY_BYTES).thenApply(ApiJson::parseObject);
+    return uploads.receiveSmall(request, MAX_BODY_BYTES).thenApply(ApiJson::parseObject);
   }
 
   private static boolean flag(JsonNode body, String field) {

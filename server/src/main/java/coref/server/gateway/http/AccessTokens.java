@@ -17,20 +17,23 @@ import javax.crypto.spec.SecretKeySpec;
  */
 public final class AccessTokens {
   private final Map<TokenRole, byte[]> tokens = new EnumMap<>(TokenRole.class);
+  private final String fingerprint;
 
   public AccessTokens(String adminToken) {
     byte[] admin = adminToken.getBytes(UTF_8);
+    fingerprint = derive(admin, "key").substring(0, 20);
     for (TokenRole role : TokenRole.values()) {
-      tokens.put(role, role == TokenRole.ADMIN ? admin : derive(admin, role).getBytes(UTF_8));
+      tokens.put(
+          role, role == TokenRole.ADMIN ? admin : derive(admin, role.label()).getBytes(UTF_8));
     }
   }
 
-  private static String derive(byte[] admin, TokenRole role) {
+  private static String derive(byte[] admin, String label) {
     try {
       Mac mac = Mac.getInstance("HmacSHA256");
       mac.init(new SecretKeySpec(admin, mac.getAlgorithm()));
-      byte[] signature = mac.doFinal(role.label().getBytes(UTF_8));
-      return role.label() + "-" + HexFormat.of().formatHex(signature);
+      byte[] signature = mac.doFinal(label.getBytes(UTF_8));
+      return label + "-" + HexFormat.of().formatHex(signature);
     } catch (GeneralSecurityException e) {
       throw new IllegalStateException("Every JVM has HmacSHA256", e);
     }
@@ -39,6 +42,11 @@ public final class AccessTokens {
   /** Whether the token has the form of a lesser one, shared or personal. */
   public static boolean isLesser(String token) {
     return token.matches("(read-|write-|coref_[0-9a-f]{12}_)[0-9a-f]{64}");
+  }
+
+  /** Changes with the admin token, and so with a cluster's secret. It opens nothing. */
+  public String fingerprint() {
+    return fingerprint;
   }
 
   public String of(TokenRole role) {

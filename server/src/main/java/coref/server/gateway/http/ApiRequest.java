@@ -4,6 +4,7 @@ import coref.model.mentions.BadInputException;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * A request as an endpoint sees it.
@@ -18,7 +19,20 @@ public record ApiRequest(
     String argument,
     Map<String, String> parameters,
     Future<?> finished,
-    Caller caller) {
+    Caller caller,
+    Standing standing) {
+  /** A request can be old by the time that it takes effect. Both checks fail with the refusal. */
+  public interface Standing {
+    /** Whether the caller has the right now. */
+    CompletableFuture<?> stillAllowed();
+
+    /**
+     * The same, and whether the client has not hung up. One that has may have sent the request
+     * again, and then its opposite.
+     */
+    CompletableFuture<?> stillWanted();
+  }
+
   /** The parameter, or null. */
   public String parameter(String name) {
     return parameters.get(name);

@@ -12,4 +12,9 @@ import java.util.Set;
  * @param logSearches whether what the caller reads goes to the audit trail
  */
 public record Caller(
-    String user, Set<Right> rights, String token, String proxy, boolean logSearches) {}
+    String user, Set<Right> rights, String token, String proxy, boolean logSearches) {
+  /** What a revision has corrected is for administrators only. */
+  public boolean seesReplacedBodies() {
+    return rights.contains(Right.ADMIN);
+  }
+}

@@ -1,7 +1,9 @@
 package coref.server.gateway.http;
 
+import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
+import io.vertx.core.Vertx;
 import io.vertx.core.buffer.Buffer;
 import io.vertx.core.http.HttpServerRequest;
 import java.io.ByteArrayInputStream;
@@ -35,13 +37,31 @@ public final class RequestBodyReceiver {
   }
 
   /** Succeeds with the whole body, which the caller has to release. */
-  public Future<Upload> receive(HttpServerRequest request) {
-    return receive(request, limits.requestBytes());
+  public Future<Upload> receive(ApiRequest request) {
+    return receiveIfAllowed(request, limits.requestBytes());
   }
 
-  /** The whole of a body that is short enough to be read on the event loop. */
-  public CompletableFuture<byte[]> receiveSmall(HttpServerRequest request, int most) {
-    return receive(request, most).map(Upload::drain).toCompletionStage().toCompletableFuture();
+  /**
+   * The whole of a body that is short enough to be read on the event loop. It is charged until the
+   * request is answered.
+   */
+  public CompletableFuture<byte[]> receiveSmall(ApiRequest request, int most) {
+    return receiveIfAllowed(request, most)
+        .onSuccess(upload -> request.finished().onComplete(sent -> upload.release()))
+        .map(Upload::drain)
+        .toCompletionStage()
+        .toCompletableFuture();
+  }
+
+  /** The sender may have lost the right while holding the body back. */
+  private Future<Upload> receiveIfAllowed(ApiRequest request, long most) {
+    Context loop = Vertx.currentContext();
+    return receive(request.http(), most)
+        .compose(
+            upload ->
+                Future.fromCompletionStage(request.standing().stillAllowed(), loop)
+                    .onFailure(refusal -> upload.release())
+                    .map(upload));
   }
 
   private Future<Upload> receive(HttpServerRequest request, long most) {
@@ -161,7 +181,8 @@ public final class RequestBodyReceiver {
     private byte[] drain() {
       Buffer all = Buffer.buffer();
       pieces.forEach(all::appendBytes);
-      release();
+      pieces.clear();
+      last = Buffer.buffer();
       return all.getBytes();
     }
 

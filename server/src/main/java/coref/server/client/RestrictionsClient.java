@@ -1,0 +1,89 @@
+package coref.server.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.mentions.BadInputException;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Consumer;
+
+/**
+ * Carries from one service to another which shared tokens are revoked, and whether searches are
+ * logged. Unlike the users, these only take something away, so an old copy of them can do no harm.
+ */
+record RestrictionsClient(CorefClient client) {
+  static final String EXPORT_FILE = "restrictions.json";
+
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final String PATH = "/v1/restrictions";
+  private static final Set<String> SHARED_TOKENS = Set.of("read", "write");
+
+  private record Restrictions(Set<String> revoked, boolean logSearches) {
+    static Restrictions of(JsonNode json) {
+      Set<String> revoked = new TreeSet<>();
+      json.path("revoked_shared_tokens").forEach(role -> revoked.add(role.asText()));
+      if (!SHARED_TOKENS.containsAll(revoked) || !json.path("log_searches").isBoolean()) {
+        throw new BadInputException(EXPORT_FILE + " is damaged. Nothing was restored.");
+      }
+      return new Restrictions(revoked, json.path("log_searches").booleanValue());
+    }
+  }
+
+  /** Writes no file if the service is of an older version. */
+  void exportTo(Path file) throws IOException, InterruptedException {
+    Optional<JsonNode> restrictions = client.find(PATH);
+    if (restrictions.isPresent()) {
+      Files.writeString(file, restrictions.get() + "\n");
+    }
+  }
+
+  /** Returns once they hold at every node. */
+  void importFrom(Path export, Consumer<String> progress) throws IOException, InterruptedException {
+    Path file = export.resolve(EXPORT_FILE);
+    Restrictions wanted =
+        Files.exists(file)
+            ? Restrictions.of(JSON.readTree(file.toFile()))
+            : inTrail(export.resolve(AuditClient.EXPORT_FILE));
+    for (String role : wanted.revoked) {
+      client.delete("/v1/tokens/" + role);
+    }
+    if (wanted.logSearches) {
+      client.putInOrder("/v1/audit/settings", Map.of("log_searches", true));
+    }
+    Set<String> valid = new TreeSet<>(SHARED_TOKENS);
+    valid.removeAll(Restrictions.of(client.get(PATH)).revoked);
+    for (String role : valid) {
+      progress.accept(
+          "The shared %s token is valid here. If it was revoked after the export, run `coref token revoke %s`."
+              .formatted(role, role));
+    }
+  }
+
+  /** An older export tells them only in its audit trail, if it has one. */
+  private static Restrictions inTrail(Path trail) throws IOException {
+    Set<String> revoked = new TreeSet<>();
+    boolean logSearches = false;
+    if (Files.exists(trail)) {
+      try (MappingIterator<JsonNode> entries =
+          JSON.readerFor(JsonNode.class).readValues(trail.toFile())) {
+        while (entries.hasNextValue()) {
+          JsonNode entry = entries.nextValue();
+          String action = entry.path("action").asText();
+          if (action.equals("revoke_token")) {
+            revoked.add(entry.at("/details/token").asText());
+          } else if (action.equals("log_searches")) {
+            logSearches = entry.at("/details/on").asBoolean();
+          }
+        }
+      }
+    }
+    revoked.retainAll(SHARED_TOKENS);
+    return new Restrictions(revoked, logSearches);
+  }
+}

@@ -1,0 +1,127 @@
+package coref.server.gateway;
+
+import static coref.server.gateway.GatewayFixture.TOKENS;
+import static coref.server.gateway.QueryEndpointsTest.problem;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.TokenRole;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketException;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.regex.Pattern;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** No client can take the gateway's memory, connections or thread from the others. */
+class HostileClientsTest {
+  private static final String HEALTH = "GET /healthz HTTP/1.1\r\n";
+
+  @TempDir Path folder;
+  private final List<Socket> sockets = new ArrayList<>();
+  private GatewayFixture fixture;
+
+  @AfterEach
+  void stop() throws IOException {
+    for (Socket socket : sockets) {
+      socket.close();
+    }
+    fixture.close();
+  }
+
+  @Test
+  void aHeadOfManyHeadersIsRefusedBeforeItEnds() throws Exception {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    assertThat(statusLine(connect(HEALTH + "a:\r\n".repeat(100) + "\r\n"))).endsWith("200");
+    assertThat(statusLine(connect(HEALTH + "a:\r\n".repeat(200)))).endsWith("431");
+  }
+
+  @Test
+  void requestsThatAreSentAheadAreAllAnsweredInOrder() throws Exception {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    String refused = "POST /v1/mentions HTTP/1.1\r\nContent-Length: 3\r\n\r\nabc";
+    String stored = head("/v1/mentions", TokenRole.WRITE, 1) + "\r\n\n";
+    Socket socket =
+        connect(
+            (HEALTH + "\r\n" + refused + stored).repeat(100)
+                + HEALTH
+                + "Connection: close\r\n\r\n");
+    String replies = new String(socket.getInputStream().readAllBytes(), UTF_8);
+    assertThat(Pattern.compile("HTTP/1.1 (...)").matcher(replies).results().map(it -> it.group(1)))
+        .containsExactly(("200 401 200 ".repeat(100) + "200").split(" "));
+  }
+
+  @Test
+  void whenHeadsFillTheMemoryTheOldestLosesItsConnection() throws Exception {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    String parameters = "&".repeat(8000);
+    // Each is charged over a megabyte while it waits for its body.
+    Socket first = awaitingBody("/v1/mentions?" + parameters, TokenRole.WRITE);
+    for (int i = 0; i < 30; i++) {
+      awaitingBody("/v1/mentions?" + parameters, TokenRole.WRITE);
+    }
+    assertThat(isClosed(first)).isTrue();
+  }
+
+  @Test
+  void stalledUploadsMakeRoomForOthersAndForAnotherCallersUpload() throws Exception {
+    fixture =
+        new GatewayFixture(folder, new GatewayLimits(10_000, 15_000, 100, 20, Duration.ofHours(1)));
+    Socket feed = awaitingBody("/v1/mentions", TokenRole.WRITE);
+    for (int i = 0; i < 40; i++) {
+      awaitingBody("/v1/reconcile", TokenRole.READ);
+    }
+    assertThat(fixture.get("/v1/status").status()).isEqualTo(200);
+    feed.getOutputStream().write('\n');
+    assertThat(statusLine(feed)).endsWith("200");
+  }
+
+  @Test
+  void aReconciliationOfVeryManyValuesIsRefused() throws Exception {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    String form =
+        "queries={\"q\":{\"query\":\"Ada\",\"properties\":[{\"pid\":\"city\",\"v\":[%s1]}]}}";
+    var request = fixture.request("/v1/reconcile", TOKENS.of(TokenRole.READ));
+    request.POST(BodyPublishers.ofString(form.formatted("1,".repeat(999))));
+    assertThat(GatewayFixture.send(request).status()).isEqualTo(200);
+    request.POST(BodyPublishers.ofString(form.formatted("1,".repeat(1000))));
+    problem(GatewayFixture.send(request), 413);
+  }
+
+  private Socket awaitingBody(String path, TokenRole role) throws IOException {
+    Socket socket = connect(head(path, role, 1) + "Expect: 100-continue\r\n\r\n");
+    String interim = "HTTP/1.1 100 Continue\r\n\r\n";
+    assertThat(socket.getInputStream().readNBytes(interim.length())).asString().isEqualTo(interim);
+    return socket;
+  }
+
+  private static String head(String path, TokenRole role, int length) {
+    return "POST %s HTTP/1.1\r\nAuthorization: Bearer %s\r\nContent-Length: %d\r\n"
+        .formatted(path, TOKENS.of(role), length);
+  }
+
+  private Socket connect(String sent) throws IOException {
+    Socket socket = fixture.connect(sent);
+    sockets.add(socket);
+    return socket;
+  }
+
+  private static String statusLine(Socket socket) throws IOException {
+    return new String(socket.getInputStream().readNBytes("HTTP/1.1 200".length()), UTF_8);
+  }
+
+  private static boolean isClosed(Socket socket) throws IOException {
+    try {
+      return socket.getInputStream().read() < 0;
+    } catch (SocketException reset) {
+      return true;
+    }
+  }
+}
