@@ -151,3 +151,11 @@ def test_each_failure_has_its_own_error_and_says_what_to_do(service: Service, cl
         Client(service.url, "guess").snapshot()
     with unreachable_url() as dead, pytest.raises(Unavailable, match="cannot be reached"):
         Client(dead, service.token, retry_for=0).snapshot()
+
+
+def test_a_node_that_keeps_answering_429_is_left(service: Service) -> None:
+    faults = ["429"] * 100
+    with unreliable(service, faults) as full:
+        for _ in range(12):
+            Client([full, service.url], service.token).snapshot()
+    assert len(faults) >= 100 - 12

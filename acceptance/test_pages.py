@@ -241,3 +241,14 @@ def test_an_unknown_id_an_expired_cursor_and_a_service_that_is_gone_are_explaine
     expect(page.get_by_role("alert")).to_have_text("Nothing was saved. The service did not answer.")
     page.get_by_role("link", name="Next").click()
     expect(page.get_by_role("alert")).to_contain_text("Nothing is lost, and this page tries again by itself.")
+
+
+def test_compare_calls_equal_only_what_is(page: Page, service: Service, client: Client) -> None:
+    one = {"birth_date": "1/11/1971", "address": "1-12 High St", "city": "St. Étienne"}
+    other = {"birth_date": "11/1/1971", "address": "112 High St", "city": "st etienne"}
+    client.ingest(
+        [Mention("ram", "person", "राम कुमार", one), Mention("roma", "person", "रोमा कुमारी", other)], wait=True
+    )
+    sign_in(page, service, "compare?a=ram&b=roma")
+    expect(page.locator(".comparison").get_by_text("differs", exact=True)).to_have_count(3)
+    expect(page.get_by_role("row", name="City").get_by_text("equal", exact=True)).to_be_visible()

@@ -26,15 +26,17 @@ def mentions(
     `columns` says which column holds a field or an attribute, and a list of columns is joined by spaces:
     `{"id": "number", "name": ["first", "last"]}`. The other columns are taken by their own names, so drop
     those that are no evidence. As for the commands, case and punctuation do not count: `Birth Date` is
-    `birth_date`. A missing value counts as absent.
+    `birth_date`. A missing value counts as absent. Each entry of a dict, or of a list of pairs, is an attribute of
+    its own; but the parts of a field, of an `address` or of a column that `columns` names are joined.
 
     With `number_rows`, a row's id is its position, from 0. `id_prefix` goes in front of every id, and
     keeps apart the rows of frames whose ids overlap.
     """
     given = ["type"] * (type is not None) + ["id"] * number_rows
     sources = _sources([str(column) for column in frame.columns], columns, given)
+    whole = {*_FIELDS, "address", *map(_key, columns)}
     rows = enumerate(frame.itertuples(index=False, name=None))
-    return (_mention(row, sources, type, id_prefix, position) for position, row in rows)
+    return (_mention(row, sources, whole, type, id_prefix, position) for position, row in rows)
 
 
 def table(records: Iterable[Mention | Entity | Decision | Change]) -> pd.DataFrame:
@@ -55,18 +57,22 @@ def snake_case(column: str) -> str:
     return "_".join("".join(c if unicodedata.category(c)[0] in "LMN" else " " for c in column.lower()).split())
 
 
+def _key(column: str) -> str:
+    return snake_case(column) or column.strip()
+
+
 def _sources(header: list[str], columns: Mapping[str, str | Sequence[str]], given: list[str]) -> dict[str, list[int]]:
     """The positions of each field's and attribute's columns. The `given` fields come from arguments instead."""
-    keys = [snake_case(column) for column in header]
+    keys = [_key(column) for column in header]
 
     def place(column: str) -> int:
         if column in header:
             return header.index(column)
-        if snake_case(column) in keys:
-            return keys.index(snake_case(column))
+        if _key(column) in keys:
+            return keys.index(_key(column))
         raise KeyError(f"There is no column {column!r}. The columns are: {', '.join(header)}")
 
-    sources = {snake_case(k): [place(c) for c in ([v] if isinstance(v, str) else v)] for k, v in columns.items()}
+    sources = {_key(k): [place(c) for c in ([v] if isinstance(v, str) else v)] for k, v in columns.items()}
     taken = {i for places in sources.values() for i in places}
     for i, key in enumerate(keys):
         if key and i not in taken and sources.setdefault(key, [i]) != [i]:
@@ -80,23 +86,51 @@ def _sources(header: list[str], columns: Mapping[str, str | Sequence[str]], give
 
 
 def _mention(
-    row: tuple[Any, ...], sources: dict[str, list[int]], type: Type | None, id_prefix: str, position: int
+    row: tuple[Any, ...],
+    sources: dict[str, list[int]],
+    whole: set[str],
+    type: Type | None,
+    id_prefix: str,
+    position: int,
 ) -> Mention:
-    joined = {key: " ".join(filter(None, (_text(row[i]) for i in places))) for key, places in sources.items()}
+    joined, nested = {}, []
+    for key, places in sources.items():
+        parts = []
+        for cell in (row[i] for i in places):
+            if isinstance(cell, Mapping) and key not in whole:
+                nested += [(key, str(name), text) for name, value in cell.items() if (text := _text(value))]
+            elif _is_pairs(cell):
+                nested += [(key, _text(name), _text(value)) for name, value in cell]
+            else:
+                parts.append(_text(cell))
+        joined[key] = " ".join(filter(None, parts))
+    attrs = {key: value for key, value in joined.items() if value and key not in _FIELDS}
+    for column, name, text in nested:
+        while attrs.setdefault(name, text) != text:
+            name = f"{column}_{name}"
     id = joined.get("id", str(position))
     return Mention(
         id=id and id_prefix + id,  # A missing id stays empty, so that the service refuses it.
         type=type or cast(Type, joined["type"].lower()),
         name=joined["name"],
-        attrs={key: value for key, value in joined.items() if value and key not in _FIELDS},
+        attrs=attrs,
         doc=joined.get("doc") or None,
         context=joined.get("context") or None,
         revision=int(joined.get("revision") or 0),
     )
 
 
+def _is_pairs(cell: Any) -> bool:
+    """As pandas reads a map from Parquet."""
+    return isinstance(cell, list) and all(isinstance(item, tuple) and len(item) == 2 for item in cell)
+
+
 def _text(value: Any) -> str:
     """As a CSV would have it: pandas keeps 1971 as 1971.0 once a value is missing, and a date as its midnight."""
+    if isinstance(value, Mapping):
+        return " ".join(filter(None, map(_text, value.values())))
+    if isinstance(value, bytes):
+        return value.decode().strip()
     if pd.api.types.is_list_like(value):
         return "; ".join(filter(None, map(_text, value)))
     if pd.isna(value):

@@ -13,6 +13,7 @@ from .errors import BadInput, Erased, Expired, NotFound, Refused, Unavailable
 from .records import Json
 
 _SILENCE_SECONDS = 30
+_PIECE_BYTES = 1 << 16
 _REFUSALS = {400: BadInput, 404: NotFound, 410: Expired}
 
 
@@ -51,9 +52,9 @@ class Transport:
         """Waits out a 429 for as long as it takes, and a 5xx or no answer for `retry_for` seconds."""
         given = {name: value for name, value in query.items() if value is not None}
         target = f"{path}?{urlencode(given)}" if given else path
-        failures, deadline = 0, 0.0
+        failures, deadline, turn = 0, 0.0, self._turn  # Its own turn, since other threads move the common one.
         while True:
-            url = self._urls[self._turn % len(self._urls)]
+            url = self._urls[turn % len(self._urls)]
             try:
                 answer = self._attempt(url, method, target, body)
             except ssl.SSLCertVerificationError as untrusted:
@@ -63,6 +64,7 @@ class Transport:
             else:
                 if answer.status == 429:
                     failures = 0
+                    self._turn = turn = turn + 1
                     time.sleep(_retry_after(answer) * random.uniform(1, 1.25))
                     continue
                 if answer.status < 500 and answer.status != 408:
@@ -70,7 +72,7 @@ class Transport:
                 trouble = f"{url} answered {answer.status}: {answer.body[:300].decode(errors='replace')}"
             deadline = deadline if failures else time.monotonic() + self._retry_for
             failures += 1
-            self._turn += 1
+            self._turn = turn = turn + 1
             if failures >= len(self._urls):
                 if time.monotonic() >= deadline:
                     raise Unavailable(trouble)
@@ -87,8 +89,11 @@ class Transport:
         headers = {"Authorization": f"Bearer {self._token}"}
         if body is not None:
             headers["Content-Type"] = "application/x-ndjson" if target == "/v1/mentions" else "application/json"
+            headers["Content-Length"] = str(len(body))
+        # The timeout is for each piece, so that a slow link is not taken for a silent one.
+        pieces = body and (body[i : i + _PIECE_BYTES] for i in range(0, len(body), _PIECE_BYTES))
         try:
-            connection.request(method, parts.path.rstrip("/") + target, body, headers)
+            connection.request(method, parts.path.rstrip("/") + target, pieces, headers)
             response = connection.getresponse()
             return Answer(url, response.status, response.headers, response.read())
         finally:

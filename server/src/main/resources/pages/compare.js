@@ -88,9 +88,12 @@ function agreement(values) {
   if (values.includes(undefined)) return null;
   const [first, second] = values.map((value) =>
     value
-      .normalize("NFKD")
+      .normalize("NFD")
       .toLowerCase()
-      .replace(/[^\p{L}\p{N}]/gu, ""),
+      .replace(/(?<=\p{Script=Latin})\p{M}+/gu, "") // In other scripts a mark may be a vowel.
+      .replace(/(?<=\p{L})[.,'’-]/gu, " ") // Beside digits, punctuation has a meaning.
+      .replace(/\s+/gu, " ")
+      .trim(),
   );
   return first === second ? badge("good", "equal") : badge("warning", "differs");
 }

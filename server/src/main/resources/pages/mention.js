@@ -46,12 +46,12 @@ function explanation(id) {
   });
 }
 
-function reasons({ gain, terms }, entity) {
+function reasons({ gain, terms, alternatives }, entity) {
   if (entity.size === 1) {
-    return card(
-      "Why it stands alone",
-      h("p", { class: "muted" }, "No entity was found that fits it better than standing alone."),
-    );
+    const reason = alternatives.some((other) => other.gain > gain)
+      ? "The search has not moved it yet, though an entity would fit it better."
+      : "No entity was found that fits it better than standing alone.";
+    return card("Why it stands alone", h("p", { class: "muted" }, reason));
   }
   return card(
     ["Why it is here", badge(...firmness(gain))],

@@ -7,6 +7,7 @@ import coref.batch.output.AtomicOutputFile;
 import coref.batch.output.ProgressReporter;
 import coref.batch.output.ResolveReport;
 import coref.batch.spark.SparkSubmit;
+import coref.batch.tables.NamedFile;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
@@ -19,9 +20,7 @@ import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.Objects;
 import java.util.concurrent.Callable;
-import java.util.stream.Stream;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -37,7 +36,7 @@ public final class ResolveCommand implements Callable<Integer> {
 
   /** The Python package runs this command by itself, from the jar for Spark. */
   public static void main(String[] args) {
-    System.exit(ExitCodes.configure(new CommandLine(new ResolveCommand())).execute(args));
+    System.exit(ExitCodes.run(ExitCodes.configure(new CommandLine(new ResolveCommand())), args));
   }
 
   @Override
@@ -72,11 +71,18 @@ public final class ResolveCommand implements Callable<Integer> {
       }
       files.addAll(LocalFile.list(Path.of(name)));
     }
-    List<Path> paths = files.stream().map(file -> Path.of(file.toString())).toList();
-    Stream.of(options.out, options.savedModel, options.report)
-        .filter(Objects::nonNull)
-        .forEach(output -> AtomicOutputFile.check(Path.of(output), paths));
+    List<Path> read =
+        new ArrayList<>(files.stream().map(file -> Path.of(file.toString())).toList());
+    if (options.model != null) {
+      read.add(Path.of(LocalFile.of(Path.of(options.model)).path()));
+    }
+    AtomicOutputFile.check(options.outputs().stream().map(Path::of).toList(), read);
     options.input.check(files);
+    for (int i = 0; i < files.size(); i++) {
+      if (options.input.formatOf(files.get(i)).isPresent()) {
+        files.set(i, NamedFile.rereadable(files.get(i)));
+      }
+    }
     options.input.requireDistinctIds(files);
     return files;
   }

@@ -25,6 +25,7 @@ import coref.cli.tools.EvaluateCommand;
 import coref.cli.tools.EvaluateSharesCommand;
 import coref.cli.tools.GenerateCommand;
 import coref.cli.tools.SearchLossCommand;
+import coref.server.client.ErrorResponseException;
 import java.util.List;
 import picocli.CommandLine;
 import picocli.CommandLine.Command;
@@ -69,7 +70,7 @@ public final class Main {
   private Main() {}
 
   public static void main(String[] args) {
-    System.exit(commandLine(args).execute(args));
+    System.exit(ExitCodes.run(commandLine(args), args));
   }
 
   /** Setting up every command takes a second, so it has only the one that the arguments name. */
@@ -83,6 +84,13 @@ public final class Main {
             .toList();
     CommandLine main = new CommandLine(new Main());
     (named.isEmpty() ? COMMANDS : named).forEach(main::addSubcommand);
-    return ExitCodes.configure(main);
+    var report = ExitCodes.configure(main).getExecutionExceptionHandler();
+    return main.setExecutionExceptionHandler(
+        (failure, command, parsed) -> {
+          int code = report.handleExecutionException(failure, command, parsed);
+          return failure instanceof ErrorResponseException refused && refused.status() == 400
+              ? 2
+              : code;
+        });
   }
 }

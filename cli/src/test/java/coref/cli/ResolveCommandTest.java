@@ -58,6 +58,20 @@ final class ResolveCommandTest {
   }
 
   @Test
+  void anOutputIsNeitherAnInputNorAnotherOutputByAnyName() throws IOException {
+    Path input = Files.writeString(folder.resolve("in"), GOOD);
+    Path link = Files.createSymbolicLink(folder.resolve("today"), folder);
+    Path result = folder.resolve("out");
+    Path model = folder.resolve("model");
+    assertThat(run("resolve", input, "--out", result, "--save-model", model)).isZero();
+    assertThat(run("resolve", input, "--out", link.resolve("in"))).isEqualTo(2);
+    assertThat(run("resolve", input, "--out", model, "--model", model)).isEqualTo(2);
+    assertThat(run("resolve", input, "--out", result, "--report", link.resolve("out")))
+        .isEqualTo(2);
+    assertThat(input).content().isEqualTo(GOOD);
+  }
+
+  @Test
   void theReportListsABodyThatLostAConflict() throws IOException {
     Path input = Files.writeString(folder.resolve("in"), GOOD.replace("Ann", "Bob") + GOOD);
     Path report = folder.resolve("report.json");

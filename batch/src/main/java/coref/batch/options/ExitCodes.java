@@ -1,7 +1,11 @@
 package coref.batch.options;
 
 import coref.model.mentions.BadInputException;
+import java.io.FileDescriptor;
+import java.io.FileOutputStream;
+import java.io.PrintWriter;
 import picocli.CommandLine;
+import picocli.CommandLine.Help;
 
 /** How every command ends: 0 done, 1 failed, 2 bad usage or bad input. */
 public final class ExitCodes {
@@ -13,6 +17,21 @@ public final class ExitCodes {
         .setExpandAtFiles(false)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, failed, parsed) -> report(failure, failed));
+  }
+
+  /** Runs a command on this process's streams. A result that could not be written is a failure. */
+  public static int run(CommandLine command, String... args) {
+    PrintWriter out =
+        new PrintWriter(new TerminalWriter(new FileOutputStream(FileDescriptor.out)), true);
+    PrintWriter err = new PrintWriter(new TerminalWriter(System.err), true);
+    command.setOut(out).setErr(err).setColorScheme(Help.defaultColorScheme(Help.Ansi.OFF));
+    int code = command.execute(args);
+    if (out.checkError() || System.out.checkError()) {
+      err.println("coref: the result could not be written to standard output.");
+      code = Math.max(code, 1);
+    }
+    err.flush();
+    return code;
   }
 
   /** One line for the user. The stack trace is for us, and shown if COREF_DEBUG is set. */

@@ -1,7 +1,11 @@
 package coref.batch.options;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.batch.tables.ColumnMapping;
+import coref.batch.tables.CsvQuotes;
 import coref.batch.tables.IdCollisionDetector;
+import coref.batch.tables.NamedFile;
 import coref.batch.tables.TableFormat;
 import coref.batch.tables.TableMentionReader;
 import coref.inference.batch.FileMentionInput;
@@ -56,6 +60,13 @@ public final class InputOptions implements Serializable {
   boolean prefixed;
 
   @Option(
+      names = "--source",
+      paramLabel = "NAME",
+      description =
+          "With --number-rows or --id-prefix: stands for FILE in the ids, as in officers-2027-01-06.")
+  String source;
+
+  @Option(
       names = "--shared-ids",
       description =
           "An id means the same mention in every table, so rows that differ under it are conflicts.")
@@ -74,7 +85,14 @@ public final class InputOptions implements Serializable {
     encoding = charset.name();
   }
 
-  private String encoding = "UTF-8";
+  private String encoding;
+
+  @Option(
+      names = "--quotes",
+      paramLabel = "on|off",
+      description =
+          "Whether CSV has values in double quotes. Default: on, unless one would swallow other rows.")
+  CsvQuotes quotes = CsvQuotes.AUTO;
 
   @Option(
       names = "--format",
@@ -91,31 +109,52 @@ public final class InputOptions implements Serializable {
           "--map, --type, --ignore, --number-rows, --id-prefix and --skip-bad-rows are for tables, and %s is read as NDJSON; add --format csv if it is CSV."
               .formatted(files.get(0)));
     }
+    if ((encoding != null || quotes != CsvQuotes.AUTO)
+        && files.stream().noneMatch(file -> formatOf(file).equals(Optional.of(TableFormat.CSV)))) {
+      throw new BadInputException(
+          "--encoding and --quotes are for CSV, and %s is not read as that."
+              .formatted(files.get(0)));
+    }
+    if (source != null && (source.isBlank() || !(numbered || prefixed) || files.size() > 1)) {
+      throw new BadInputException(
+          "--source names one table, and goes with --number-rows or --id-prefix.");
+    }
   }
 
   /**
    * Refuses tables that use the same ids for different rows. It reads them all, unless there is
-   * only one; a pipe cannot be read twice, and is left out.
+   * only one, so none may be a pipe.
    */
   public void requireDistinctIds(List<InputFile> files) {
-    List<InputFile> tables =
-        files.stream()
-            .filter(f -> formatOf(f).isPresent() && f.size() != InputFile.UNKNOWN_SIZE)
-            .toList();
+    List<InputFile> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
     if (sharedIds || tables.size() < 2) {
       return;
     }
     IdCollisionDetector collisions = new IdCollisionDetector(tables);
-    IntStream.range(0, tables.size())
-        .parallel()
-        .forEach(i -> read(tables.get(i), note -> {}, mention -> collisions.add(i, mention)));
-    requireNoCollisions(collisions);
+    do {
+      IntStream.range(0, tables.size())
+          .parallel()
+          .forEach(i -> read(tables.get(i), note -> {}, mention -> collisions.add(i, mention)));
+    } while (collisions.nextPass());
+    requireNoCollisions(collisions.describe());
   }
 
-  /** Refuses what was found, unless the user has said that the tables share their ids. */
-  public void requireNoCollisions(IdCollisionDetector collisions) {
-    Optional<String> found = collisions.describe();
-    if (found.isPresent() && !sharedIds) {
+  public boolean sharesIds() {
+    return sharedIds;
+  }
+
+  /** Whether ids are made of a file's name and a line's number, and so may be another file's. */
+  public boolean numbersRows() {
+    return numbered && !sharedIds;
+  }
+
+  public boolean namesSource() {
+    return source != null;
+  }
+
+  /** Refuses what was found. */
+  public void requireNoCollisions(Optional<String> found) {
+    if (found.isPresent()) {
       throw new BadInputException(
           "%s. %s to keep them all, or pass --shared-ids if they are versions of the same mentions"
               .formatted(
@@ -156,6 +195,12 @@ public final class InputOptions implements Serializable {
   public TableMentionReader open(InputFile file, Consumer<String> notes) throws IOException {
     ColumnMapping mapping = new ColumnMapping(columns, type, ignored, numbered, prefixed);
     return TableMentionReader.open(
-        file, formatOf(file).orElseThrow(), Charset.forName(encoding), mapping, lenient, notes);
+        source == null ? file : new NamedFile(file, source, file.toString()),
+        formatOf(file).orElseThrow(),
+        encoding == null ? UTF_8 : Charset.forName(encoding),
+        quotes,
+        mapping,
+        lenient,
+        notes);
   }
 }

@@ -12,6 +12,8 @@ import java.io.PrintWriter;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
@@ -87,6 +89,11 @@ public final class ResolveOptions {
       throw new BadInputException(
           "--threads must be 1 or more, and --shards from 1 to " + Sharding.BUCKETS);
     }
+  }
+
+  /** The names of the files that are to be written. */
+  public List<String> outputs() {
+    return Stream.of(out, savedModel, report).filter(Objects::nonNull).toList();
   }
 
   public InferenceSettings settings() {

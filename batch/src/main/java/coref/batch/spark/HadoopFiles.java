@@ -1,5 +1,6 @@
 package coref.batch.spark;
 
+import coref.batch.output.AtomicOutputFile;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
 import coref.store.DurableFiles;
@@ -17,6 +18,7 @@ import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
+import org.apache.hadoop.fs.RawLocalFileSystem;
 import org.apache.hadoop.fs.RemoteIterator;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.apache.spark.broadcast.Broadcast;
@@ -59,15 +61,36 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     return system(path).makeQualified(new Path(path)).toString();
   }
 
+  /** As {@link #qualified}, but a local link is followed, and a pipe or a device refused. */
+  String target(String path) throws IOException {
+    if (!(system(path) instanceof RawLocalFileSystem local)) {
+      return qualified(path);
+    }
+    java.nio.file.Path target = AtomicOutputFile.target(local.pathToFile(new Path(path)).toPath());
+    if (AtomicOutputFile.isStream(target)) {
+      throw new BadInputException(
+          path + ": Spark cannot use a pipe or a device; name a file, or leave out --spark");
+    }
+    return new Path("file", null, target.toString()).toString();
+  }
+
+  /** Other file systems have made a file or a name durable by the time that their call returns. */
+  private void syncIfLocal(Path path) throws IOException {
+    if (system(path.toString()) instanceof RawLocalFileSystem local) {
+      DurableFiles.sync(local.pathToFile(path).toPath());
+    }
+  }
+
   /** The files that a name or a glob stands for, with all files below those that are folders. */
   List<InputFile> list(String pattern) throws IOException {
     FileSystem system = system(pattern);
+    target(pattern);
     Path path = new Path(qualified(pattern));
     FileStatus[] matches =
         system.exists(path)
             ? new FileStatus[] {system.getFileStatus(path)}
-            : system.globStatus(path);
-    if (matches == null || matches.length == 0) {
+            : globWithoutHidden(system, path);
+    if (matches.length == 0) {
       throw new BadInputException(pattern + ": no such file, or not readable; check the path");
     }
     List<InputFile> files = new ArrayList<>();
@@ -79,6 +102,13 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
       }
     }
     return files;
+  }
+
+  private static FileStatus[] globWithoutHidden(FileSystem system, Path pattern)
+      throws IOException {
+    FileStatus[] matches =
+        system.globStatus(pattern, match -> !InputFile.isHidden(match.getName()));
+    return matches == null ? new FileStatus[0] : matches;
   }
 
   private List<InputFile> listFolder(String folder) throws IOException {
@@ -116,9 +146,11 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     FileSystem system = system(from);
     Path source = new Path(from);
     Path target = new Path(to);
+    syncIfLocal(source);
     if (!system.rename(source, target)
         && !(system.delete(target, false) && system.rename(source, target))) {
       throw new IOException("could not rename " + from + " to " + to);
     }
+    syncIfLocal(target.getParent());
   }
 }

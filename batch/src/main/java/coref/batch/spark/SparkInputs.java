@@ -5,32 +5,51 @@ import coref.batch.tables.IdCollisionDetector;
 import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
 import coref.inference.stages.admission.MentionInput;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
-import java.util.TreeMap;
+import java.util.Map;
+import java.util.Optional;
 import java.util.function.Consumer;
+import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaSparkContext;
+import scala.Tuple2;
 
 /**
  * Makes every input splittable. A task holds all that it reads, so it must be able to read just its
  * share. Tables and gzipped files are therefore first streamed into NDJSON, one task for each file.
  */
 final class SparkInputs {
-  /** How many mentions in all go to the driver, to find tables whose ids overlap. */
-  private static final int ID_SAMPLE = 20_000;
-
   /**
    * @param notes for the user, on how the table was read
-   * @param sample the mentions whose ids have the least hashes, and so the same ids in every table
    */
-  private record ConvertedInput(InputFile ndjson, List<String> notes, List<byte[]> sample)
-      implements Serializable {}
+  private record ConvertedInput(InputFile ndjson, List<String> notes) implements Serializable {}
+
+  /**
+   * The rows that have one id and revision: the range of their tables and of their bodies' hashes.
+   */
+  private record Rows(int firstTable, int lastTable, long leastBody, long greatestBody)
+      implements Serializable {
+    Rows plus(Rows other) {
+      return new Rows(
+          Math.min(firstTable, other.firstTable),
+          Math.max(lastTable, other.lastTable),
+          Math.min(leastBody, other.leastBody),
+          Math.max(greatestBody, other.greatestBody));
+    }
+
+    boolean collide() {
+      return firstTable != lastTable && leastBody != greatestBody;
+    }
+  }
+
+  /** A task reads this much of a table at a time, to look for ids that overlap. */
+  private static final long RANGE_BYTES = 32 << 20;
 
   private SparkInputs() {}
 
@@ -52,31 +71,78 @@ final class SparkInputs {
     if (others.isEmpty()) {
       return ndjson;
     }
-    int sampleSize = Math.max(1, ID_SAMPLE / others.size());
     spark.setJobDescription("Convert the inputs to NDJSON");
     List<ConvertedInput> converted =
         spark
             .parallelize(others, others.size())
-            .map(file -> convert(file, options, staging, sampleSize))
+            .map(file -> convert(file, options, staging))
             .collect();
-    IdCollisionDetector collisions = new IdCollisionDetector(others);
+    Map<Integer, InputFile> tables = new HashMap<>();
     for (int i = 0; i < converted.size(); i++) {
       ndjson.add(converted.get(i).ndjson);
       converted.get(i).notes.forEach(notes);
-      for (byte[] line : converted.get(i).sample) {
-        collisions.add(i, MentionJson.parse(line, 0, line.length));
+      if (options.formatOf(others.get(i)).isPresent() && converted.get(i).ndjson.size() > 0) {
+        tables.put(i, converted.get(i).ndjson);
       }
     }
-    options.requireNoCollisions(collisions);
+    if (tables.size() > 1 && !options.sharesIds()) {
+      options.requireNoCollisions(collisions(spark, tables, others));
+    }
     return ndjson;
   }
 
-  private static ConvertedInput convert(
-      InputFile file, InputOptions options, StagedOutput staging, int sampleSize)
+  /** What {@link IdCollisionDetector} does in one process. */
+  private static Optional<String> collisions(
+      JavaSparkContext spark, Map<Integer, InputFile> tables, List<InputFile> names) {
+    List<Tuple2<Integer, MentionInput>> ranges = new ArrayList<>();
+    tables.forEach(
+        (table, file) -> {
+          int parts = (int) (1 + file.size() / RANGE_BYTES);
+          for (int i = 0; i < parts; i++) {
+            int part = i;
+            ranges.add(
+                new Tuple2<>(
+                    table,
+                    (unused, one, consumer) ->
+                        new FileMentionInput(List.of(file)).read(part, parts, consumer)));
+          }
+        });
+    spark.setJobDescription("Look for ids that overlap");
+    JavaPairRDD<Tuple2<String, Long>, Rows> colliding =
+        spark
+            .parallelize(ranges, ranges.size())
+            .flatMapToPair(range -> rows(range._1(), range._2()).iterator())
+            .reduceByKey(Rows::plus)
+            .filter(id -> id._2().collide());
+    long count = colliding.count();
+    if (count == 0) {
+      return Optional.empty();
+    }
+    Tuple2<Tuple2<String, Long>, Rows> example = colliding.first();
+    Rows rows = example._2();
+    return Optional.of(
+        IdCollisionDetector.describe(
+            count, example._1()._1(), names.get(rows.firstTable), names.get(rows.lastTable)));
+  }
+
+  private static List<Tuple2<Tuple2<String, Long>, Rows>> rows(int table, MentionInput range) {
+    List<Tuple2<Tuple2<String, Long>, Rows>> rows = new ArrayList<>();
+    range.read(
+        0,
+        1,
+        mention -> {
+          long body = IdCollisionDetector.bodyHash(mention);
+          rows.add(
+              new Tuple2<>(
+                  new Tuple2<>(mention.id(), mention.revision()),
+                  new Rows(table, table, body, body)));
+        });
+    return rows;
+  }
+
+  private static ConvertedInput convert(InputFile file, InputOptions options, StagedOutput staging)
       throws IOException {
     List<String> notes = new ArrayList<>();
-    TreeMap<Long, byte[]> sample = new TreeMap<>();
-    int sampled = options.formatOf(file).isPresent() ? sampleSize : 0;
     MentionInput input = options.asSource(List.of(file), notes::add);
     InputFile ndjson =
         staging.write(
@@ -85,18 +151,13 @@ final class SparkInputs {
                     0,
                     1,
                     (Mention mention) -> {
-                      byte[] line = MentionJson.toBytes(mention);
-                      sample.put(Hashes.of(mention.id()), line);
-                      if (sample.size() > sampled) {
-                        sample.pollLastEntry();
-                      }
                       try {
-                        out.write(line);
+                        out.write(MentionJson.toBytes(mention));
                         out.write('\n');
                       } catch (IOException e) {
                         throw new UncheckedIOException(e);
                       }
                     }));
-    return new ConvertedInput(ndjson, notes, new ArrayList<>(sample.values()));
+    return new ConvertedInput(ndjson, notes);
   }
 }

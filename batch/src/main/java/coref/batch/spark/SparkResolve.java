@@ -49,7 +49,7 @@ public final class SparkResolve implements Callable<Integer> {
   private boolean hadExecutor;
 
   public static void main(String[] args) {
-    int code = ExitCodes.configure(new CommandLine(new SparkResolve())).execute(args);
+    int code = ExitCodes.run(ExitCodes.configure(new CommandLine(new SparkResolve())), args);
     // YARN takes any call of exit, in a driver that runs on the cluster, for a failure.
     if (code != 0) {
       System.exit(code);
@@ -82,11 +82,16 @@ public final class SparkResolve implements Callable<Integer> {
       inputs.addAll(files.list(name));
     }
     options.input.check(inputs);
-    Model model =
-        options.model == null ? null : ResolveOptions.readModel(files.list(options.model).get(0));
-    try (StagedOutput out = StagedOutput.create(files, options.out, inputs);
-        StagedOutput savedModel = StagedOutput.create(files, options.savedModel, inputs);
-        StagedOutput report = StagedOutput.create(files, options.report, inputs);
+    List<InputFile> read = new ArrayList<>(inputs);
+    Model model = null;
+    if (options.model != null) {
+      read.add(files.list(options.model).get(0));
+      model = ResolveOptions.readModel(read.get(inputs.size()));
+    }
+    StagedOutput.requireDistinct(files, options.outputs(), read);
+    try (StagedOutput out = StagedOutput.create(files, options.out);
+        StagedOutput savedModel = StagedOutput.create(files, options.savedModel);
+        StagedOutput report = StagedOutput.create(files, options.report);
         ProgressReporter progress = new ProgressReporter(err)) {
       progress.setActivity("waiting for an executor");
       long heap = SparkConnection.probe(spark, inputs.get(0), out);
@@ -133,7 +138,7 @@ public final class SparkResolve implements Callable<Integer> {
       StagedOutput out)
       throws IOException {
     spark.setJobDescription("Write the assignment");
-    AssignmentFormat format = AssignmentFormat.of(out.destination());
+    AssignmentFormat format = AssignmentFormat.of(options.out.replaceFirst("/+$", ""));
     if (StagedOutput.isFolder(options.out)) {
       out.commitAsFolder(
           SparkOutputs.writeParts(workers.shards(), resolution, format, out), format.extension());

@@ -7,7 +7,9 @@ import coref.store.DurableFiles;
 import java.io.Closeable;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Set;
 import java.util.UUID;
 import org.apache.hadoop.fs.FileSystem;
 import org.apache.hadoop.fs.Path;
@@ -26,18 +28,14 @@ record StagedOutput(HadoopFiles files, String destination, String folder)
    * @param name a file, which is replaced; or, if it ends in a slash, a folder, which must be new.
    *     Null, for an output that was not asked for, gives null
    */
-  static StagedOutput create(HadoopFiles files, String name, List<InputFile> inputs)
-      throws IOException {
+  static StagedOutput create(HadoopFiles files, String name) throws IOException {
     if (name == null) {
       return null;
     }
     FileSystem system = files.system(name);
-    Path path = new Path(files.qualified(name));
+    Path path = new Path(files.target(name));
     if (system.exists(path) && (isFolder(name) || system.getFileStatus(path).isDirectory())) {
       throw new BadInputException(name + ": exists already; name a file, or a new folder");
-    }
-    if (inputs.stream().anyMatch(input -> ((HadoopFile) input).path().equals(path.toString()))) {
-      throw new BadInputException(name + ": is also an input; name another file for the output");
     }
     Path folder = new Path(path.getParent(), "." + path.getName() + "." + UUID.randomUUID());
     if (!system.mkdirs(folder)) {
@@ -46,6 +44,24 @@ record StagedOutput(HadoopFiles files, String destination, String folder)
     // For a driver that is told to stop. Hadoop does this only for the systems that it caches.
     folder.getFileSystem(files.configuration().value().value()).deleteOnExit(folder);
     return new StagedOutput(files, path.toString(), folder.toString());
+  }
+
+  /** Refuses an output that is also an input or another output, under whatever name. */
+  static void requireDistinct(HadoopFiles files, List<String> outputs, List<InputFile> inputs)
+      throws IOException {
+    Set<String> read = new HashSet<>();
+    for (InputFile input : inputs) {
+      read.add(files.target(((HadoopFile) input).path()));
+    }
+    Set<String> written = new HashSet<>();
+    for (String name : outputs) {
+      if (read.contains(files.target(name))) {
+        throw new BadInputException(name + ": is also an input; name another file for the output");
+      }
+      if (!written.add(files.target(name))) {
+        throw new BadInputException(name + ": is named for two outputs; give each its own file");
+      }
+    }
   }
 
   static boolean isFolder(String name) {

@@ -27,6 +27,7 @@ final class ColumnLayout {
   private final ColumnMapping mapping;
   private final Map<String, List<Integer>> sources = new LinkedHashMap<>();
   private final Set<Integer> ignored = new HashSet<>();
+  private final Set<Integer> mapped = new HashSet<>();
 
   ColumnLayout(List<String> header, ColumnMapping mapping) {
     this.header = header;
@@ -34,7 +35,8 @@ final class ColumnLayout {
     mapping.ignored().forEach(column -> ignored.add(find(column, "--ignore")));
     mapping
         .columns()
-        .forEach((field, columns) -> sources.put(snakeCase(field), findAll(field, columns)));
+        .forEach((field, columns) -> sources.put(keyOf(field), findAll(field, columns)));
+    sources.values().forEach(mapped::addAll);
     mapRemainingByName();
     List<String> remedies = new ArrayList<>();
     if (isMissing("name", false)) {
@@ -53,6 +55,12 @@ final class ColumnLayout {
     }
   }
 
+  /** A name without letters or digits, such as "#", stays as it is. */
+  private static String keyOf(String column) {
+    String key = snakeCase(column);
+    return key.isEmpty() ? column.strip() : key;
+  }
+
   private List<Integer> findAll(String field, String columns) {
     String[] names = header.contains(columns) ? new String[] {columns} : columns.split("\\+", -1);
     return Arrays.stream(names).map(name -> find(name, "--map " + field)).toList();
@@ -63,7 +71,7 @@ final class ColumnLayout {
       return header.indexOf(column);
     }
     return IntStream.range(0, header.size())
-        .filter(i -> snakeCase(header.get(i)).equals(snakeCase(column)))
+        .filter(i -> keyOf(header.get(i)).equals(keyOf(column)))
         .findFirst()
         .orElseThrow(
             () ->
@@ -75,9 +83,9 @@ final class ColumnLayout {
   /** A column without a name is a data frame's index, and no evidence. */
   private void mapRemainingByName() {
     Set<Integer> taken = new HashSet<>(ignored);
-    sources.values().forEach(taken::addAll);
+    taken.addAll(mapped);
     for (int i = 0; i < header.size(); i++) {
-      String key = snakeCase(header.get(i));
+      String key = keyOf(header.get(i));
       if (taken.contains(i) || key.isEmpty() || header.get(i).startsWith("__index_level_")) {
         continue;
       }
@@ -143,24 +151,52 @@ final class ColumnLayout {
     String doc = values.remove("doc");
     String context = values.remove("context");
     long revision = revision(values.remove("revision"));
-    row.pairs()
-        .forEach(
-            (column, pairs) -> {
-              if (!ignored.contains(column)) {
-                pairs.forEach(values::putIfAbsent);
-              }
-            });
+    for (int column = 0; column < header.size(); column++) {
+      if (isSpread(row, column) && !ignored.contains(column)) {
+        spread(keyOf(header.get(column)), row.pairs().get(column).entries().get(), values);
+      }
+    }
     return new Mention(id, doc, type, name, values, context, revision, Map.of());
   }
 
-  private static String join(InputTable.InputRow row, List<Integer> columns) {
+  /**
+   * Whether each entry of a cell is an attribute of its own. The parts of a field, of an address or
+   * of a column that the user has mapped make one value instead.
+   */
+  private boolean isSpread(InputTable.InputRow row, int column) {
+    InputTable.NestedCell cell = row.pairs().get(column);
+    if (cell == null || !cell.isStruct()) {
+      return cell != null;
+    }
+    String key = keyOf(header.get(column));
+    return !mapped.contains(column) && !FIELDS.contains(key) && !key.equals("address");
+  }
+
+  /** An entry whose key has another value already gets its column's name in front. */
+  private static void spread(
+      String column, Map<String, String> entries, Map<String, String> attrs) {
+    entries.forEach(
+        (key, value) -> {
+          String free = key;
+          while (!attrs.getOrDefault(free, value).equals(value)) {
+            free = column + "_" + free;
+          }
+          attrs.put(free, value);
+        });
+  }
+
+  private String join(InputTable.InputRow row, List<Integer> columns) {
     if (columns.size() == 1) {
-      return row.cells().get(columns.get(0)).strip();
+      return text(row, columns.get(0));
     }
     return columns.stream()
-        .map(i -> row.cells().get(i).strip())
+        .map(i -> text(row, i))
         .filter(cell -> !cell.isEmpty())
         .collect(joining(" "));
+  }
+
+  private String text(InputTable.InputRow row, int column) {
+    return isSpread(row, column) ? "" : row.cells().get(column).strip();
   }
 
   private static Mention.Type type(String label) {

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
+import coref.inference.batch.StrictGzipInputStream;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import java.io.BufferedReader;
@@ -21,7 +22,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /** RFC 4180 with a header, plain or gzipped. The header shows which separator is in use. */
@@ -37,17 +37,21 @@ final class CsvTable implements InputTable {
           .build();
 
   private final Charset encoding;
+  private final CsvQuotes quotes;
+  private final char separator;
   private final CsvParser parser;
   private final List<String> columns;
   private long number = 1;
 
-  CsvTable(InputStream in, Charset encoding) throws IOException {
+  CsvTable(InputStream in, Charset encoding, CsvQuotes quotes) throws IOException {
     this.encoding = encoding;
+    this.quotes = quotes;
     try {
       Reader text = new BufferedReader(new InputStreamReader(unzipped(in), encoding.newDecoder()));
-      char separator = separator(text);
+      separator = separator(text, quotes);
       parser = CSV.createParser(text);
-      parser.setSchema(CsvSchema.emptySchema().withColumnSeparator(separator));
+      CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
+      parser.setSchema(quotes == CsvQuotes.OFF ? schema.withoutQuoteChar() : schema);
     } catch (IOException e) {
       throw explained(e);
     }
@@ -62,11 +66,11 @@ final class CsvTable implements InputTable {
     PushbackInputStream stream = new PushbackInputStream(in, GZIP.length);
     byte[] start = stream.readNBytes(GZIP.length);
     stream.unread(start);
-    return Arrays.equals(start, GZIP) ? new GZIPInputStream(stream, 1 << 16) : stream;
+    return Arrays.equals(start, GZIP) ? new StrictGzipInputStream(stream) : stream;
   }
 
   /** The commonest outside quotes in the first line. Leaves the reader after a byte order mark. */
-  private static char separator(Reader text) throws IOException {
+  private static char separator(Reader text, CsvQuotes quotes) throws IOException {
     text.mark(1);
     if (text.read() != BYTE_ORDER_MARK) {
       text.reset();
@@ -76,7 +80,7 @@ final class CsvTable implements InputTable {
     int best = 0;
     boolean quoted = false;
     for (int i = 0, c; i < HEADER_CHARS && (c = text.read()) >= 0 && c != '\n'; i++) {
-      quoted ^= c == '"';
+      quoted ^= c == '"' && quotes != CsvQuotes.OFF;
       int which = quoted ? -1 : SEPARATORS.indexOf(c);
       if (which >= 0 && ++counts[which] > counts[best]) {
         best = which;
@@ -97,6 +101,12 @@ final class CsvTable implements InputTable {
       while (parser.nextToken() == JsonToken.START_ARRAY) {
         number = parser.currentLocation().getLineNr();
         List<String> cells = cells();
+        if (quotes == CsvQuotes.AUTO
+            && CsvQuotes.swallowsRows(
+                cells, (columns == null ? cells : columns).size(), separator)) {
+          throw new BadInputException(
+              "a double quote begins a value that seems to swallow the next rows; pass --quotes off if quotes are part of the values, or --quotes on if the value does span lines");
+        }
         if (!cells.stream().allMatch(String::isBlank)) {
           return new InputRow(cells, Map.of());
         }
@@ -128,7 +138,7 @@ final class CsvTable implements InputTable {
     }
     if (failure instanceof JacksonException) {
       throw new BadInputException(
-          "broken CSV; a value in quotes has to end in one, and a quote inside it is written twice");
+          "broken CSV; a value in quotes has to end in one, and a quote inside it is written twice. If quotes are part of the values, pass --quotes off");
     }
     if (failure instanceof ZipException || failure instanceof EOFException) {
       throw new BadInputException("the compressed file is damaged or cut short; fetch it again");

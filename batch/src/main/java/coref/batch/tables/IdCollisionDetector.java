@@ -13,11 +13,12 @@ import java.util.Optional;
  * two databases both count their rows from 0. Only one row of each such pair would be resolved.
  *
  * <p>Memory is bounded: when too many ids have been seen, only those whose hash ends in one more
- * zero bit are kept. A few collisions in a huge input may then be missed, but not a systematic
- * overlap. Thread-safe.
+ * zero bit are kept. The others are left to further passes over the tables. Thread-safe.
  */
 public final class IdCollisionDetector {
-  private static final int MAX_IDS = 1 << 21;
+  /** An eighth of the heap, at 32 bytes an id. */
+  private static final int MAX_IDS =
+      (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 8 / 32);
 
   private final List<?> tables;
   private final int maxIds;
@@ -26,8 +27,11 @@ public final class IdCollisionDetector {
   private final Long2LongMap firstRows = new Long2LongOpenHashMap();
 
   private volatile long sampleMask;
+  private volatile long pass;
   private long collisions;
-  private String example;
+  private String exampleId;
+  private int exampleFirst;
+  private int exampleLast;
 
   /** The tables serve only to be named in the message. */
   public IdCollisionDetector(List<?> tables) {
@@ -42,11 +46,25 @@ public final class IdCollisionDetector {
   /** Notes a row of the table with this index. */
   public void add(int table, Mention mention) {
     long id = Hashes.of(Hashes.of(mention.id()), mention.revision());
-    if ((id & sampleMask) == 0) {
-      ByteWriter body = new ByteWriter();
-      mention.writeTo(body);
-      add(id, Hashes.of(body.toBytes()) << Integer.SIZE | table, mention);
+    if ((id & sampleMask) == pass) {
+      add(id, bodyHash(mention) << Integer.SIZE | table, mention);
     }
+  }
+
+  public static long bodyHash(Mention mention) {
+    ByteWriter body = new ByteWriter();
+    mention.writeTo(body);
+    return Hashes.of(body.toBytes());
+  }
+
+  /** Whether all rows have to be added once more, for ids that there was no room for. */
+  public synchronized boolean nextPass() {
+    if (collisions > 0 || pass == sampleMask) {
+      return false;
+    }
+    firstRows.clear();
+    pass = pass + 1;
+    return true;
   }
 
   private synchronized void add(long id, long row, Mention mention) {
@@ -55,14 +73,11 @@ public final class IdCollisionDetector {
     int firstTable = (int) first;
     boolean sameBody = first >>> Integer.SIZE == row >>> Integer.SIZE;
     if (table != firstTable && !sameBody && collisions++ == 0) {
-      example =
-          "\"%s\" in %s and %s"
-              .formatted(
-                  mention.id(),
-                  tables.get(Math.min(table, firstTable)),
-                  tables.get(Math.max(table, firstTable)));
+      exampleId = mention.id();
+      exampleFirst = Math.min(table, firstTable);
+      exampleLast = Math.max(table, firstTable);
     }
-    if (firstRows.size() > maxIds) {
+    if (pass == 0 && firstRows.size() > maxIds) {
       long mask = sampleMask << 1 | 1;
       sampleMask = mask;
       firstRows.keySet().removeIf((long kept) -> (kept & mask) != 0);
@@ -75,7 +90,12 @@ public final class IdCollisionDetector {
       return Optional.empty();
     }
     return Optional.of(
-        "%s%d rows have the id of a different row of another table, such as %s"
-            .formatted(sampleMask == 0 ? "" : "at least ", collisions, example));
+        (sampleMask == 0 ? "" : "at least ")
+            + describe(collisions, exampleId, tables.get(exampleFirst), tables.get(exampleLast)));
+  }
+
+  public static String describe(long rows, String id, Object table, Object otherTable) {
+    return "%d rows have the id of a different row of another table, such as \"%s\" in %s and %s"
+        .formatted(rows, id, table, otherTable);
   }
 }

@@ -4,6 +4,7 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Supplier;
 
 /** Rows of text under named columns, read once. What is malformed throws a BadInputException. */
 interface InputTable extends Closeable {
@@ -11,9 +12,12 @@ interface InputTable extends Closeable {
    * One row.
    *
    * @param cells one for each column, or fewer or more if the row is ragged; "" where it has none
-   * @param pairs what Parquet's columns of maps hold, by column
+   * @param pairs what Parquet's columns of maps and structs hold, by column
    */
-  record InputRow(List<String> cells, Map<Integer, Map<String, String>> pairs) {}
+  record InputRow(List<String> cells, Map<Integer, NestedCell> pairs) {}
+
+  /** The keys and values of a map, or the fields of a struct. They are read only if needed. */
+  record NestedCell(boolean isStruct, Supplier<Map<String, String>> entries) {}
 
   List<String> columns();
 

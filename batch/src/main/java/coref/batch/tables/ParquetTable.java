@@ -3,10 +3,12 @@ package coref.batch.tables;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
-import java.util.ArrayList;
+import java.time.ZoneId;
+import java.util.AbstractList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
 import org.apache.parquet.conf.PlainParquetConfiguration;
@@ -25,6 +27,7 @@ final class ParquetTable implements InputTable {
 
   private final ParquetFileReader file;
   private final MessageType schema;
+  private final Map<List<String>, ZoneId> zones;
   private RecordReader<Group> rows;
   private long left;
   private long number;
@@ -44,6 +47,13 @@ final class ParquetTable implements InputTable {
     if (!fits(file.getRowGroups(), input.size())) {
       file.close();
       throw new BadInputException(NOT_PARQUET);
+    }
+    try {
+      zones = ArrowZones.of(file.getFileMetaData().getKeyValueMetaData());
+    } catch (RuntimeException e) {
+      file.close();
+      throw new BadInputException(
+          "its time zones cannot be read (" + e.getMessage() + "); write it again");
     }
   }
 
@@ -81,19 +91,51 @@ final class ParquetTable implements InputTable {
     } catch (IOException | RuntimeException e) {
       // The library has no one exception for a damaged file.
       throw new BadInputException("unreadable Parquet (" + e.getMessage() + "); write it again");
+    } catch (OutOfMemoryError e) {
+      // The library allocates whatever a page's header claims.
+      throw new BadInputException(
+          "a page needs more memory than is left. Either the file is damaged, or the heap is too small: raise it, as in COREF_JAVA_OPTS=-Xmx8g");
     }
   }
 
+  /** A cell is converted when it is read, so that an ignored column can hold anything. */
   private InputRow row(Group values) {
-    List<String> cells = new ArrayList<>();
-    Map<Integer, Map<String, String>> pairs = new HashMap<>();
-    for (int column = 0; column < schema.getFieldCount(); column++) {
-      if (ParquetText.isMap(schema.getType(column))) {
-        pairs.put(column, ParquetText.pairs(values, column));
+    Map<Integer, NestedCell> pairs = new HashMap<>();
+    for (int i = 0; i < schema.getFieldCount(); i++) {
+      int column = i;
+      Type type = schema.getType(column);
+      if (ParquetText.holdsPairs(type)) {
+        pairs.put(
+            column,
+            new NestedCell(
+                ParquetText.isStruct(type),
+                () -> convert(column, text -> text.pairs(values, column))));
       }
-      cells.add(pairs.containsKey(column) ? "" : ParquetText.of(values, column));
     }
+    List<String> cells =
+        new AbstractList<>() {
+          @Override
+          public String get(int column) {
+            return convert(column, text -> text.of(values, column));
+          }
+
+          @Override
+          public int size() {
+            return schema.getFieldCount();
+          }
+        };
     return new InputRow(cells, pairs);
+  }
+
+  private <T> T convert(int column, Function<ParquetText, T> conversion) {
+    String name = schema.getFieldName(column);
+    try {
+      return conversion.apply(new ParquetText(name, zones));
+    } catch (RuntimeException e) {
+      throw new BadInputException(
+          "the column \"%s\" cannot be read as text (%s); convert it, or --ignore it"
+              .formatted(name, e.getMessage()));
+    }
   }
 
   @Override

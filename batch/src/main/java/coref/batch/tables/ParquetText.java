@@ -1,15 +1,24 @@
 package coref.batch.tables;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.model.mentions.BadInputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
 import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.time.ZonedDateTime;
+import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
-import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.StringJoiner;
 import org.apache.parquet.example.data.Group;
 import org.apache.parquet.io.api.Binary;
@@ -22,14 +31,21 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnot
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
 
-/** Parquet's values as the text that a CSV of the same table would hold. */
-final class ParquetText {
+/**
+ * One column's values as the text that a CSV of the same table would hold.
+ *
+ * @param zones see {@link ArrowZones}
+ */
+record ParquetText(String column, Map<List<String>, ZoneId> zones) {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
-
-  private ParquetText() {}
+  private static final Set<LogicalTypeAnnotation> TEXTS =
+      Set.of(
+          LogicalTypeAnnotation.stringType(),
+          LogicalTypeAnnotation.enumType(),
+          LogicalTypeAnnotation.jsonType());
 
   /** A list's items are joined by ";", as associates are, and a struct's fields by spaces. */
-  static String of(Group parent, int field) {
+  String of(Group parent, int field) {
     StringJoiner items = new StringJoiner("; ");
     Type type = parent.getType().getType(field);
     for (int i = 0; i < parent.getFieldRepetitionCount(field); i++) {
@@ -44,22 +60,37 @@ final class ParquetText {
     return items.toString();
   }
 
-  static boolean isMap(Type type) {
-    return type.getLogicalTypeAnnotation() instanceof MapLogicalTypeAnnotation;
+  static boolean isStruct(Type type) {
+    return !type.isPrimitive()
+        && type.getLogicalTypeAnnotation() == null
+        && !type.isRepetition(Type.Repetition.REPEATED);
   }
 
-  static Map<String, String> pairs(Group parent, int field) {
-    Map<String, String> pairs = new HashMap<>();
-    if (parent.getFieldRepetitionCount(field) > 0) {
-      Group map = parent.getGroup(field, 0);
-      for (int i = 0; i < map.getFieldRepetitionCount(0); i++) {
-        pairs.put(of(map.getGroup(0, i), 0), of(map.getGroup(0, i), 1));
+  static boolean holdsPairs(Type type) {
+    return isStruct(type) || type.getLogicalTypeAnnotation() instanceof MapLogicalTypeAnnotation;
+  }
+
+  Map<String, String> pairs(Group parent, int field) {
+    Map<String, String> pairs = new LinkedHashMap<>();
+    if (parent.getFieldRepetitionCount(field) == 0) {
+      return pairs;
+    }
+    Group group = parent.getGroup(field, 0);
+    if (isStruct(group.getType())) {
+      for (int i = 0; i < group.getType().getFieldCount(); i++) {
+        pairs.put(group.getType().getFieldName(i), of(group, i));
+      }
+      pairs.values().removeIf(String::isEmpty);
+    } else {
+      for (int i = 0; i < group.getFieldRepetitionCount(0); i++) {
+        Group entry = group.getGroup(0, i);
+        pairs.merge(of(entry, 0), of(entry, 1), (first, second) -> first + "; " + second);
       }
     }
     return pairs;
   }
 
-  private static String struct(Group group) {
+  private String struct(Group group) {
     StringJoiner fields = new StringJoiner(" ");
     for (int field = 0; field < group.getType().getFieldCount(); field++) {
       String text = of(group, field);
@@ -70,32 +101,35 @@ final class ParquetText {
     return fields.toString();
   }
 
-  private static String primitive(Group parent, int field, int i, PrimitiveType type) {
+  private String primitive(Group parent, int field, int i, PrimitiveType type) {
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
     return switch (type.getPrimitiveTypeName()) {
       case BOOLEAN -> String.valueOf(parent.getBoolean(field, i));
       case FLOAT -> real(Float.toString(parent.getFloat(field, i)));
       case DOUBLE -> real(Double.toString(parent.getDouble(field, i)));
-      case INT32 -> integer(parent.getInteger(field, i), 0xFFFF_FFFFL, meaning);
-      case INT64 -> integer(parent.getLong(field, i), -1L, meaning);
-      case INT96 -> legacyTimestamp(parent.getInt96(field, i));
+      case INT32 -> integer(parent.getInteger(field, i), 0xFFFF_FFFFL, meaning, zone(type));
+      case INT64 -> integer(parent.getLong(field, i), -1L, meaning, zone(type));
+      case INT96 -> legacyTimestamp(parent.getInt96(field, i), zone(type));
       case BINARY, FIXED_LEN_BYTE_ARRAY -> binary(parent.getBinary(field, i), type);
     };
   }
 
   /** Pandas keeps whole numbers as doubles once one is missing: 1971.0 is 1971, and NaN none. */
   private static String real(String text) {
-    return text.equals("NaN") || text.endsWith("Infinity")
-        ? ""
-        : new BigDecimal(text).stripTrailingZeros().toPlainString();
+    return switch (text) {
+      case "NaN" -> "";
+      case "Infinity" -> "inf";
+      case "-Infinity" -> "-inf";
+      default -> new BigDecimal(text).stripTrailingZeros().toPlainString();
+    };
   }
 
-  private static String integer(long value, long mask, LogicalTypeAnnotation meaning) {
+  private static String integer(long value, long mask, LogicalTypeAnnotation meaning, ZoneId zone) {
     if (meaning instanceof DateLogicalTypeAnnotation) {
       return LocalDate.ofEpochDay(value).toString();
     }
     if (meaning instanceof TimestampLogicalTypeAnnotation timestamp) {
-      return time(Instant.EPOCH.plus(value, ChronoUnit.valueOf(timestamp.getUnit().name())));
+      return time(Instant.EPOCH.plus(value, ChronoUnit.valueOf(timestamp.getUnit().name())), zone);
     }
     if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
       return BigDecimal.valueOf(value, decimal.getScale()).toPlainString();
@@ -105,15 +139,28 @@ final class ParquetText {
         : Long.toString(value);
   }
 
-  private static String legacyTimestamp(Binary value) {
+  private static String legacyTimestamp(Binary value, ZoneId zone) {
     ByteBuffer bytes = ByteBuffer.wrap(value.getBytes()).order(LITTLE_ENDIAN);
     Instant timeOfDay = Instant.EPOCH.plusNanos(bytes.getLong());
-    return time(timeOfDay.plus(bytes.getInt() - JULIAN_DAY_OF_1970, ChronoUnit.DAYS));
+    return time(timeOfDay.plus(bytes.getInt() - JULIAN_DAY_OF_1970, ChronoUnit.DAYS), zone);
   }
 
-  /** Pandas keeps a date as its midnight. */
-  private static String time(Instant instant) {
-    return instant.toString().replace("T00:00:00Z", "");
+  private ZoneId zone(PrimitiveType type) {
+    // Arrow and Parquet have different names for the items of a list.
+    return zones.getOrDefault(
+        List.of(column, type.getName()),
+        zones.getOrDefault(List.of(column, "item"), ZoneOffset.UTC));
+  }
+
+  /** Pandas keeps a date as its midnight, in the column's zone. */
+  private static String time(Instant instant, ZoneId zone) {
+    ZonedDateTime local = instant.atZone(zone);
+    if (local.equals(local.toLocalDate().atStartOfDay(zone))) {
+      return local.toLocalDate().toString();
+    }
+    return local.getOffset().equals(ZoneOffset.UTC)
+        ? instant.toString()
+        : local.format(DateTimeFormatter.ISO_OFFSET_DATE_TIME);
   }
 
   private static String binary(Binary value, PrimitiveType type) {
@@ -122,6 +169,13 @@ final class ParquetText {
       return new BigDecimal(new BigInteger(value.getBytes()), decimal.getScale()).toPlainString();
     }
     // Older writers do not mark their strings. The library has a text for UUIDs and the like.
-    return meaning == null ? value.toStringUsingUTF8() : type.stringifier().stringify(value);
+    if (meaning != null && !TEXTS.contains(meaning)) {
+      return type.stringifier().stringify(value);
+    }
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(value.getBytes())).toString();
+    } catch (CharacterCodingException e) {
+      throw new BadInputException("its bytes are not UTF-8");
+    }
   }
 }

@@ -58,18 +58,32 @@ public final class TableMentionReader implements Closeable {
       boolean lenient,
       Consumer<String> notes)
       throws IOException {
+    return open(file, format, encoding, CsvQuotes.AUTO, mapping, lenient, notes);
+  }
+
+  public static TableMentionReader open(
+      InputFile file,
+      TableFormat format,
+      Charset encoding,
+      CsvQuotes quotes,
+      ColumnMapping mapping,
+      boolean lenient,
+      Consumer<String> notes)
+      throws IOException {
     try {
-      InputTable table = format == TableFormat.CSV ? csv(file, encoding) : new ParquetTable(file);
+      InputTable table =
+          format == TableFormat.CSV ? csv(file, encoding, quotes) : new ParquetTable(file);
       return new TableMentionReader(file, table, mapping, lenient, notes);
     } catch (BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage());
     }
   }
 
-  private static InputTable csv(InputFile file, Charset encoding) throws IOException {
+  private static InputTable csv(InputFile file, Charset encoding, CsvQuotes quotes)
+      throws IOException {
     InputStream in = file.open(0);
     try {
-      return new CsvTable(in, encoding);
+      return new CsvTable(in, encoding, quotes);
     } catch (BadInputException | IOException e) {
       in.close();
       throw e;

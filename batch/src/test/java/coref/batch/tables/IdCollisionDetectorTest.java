@@ -32,6 +32,17 @@ final class IdCollisionDetectorTest {
         .matches("at least \\d\\d rows .* a.csv and b.csv");
   }
 
+  @Test
+  void aSingleCollisionIsFoundInALaterPass() {
+    do {
+      for (int id = 0; id < 2000; id++) {
+        collisions.add(0, row(id, "Ann Lee", 0));
+      }
+      collisions.add(1, row(1234, "Bo Day", 0));
+    } while (collisions.nextPass());
+    assertThat(collisions.describe().orElseThrow()).contains("\"1234\"");
+  }
+
   private static Mention row(int id, String name, long revision) {
     return new Mention(
         "" + id, null, Mention.Type.PERSON, name, Map.of(), null, revision, Map.of());

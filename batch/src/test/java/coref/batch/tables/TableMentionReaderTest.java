@@ -11,12 +11,14 @@ import static org.junit.jupiter.params.provider.Arguments.arguments;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -37,6 +39,7 @@ final class TableMentionReaderTest {
 
   private final List<String> notes = new ArrayList<>();
   private Charset encoding = UTF_8;
+  private CsvQuotes quotes = CsvQuotes.AUTO;
   private boolean lenient;
 
   @ParameterizedTest
@@ -71,6 +74,10 @@ final class TableMentionReaderTest {
         arguments(HEADER + "a,person,Lee, Ann\n", ":2: the row has 4 values and the header 3"),
         arguments(HEADER + "a,person,\"Ann\nb,person,Bo\n", ":2: broken CSV"),
         arguments(HEADER + "a,person,\"" + "x".repeat(3 << 20), ":2: broken CSV"),
+        arguments(
+            "id\ttype\tname\na\tperson\t\"\nb\tperson\tBo\nc\tperson\t\"\n", ":2: a double quote"),
+        arguments(HEADER + "a,person,\"\nb,person,\"\n", ":2: a double quote"),
+        arguments(HEADER + "a,person,\"Al\nb,person,Bo\nc,person,Cy\"\n", ":2: a double quote"),
         arguments(HEADER + ",".repeat(3 << 20), ":2: the row is over 1 MiB"));
   }
 
@@ -130,6 +137,44 @@ final class TableMentionReaderTest {
     assertThatThrownBy(() -> read(file, mapping)).hasMessageContaining("this is not Parquet");
   }
 
+  @Test
+  void theUserCanSayWhatQuotesMean() throws IOException {
+    Path file = csv(HEADER + "a,person,\"Al\nb,person,Bo\nc,person,Cy\"\n");
+    quotes = CsvQuotes.OFF;
+    assertThat(read(file, BY_NAME)).extracting(Mention::name).containsExactly("\"Al", "Bo", "Cy\"");
+    quotes = CsvQuotes.ON;
+    assertThat(read(file, BY_NAME)).hasSize(1);
+  }
+
+  @Test
+  void anAddressMaySpanLinesAndAColumnBeHeadedByASign() throws IOException {
+    Path file =
+        csv("id,type,name,address,#\na,person,Al,\"Flat 2, High St\nLeeds, LS1, West, UK\",7\n");
+    assertThat(read(file, BY_NAME).get(0).attrs()).containsOnlyKeys("address", "#");
+  }
+
+  @Test
+  void everyMemberOfAGzipFileIsReadOrTheFileIsRefused() throws IOException {
+    ByteArrayOutputStream members = new ByteArrayOutputStream();
+    int second = 0;
+    for (String text : List.of(HEADER + "a,person,Al\n", "b,person,Bo\n")) {
+      second = members.size();
+      try (OutputStream out = new GZIPOutputStream(members)) {
+        out.write(text.getBytes(UTF_8));
+      }
+    }
+    byte[] whole = members.toByteArray();
+    Path file = folder.resolve("t.csv.gz");
+    assertThat(read(Files.write(file, Arrays.copyOf(whole, whole.length + 9)), BY_NAME)).hasSize(2);
+    for (int end = second + 1; end < whole.length; end++) {
+      Files.write(file, Arrays.copyOf(whole, end));
+      assertThatThrownBy(() -> read(file, BY_NAME)).hasMessageContaining("damaged or cut short");
+    }
+    whole[second] = 0;
+    Files.write(file, whole);
+    assertThatThrownBy(() -> read(file, BY_NAME)).hasMessageContaining("damaged or cut short");
+  }
+
   private Path csv(String text) throws IOException {
     return Files.writeString(folder.resolve("t.csv"), text);
   }
@@ -139,7 +184,7 @@ final class TableMentionReaderTest {
     TableFormat format = TableFormat.of(file.toString()).orElseThrow();
     try (TableMentionReader table =
         TableMentionReader.open(
-            LocalFile.of(file), format, encoding, mapping, lenient, notes::add)) {
+            LocalFile.of(file), format, encoding, quotes, mapping, lenient, notes::add)) {
       while (table.next()) {
         mentions.add(table.mention());
       }

@@ -54,6 +54,10 @@ public final class ExportCommand implements Callable<Integer> {
     if ((part == null) != (parts == null)) {
       throw new BadInputException("--part and --parts go together; give both, or neither.");
     }
+    if (parts != null && parts > 1 && epoch == null) {
+      throw new BadInputException(
+          "All slices have to be of one snapshot; give each the same --epoch. `coref status` shows the newest.");
+    }
     if (epoch != null) {
       OptionChecks.check("--epoch", epoch, 0, Long.MAX_VALUE);
     }
@@ -75,11 +79,11 @@ public final class ExportCommand implements Callable<Integer> {
 
   /** By way of an ordinary export, which knows how to outlast a broken stream. */
   private JsonNode exportTable() throws IOException, InterruptedException {
-    AtomicOutputFile.check(out, List.of());
+    AtomicOutputFile.check(List.of(out), List.of());
     Path folder = Files.createTempDirectory(out.toAbsolutePath().getParent(), ".coref-export");
     try {
       JsonNode snapshot = export(folder);
-      AtomicOutputFile.write(
+      AtomicOutputFile.writePrivate(
           out,
           stream -> {
             try (ParquetOutput table =

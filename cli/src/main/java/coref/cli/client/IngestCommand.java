@@ -1,7 +1,9 @@
 package coref.cli.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.options.InputOptions;
 import coref.batch.output.ProgressReporter;
+import coref.batch.tables.NamedFile;
 import coref.batch.tables.TableMentionReader;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
@@ -11,11 +13,14 @@ import coref.model.mentions.BadInputException;
 import coref.server.client.CorefClient;
 import coref.server.client.EpochFailureMonitor;
 import coref.server.client.IngestClient;
+import coref.server.client.NumberedRowsCheck;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.concurrent.Callable;
 import java.util.function.Consumer;
@@ -58,11 +63,14 @@ public final class IngestCommand implements Callable<Integer> {
       description = "Sends at once. The lines before a bad one may then be stored.")
   boolean unchecked;
 
+  private final Map<Path, InputFile> contents = new LinkedHashMap<>();
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size()) : parallel;
     OptionChecks.check("--parallel", requests, 1, 4096);
     OptionChecks.check("--failure-timeout", failureTimeout, 0, Integer.MAX_VALUE);
+    files.forEach(file -> contents.put(file, LocalFile.of(file)));
     input.check(inputs());
     CorefClient client = service.client(TIMEOUT);
     IngestClient ingestClient = new IngestClient(client, requests);
@@ -70,8 +78,9 @@ public final class IngestCommand implements Callable<Integer> {
     try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
       if (!unchecked) {
         progress.setActivity("checking the files");
-        check();
+        check(client, progress);
       }
+      long conflicts = await ? client.latest().path("conflicts").asLong() : 0;
       progress.setActivity(() -> ingestClient.acknowledged() + " mentions acknowledged so far");
       send(ingestClient);
       out.println(ingestClient.acknowledged() + " mentions acknowledged.");
@@ -82,18 +91,45 @@ public final class IngestCommand implements Callable<Integer> {
             () ->
                 Objects.requireNonNullElse(
                     failures.failure(), "waiting for a settled snapshot that holds them"));
-        out.println(StatusCommand.describe(ingestClient.awaitSettled(failures)));
+        JsonNode settled = ingestClient.awaitSettled(failures);
+        out.println(StatusCommand.describe(settled));
+        conflicts = settled.path("conflicts").asLong() - conflicts;
+        if (conflicts > 0) {
+          spec.commandLine()
+              .getErr()
+              .printf(
+                  "%d more mentions are left out, since a different one has the same id and revision; /v1/conflicts lists them%n",
+                  conflicts);
+        }
       }
     }
     return 0;
   }
 
-  private void check() throws IOException, InterruptedException {
+  private void check(CorefClient client, ProgressReporter progress)
+      throws IOException, InterruptedException {
+    for (Path file : files) {
+      contents.put(file, NamedFile.rereadable(contents.get(file)));
+    }
     try {
       IngestClient.check(files, asLines(note -> {}));
       input.requireDistinctIds(inputs());
+      if (input.numbersRows()) {
+        progress.setActivity("looking for an earlier file of the same name");
+        requireNewNames(client);
+      }
     } catch (BadInputException e) {
       throw new BadInputException(e.getMessage() + ". Nothing was stored.");
+    }
+  }
+
+  private void requireNewNames(CorefClient client) throws IOException, InterruptedException {
+    NumberedRowsCheck earlier = new NumberedRowsCheck(client, input.namesSource());
+    earlier.awaitEarlierRows(new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout)));
+    for (Path file : files) {
+      if (input.formatOf(contents.get(file)).isPresent()) {
+        earlier.require(file, asLines(note -> {}));
+      }
     }
   }
 
@@ -107,15 +143,25 @@ public final class IngestCommand implements Callable<Integer> {
   }
 
   private List<InputFile> inputs() {
-    return files.stream().<InputFile>map(LocalFile::of).toList();
+    return List.copyOf(contents.values());
   }
 
   /** The files as they are sent. The notes tell the user how tables were read. */
   private IngestClient.LineFormat asLines(Consumer<String> notes) {
     return (file, lines) -> {
-      InputFile local = LocalFile.of(file);
+      InputFile local = contents.get(file);
       if (input.formatOf(local).isEmpty()) {
-        IngestClient.LineFormat.NDJSON.read(file, lines);
+        boolean[] empty = {true};
+        IngestClient.readLines(
+            local,
+            (line, number) -> {
+              empty[0] = false;
+              lines.accept(line, number);
+            });
+        if (empty[0]) {
+          throw new BadInputException(
+              file + ":1: the file is empty; expected one mention on each line");
+        }
         return;
       }
       try (TableMentionReader table = input.open(local, notes)) {

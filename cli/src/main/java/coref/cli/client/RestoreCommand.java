@@ -64,6 +64,9 @@ public final class RestoreCommand implements Callable<Integer> {
     if (abort != folders.isEmpty()) {
       throw new BadInputException("Give the folder that `coref export` wrote, or else --abort.");
     }
+    if (abort && (someSlices || above != 0)) {
+      throw new BadInputException("--abort takes neither --above nor --some-slices.");
+    }
     RestoreClient client =
         new RestoreClient(service.client(TIMEOUT), spec.commandLine().getErr()::println);
     if (abort) {

@@ -1,5 +1,6 @@
 package coref.cli.options;
 
+import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster.Settings;
 import coref.model.mentions.BadInputException;
 import java.util.HashMap;
@@ -13,6 +14,7 @@ public final class NodeOptions {
   private static final int SHARDS_PER_NODE = 4;
 
   private static final int LOCAL_MEMORY_MB = 4096;
+  private static final int LOST_AFTER_SECONDS = 30;
 
   @Option(
       names = "--shards",
@@ -25,8 +27,9 @@ public final class NodeOptions {
   @Option(
       names = "--lost-after",
       paramLabel = "SECONDS",
-      description = "How long a node may be away before it is replaced. Default: ${DEFAULT-VALUE}.")
-  int lostAfterSeconds = 30;
+      description =
+          "How long a node may be away before it is replaced. Default: " + LOST_AFTER_SECONDS + ".")
+  Integer lostAfterSeconds;
 
   @Option(names = "--cores", paramLabel = "N", description = "Cores that a node uses.")
   Integer cores;
@@ -55,6 +58,23 @@ public final class NodeOptions {
         settings);
   }
 
+  /** An existing node's settings, with those that the user has given. */
+  public NodeConfig applyTo(NodeConfig node) {
+    Map<String, String> merged = new HashMap<>(node.settings());
+    merged.putAll(settings);
+    return new NodeConfig(
+        node.id(),
+        node.dir(),
+        node.address(),
+        node.seeds(),
+        node.secretFile(),
+        node.shards(),
+        coresOr(node.cores()),
+        memoryMbOr(node.memoryMb()),
+        positive("--lost-after", lostAfterSeconds, node.lostAfterSeconds()),
+        merged);
+  }
+
   public int shardsFor(int foundingNodes) {
     return positive("--shards", shards, SHARDS_PER_NODE * foundingNodes);
   }
@@ -68,7 +88,7 @@ public final class NodeOptions {
   }
 
   public int lostAfterSeconds() {
-    return positive("--lost-after", lostAfterSeconds, 0);
+    return positive("--lost-after", lostAfterSeconds, LOST_AFTER_SECONDS);
   }
 
   private static int positive(String option, Integer given, int fallback) {

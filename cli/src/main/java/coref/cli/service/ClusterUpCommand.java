@@ -4,9 +4,11 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cli.options.NodeOptions;
 import coref.cli.options.OptionChecks;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.ClusterFile;
 import coref.cluster.node.LocalCluster.Settings;
+import coref.model.mentions.BadInputException;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -18,6 +20,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.Callable;
+import java.util.stream.IntStream;
 import javax.net.ssl.HttpsURLConnection;
 import javax.net.ssl.SSLContext;
 import picocli.CommandLine.Command;
@@ -70,6 +73,12 @@ public final class ClusterUpCommand implements Callable<Integer> {
       OptionChecks.requireSameShards(options.shards, cluster.nodes().get(0).shards(), dir);
     }
     int count = nodes != null ? nodes : existing > 0 ? existing : DEFAULT_NODES;
+    if (existing > 0) {
+      requireSamePortsAndZones(cluster.nodes(), count);
+    }
+    if (count == existing) {
+      cluster.reconfigure(options::applyTo);
+    }
     spec.commandLine().getErr().printf("Starting %d nodes in %s%n", count, dir).flush();
     Settings settings = options.plan(count, port);
     cluster.plan(settings, zones);
@@ -79,6 +88,21 @@ public final class ClusterUpCommand implements Callable<Integer> {
     out.flush();
     spec.commandLine().getErr().printf("The token is in %s%n", dir.resolve("cluster.json")).flush();
     return 0;
+  }
+
+  private void requireSamePortsAndZones(List<NodeConfig> old, int count) {
+    int first = old.get(0).address().port(NodePort.HTTP);
+    if (port.isPresent() && port.get() != first) {
+      throw new BadInputException(
+          "--port is %d, but %s keeps its ports, from %d on.".formatted(port.get(), dir, first));
+    }
+    if (count == old.size()
+        && !zones.isEmpty()
+        && IntStream.range(0, count)
+            .anyMatch(i -> !old.get(i).zone().equals(zones.get(i % zones.size())))) {
+      throw new BadInputException(
+          "--zones is for new nodes, and the nodes of %s are in other zones.".formatted(dir));
+    }
   }
 
   /**

@@ -59,6 +59,7 @@ public record NodeConfig(
           "The node's id is \"%s\"; use letters, digits, dots, dashes and underscores."
               .formatted(id));
     }
+    requireUsable(dir);
     if (new HashSet<>(seeds).size() != seeds.size() || seeds.size() < REPLICATION_FACTOR) {
       throw new BadInputException(
           "The seeds are %s; name at least %d different nodes, since each mention is kept on %d. For one process, use `coref serve`."
@@ -77,6 +78,14 @@ public record NodeConfig(
     }
     seeds = List.copyOf(seeds);
     settings = Map.copyOf(settings);
+  }
+
+  /** BookKeeper and Spark take lists of folders, and would write outside this one. */
+  public static void requireUsable(String dir) {
+    if (dir.contains(",")) {
+      throw new BadInputException(
+          dir + " has a comma in its path, which a node's folder cannot; choose another.");
+    }
   }
 
   public static NodeConfig load(Path dir) throws IOException {

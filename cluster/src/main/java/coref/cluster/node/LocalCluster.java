@@ -16,6 +16,7 @@ import coref.model.mentions.BadInputException;
 import coref.store.DurableFiles;
 import java.io.File;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -25,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
 
 /**
  * Several nodes on this machine. Their folder holds the secret, {@code cluster.json}, and for each
@@ -58,7 +60,31 @@ public final class LocalCluster {
   private final Map<String, Process> started = new HashMap<>();
 
   public LocalCluster(Path dir) {
-    this.dir = dir.toAbsolutePath().normalize();
+    try {
+      this.dir = asFounded(dir.toAbsolutePath().normalize());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  /**
+   * The folder by the name that its nodes' settings and processes have, which may be through a
+   * link. A copy is refused, since its settings lead to the original's data.
+   */
+  private static Path asFounded(Path dir) throws IOException {
+    Path first = dir.resolve(id(0) + ".json");
+    if (!Files.exists(first)) {
+      return dir;
+    }
+    Path founded = Path.of(NodeConfig.read(first).secretFile()).toAbsolutePath().getParent();
+    if (!Files.exists(founded) || !Files.isSameFile(founded, dir)) {
+      throw new BadInputException(
+          ("%s is a copy of the cluster in %s, or was moved from there. A cluster runs only in the"
+                  + " folder where it was founded: put it back there, or use `coref export` and"
+                  + " `coref restore`. Nothing was changed.")
+              .formatted(dir, founded));
+    }
+    return founded;
   }
 
   /** The nodes' settings, in order. */
@@ -68,6 +94,25 @@ public final class LocalCluster {
       nodes.add(NodeConfig.read(configFile(id(nodes.size()))));
     }
     return nodes;
+  }
+
+  /** Changes the settings of the nodes that are there. Those that it changes have to be down. */
+  public void reconfigure(UnaryOperator<NodeConfig> change) throws IOException {
+    List<NodeConfig> changed = new ArrayList<>();
+    for (NodeConfig node : nodes()) {
+      NodeConfig next = change.apply(node);
+      if (!next.equals(node)) {
+        if (supervisor(node).isPresent()) {
+          throw new BadInputException(
+              "%s runs with other settings. To change them, run `coref cluster down` first. Nothing was changed."
+                  .formatted(node.id()));
+        }
+        changed.add(next);
+      }
+    }
+    for (NodeConfig node : changed) {
+      node.write(configFile(node.id()));
+    }
   }
 
   /** Writes the settings of the nodes that are not there yet. */
@@ -88,6 +133,7 @@ public final class LocalCluster {
           "--nodes is %d, but %s has %d. Give that number, or a larger one to add nodes."
               .formatted(settings.nodes(), dir, old.size()));
     }
+    NodeConfig.requireUsable(dir.toString());
     Path secret = dir.resolve("secret");
     ClusterSecret.readOrCreate(secret);
     Optional<Integer> first = old.isEmpty() ? settings.port() : Optional.empty();
@@ -99,6 +145,7 @@ public final class LocalCluster {
     for (int i = settings.nodes() - 1; i >= old.size(); i--) {
       Map<String, String> own =
           new HashMap<>(old.isEmpty() ? settings.settings() : old.get(0).settings());
+      own.putAll(settings.settings());
       if (!zones.isEmpty()) {
         own.put(NodeConfig.ZONE, zones.get(i % zones.size()));
       }

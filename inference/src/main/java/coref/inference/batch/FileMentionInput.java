@@ -13,7 +13,6 @@ import java.io.UncheckedIOException;
 import java.util.List;
 import java.util.Locale;
 import java.util.function.Consumer;
-import java.util.zip.GZIPInputStream;
 import java.util.zip.ZipException;
 
 /**
@@ -72,11 +71,16 @@ public final class FileMentionInput implements MentionInput {
 
   private static long readWhole(InputFile file, Consumer<Mention> consumer) throws IOException {
     try (InputStream stored = file.open(0);
-        InputStream in = isGzipped(file) ? new GZIPInputStream(stored, 1 << 16) : stored) {
+        InputStream in = unzipped(file, stored)) {
       return MentionFiles.read(file.toString(), in, consumer);
     } catch (ZipException | EOFException e) {
       throw new BadInputException(file + ": the file is damaged or cut short; fetch it again");
     }
+  }
+
+  /** The text of a file whose name may say that it is gzipped. */
+  public static InputStream unzipped(InputFile file, InputStream stored) throws IOException {
+    return isGzipped(file) ? new StrictGzipInputStream(stored) : stored;
   }
 
   private static void readRange(InputFile file, long from, long to, Consumer<Mention> consumer)

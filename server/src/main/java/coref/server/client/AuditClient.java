@@ -15,7 +15,6 @@ import java.util.Set;
 
 /** Reads the audit trail, and carries it from one service to another in an export. */
 public record AuditClient(CorefClient client) {
-  static final String EXPORT_FILE = "audit.ndjson";
 
   private static final String PATH = "/v1/audit";
   private static final int IMPORT_CHARS = 32 << 10;

@@ -28,6 +28,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.TimeoutException;
 import java.util.function.LongSupplier;
@@ -41,6 +42,13 @@ public final class CorefClient {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
+
+  /**
+   * The kernel takes megabytes at once, so a body this large may be on its way while all is silent.
+   */
+  private static final int LARGE_BODY_BYTES = 16 << 10;
+
+  private static final int MAX_TIMEOUT_DOUBLINGS = 4;
 
   /** A feed that is ahead of the epochs sends its bodies again and again, so it slows down. */
   private static final int REFUSALS_PER_BACKOFF_STEP = 3;
@@ -63,6 +71,7 @@ public final class CorefClient {
   private final GatewayBalancer gateways;
   private final String token;
   private final Duration retryTimeout;
+  private final Semaphore slowUploads = new Semaphore(1, true);
   private volatile boolean reached;
 
   public CorefClient(List<URI> urls, String token, Duration timeout) {
@@ -120,6 +129,20 @@ public final class CorefClient {
 
   public JsonNode latest() throws IOException, InterruptedException {
     return get("/v1/snapshots/latest");
+  }
+
+  /** Whether mentions wait at any of the gateways that can be reached. */
+  boolean hasBacklog() throws InterruptedException {
+    for (URI url : gateways.all()) {
+      try {
+        if (pinnedTo(url).get("/v1/backlog").path("waiting").asLong() > 0) {
+          return true;
+        }
+      } catch (IOException down) {
+        // It cannot say.
+      }
+    }
+    return false;
   }
 
   /** Returns once these lines of NDJSON are acknowledged. */
@@ -213,11 +236,15 @@ public final class CorefClient {
     request.header("Authorization", "Bearer " + token);
     long failingSince = 0;
     int refusals = 0;
+    int slowTries = 0;
     for (int failures = 0; ; ) {
       URI gateway = gateways.choose();
       long pause;
       try {
-        HttpResponse<byte[]> response = attempt(gateway, path, request, receiver);
+        HttpResponse<byte[]> response =
+            slowTries == 0
+                ? attempt(gateway, path, request, receiver, READ_TIMEOUT)
+                : attemptAlone(gateway, path, request, receiver, slowTries);
         if (response.statusCode() != 429) {
           return response;
         }
@@ -230,11 +257,41 @@ public final class CorefClient {
           throw e;
         }
         gateways.failed(gateway);
+        if (isTimeout(e) && bodyBytes(request.uri(gateway)) >= LARGE_BODY_BYTES) {
+          slowTries = Math.min(slowTries + 1, MAX_TIMEOUT_DOUBLINGS);
+        }
         pause = 25L << Math.min(failures, 5);
       } finally {
         gateways.done(gateway);
       }
       Thread.sleep(pause + ThreadLocalRandom.current().nextLong(pause / 4 + 1));
+    }
+  }
+
+  private static boolean isTimeout(IOException failure) {
+    return failure.getCause() instanceof TimeoutException
+        || (failure instanceof ErrorResponseException refused && refused.status() == 408);
+  }
+
+  private static long bodyBytes(HttpRequest.Builder request) {
+    return request.build().bodyPublisher().map(HttpRequest.BodyPublisher::contentLength).orElse(0L);
+  }
+
+  /**
+   * An upload that has timed out may share a slow link, so such uploads take turns, and more time.
+   */
+  private HttpResponse<byte[]> attemptAlone(
+      URI gateway,
+      String path,
+      HttpRequest.Builder request,
+      ResponseReceiver receiver,
+      int slowTries)
+      throws IOException, InterruptedException {
+    slowUploads.acquire();
+    try {
+      return attempt(gateway, path, request, receiver, READ_TIMEOUT.multipliedBy(1L << slowTries));
+    } finally {
+      slowUploads.release();
     }
   }
 
@@ -251,15 +308,19 @@ public final class CorefClient {
 
   /** Returns a success or a 429. */
   private HttpResponse<byte[]> attempt(
-      URI gateway, String path, HttpRequest.Builder request, ResponseReceiver receiver)
+      URI gateway,
+      String path,
+      HttpRequest.Builder request,
+      ResponseReceiver receiver,
+      Duration silence)
       throws IOException, InterruptedException {
     CompletableFuture<HttpResponse<byte[]>> exchange =
         http.sendAsync(request.uri(URI.create(gateway + path)).build(), receiver.handler);
     HttpResponse<byte[]> response;
     try {
-      response = await(exchange, receiver.progress);
+      response = await(exchange, receiver.progress, silence);
     } catch (TimeoutException e) {
-      throw new IOException(gateway + " was silent for " + READ_TIMEOUT.toSeconds() + " s.", e);
+      throw new IOException(gateway + " was silent for " + silence.toSeconds() + " s.", e);
     } catch (ExecutionException e) {
       throw e.getCause() instanceof ConnectException
           ? new IOException(gateway + " cannot be reached; check the URL, and that it runs.", e)
@@ -274,12 +335,12 @@ public final class CorefClient {
     return response;
   }
 
-  private static <T> T await(CompletableFuture<T> exchange, LongSupplier progress)
+  private static <T> T await(CompletableFuture<T> exchange, LongSupplier progress, Duration silence)
       throws InterruptedException, ExecutionException, TimeoutException {
     while (true) {
       long before = progress.getAsLong();
       try {
-        return exchange.get(READ_TIMEOUT.toMillis(), MILLISECONDS);
+        return exchange.get(silence.toMillis(), MILLISECONDS);
       } catch (TimeoutException e) {
         if (progress.getAsLong() == before) {
           throw e;

@@ -24,6 +24,10 @@ final class GatewayBalancer {
     leastRecentFirst = new ArrayList<>(urls);
   }
 
+  synchronized List<URI> all() {
+    return List.copyOf(leastRecentFirst);
+  }
+
   synchronized URI choose() {
     long now = System.nanoTime();
     failedAt.values().removeIf(failed -> now - failed > FAILURE_BACKOFF.toNanos());

@@ -1,9 +1,13 @@
 package coref.server.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.batch.FileMentionInput;
+import coref.inference.batch.InputFile;
+import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.server.client.CorefClient.AcknowledgingGateway;
+import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
@@ -14,6 +18,7 @@ import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
+import java.util.zip.ZipException;
 
 /** Sends files of mentions, and can then wait until a settled snapshot holds them. */
 public final class IngestClient {
@@ -24,7 +29,7 @@ public final class IngestClient {
 
   /** Reads a file as lines of NDJSON. */
   public interface LineFormat {
-    LineFormat NDJSON = IngestClient::readLines;
+    LineFormat NDJSON = (file, lines) -> readLines(LocalFile.of(file), lines);
 
     void read(Path file, LineConsumer lines) throws IOException, InterruptedException;
   }
@@ -52,15 +57,12 @@ public final class IngestClient {
     this.parallel = parallel;
   }
 
-  /**
-   * Throws {@link BadInputException} for a bad line. Pipes, which can be read once, are left out.
-   */
+  /** Throws {@link BadInputException} for a bad line. */
   public static void check(List<Path> files, LineFormat format)
       throws IOException, InterruptedException {
     requireReadable(files);
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
-    List<Path> repeatable = files.stream().filter(Files::isRegularFile).toList();
-    forEachBatch(repeatable, format, threads, batch -> batch::check);
+    forEachBatch(files, format, threads, batch -> batch::check);
   }
 
   /** Returns once every mention of these files of NDJSON is acknowledged. */
@@ -86,17 +88,21 @@ public final class IngestClient {
     }
   }
 
-  private static void readLines(Path file, LineConsumer consumer)
+  /** Reads NDJSON, plain or gzipped. */
+  public static void readLines(InputFile file, LineConsumer consumer)
       throws IOException, InterruptedException {
-    try (InputStream in = Files.newInputStream(file)) {
+    try (InputStream stored = file.open(0);
+        InputStream in = FileMentionInput.unzipped(file, stored)) {
       LineReader lines = new LineReader(in);
       while (advance(file, lines)) {
         consumer.accept(lines.bytes(), lines.number());
       }
+    } catch (ZipException | EOFException e) {
+      throw new BadInputException(file + ": the file is damaged or cut short; fetch it again");
     }
   }
 
-  private static boolean advance(Path file, LineReader lines) throws IOException {
+  private static boolean advance(InputFile file, LineReader lines) throws IOException {
     try {
       return lines.next();
     } catch (BadInputException e) {

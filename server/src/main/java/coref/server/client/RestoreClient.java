@@ -53,7 +53,7 @@ public final class RestoreClient {
       throws IOException, InterruptedException {
     ExportFolder first = new ExportFolder(folders.get(0));
     String export = nameOf(first, above);
-    if (!isUnderWay(export)) {
+    if (!isUnderWay(export, above)) {
       if (folders.size() != first.header().parts()) {
         throw refusal(
             "Expected each of %d slices once, and got %d. Name all their folders, or use --some-slices."
@@ -66,7 +66,7 @@ public final class RestoreClient {
         send(new ExportFolder(folder), above);
       }
     }
-    return await(first, export);
+    return await(first, export, above);
   }
 
   /** The same while other machines upload the other slices. Empty if some are still to come. */
@@ -74,13 +74,25 @@ public final class RestoreClient {
       throws IOException, InterruptedException {
     ExportFolder first = new ExportFolder(folders.get(0));
     String export = nameOf(first, above);
-    boolean complete = isUnderWay(export);
+    for (Path folder : folders) {
+      if (!nameOf(new ExportFolder(folder), above).equals(export)) {
+        throw refusal(folder + " and " + folders.get(0) + " are slices of different exports.");
+      }
+    }
+    JsonNode state = client.get(PATH);
+    if (state.path("state").asText().equals("receiving")
+        && !state.path("export").asText().equals(export)) {
+      throw refusal(
+          "The service has slices of another export (%s), and this is %s. All have to be exported with one --epoch; --abort drops the others."
+              .formatted(state.path("export").asText(), export));
+    }
+    boolean complete = isUnderWay(export, above);
     for (int i = 0; i < folders.size() && !complete; i++) {
       progress.accept("Checking " + folders.get(i));
       verifier.verifySlice(folders.get(i));
       complete = send(new ExportFolder(folders.get(i)), above);
     }
-    return complete ? Optional.of(await(first, export)) : Optional.empty();
+    return complete ? Optional.of(await(first, export, above)) : Optional.empty();
   }
 
   private static String nameOf(ExportFolder slice, long above) throws IOException {
@@ -94,7 +106,7 @@ public final class RestoreClient {
    *
    * @return whether it has all of it already, and is restoring it
    */
-  private boolean isUnderWay(String export) throws IOException, InterruptedException {
+  private boolean isUnderWay(String export, long above) throws IOException, InterruptedException {
     JsonNode state = client.get(PATH);
     String other = state.path("export").asText();
     switch (state.path("state").asText()) {
@@ -108,6 +120,11 @@ public final class RestoreClient {
       case "restoring" -> {
         if (!other.equals(export)) {
           throw refusal("Another export is being restored (" + other + "); --abort gives it up.");
+        }
+        if (state.path("above").asLong(above) < above) {
+          throw refusal(
+              "This export is being restored already, above epoch %s and not %d. Give that up with --abort, and run this again."
+                  .formatted(state.path("above"), above));
         }
         return true;
       }
@@ -142,7 +159,7 @@ public final class RestoreClient {
       }
       uploads.awaitAll();
     }
-    new AuditClient(client).importFrom(slice.folder().resolve(AuditClient.EXPORT_FILE));
+    new AuditClient(client).importFrom(slice.folder().resolve(ExportFolder.AUDIT_TRAIL));
     if (header.part() == 0) {
       new RestrictionsClient(client).importFrom(slice.folder(), progress);
     }
@@ -189,7 +206,7 @@ public final class RestoreClient {
   }
 
   /** Returns the first snapshot that holds the export, or a later one. */
-  private JsonNode await(ExportFolder first, String export)
+  private JsonNode await(ExportFolder first, String export, long above)
       throws IOException, InterruptedException {
     progress.accept("The service has the whole export, and is building its tables.");
     if (!first.header().has(ExportFile.REDIRECTS)) {
@@ -202,6 +219,11 @@ public final class RestoreClient {
       String state = answer.path("state").asText();
       boolean ours = answer.path("export").asText().equals(export);
       if (state.equals("restored") && ours) {
+        if (answer.path("epoch").asLong() <= above) {
+          throw new IOException(
+              "An earlier command restored this export as epoch %s, which is not above %d. Restore into a new service."
+                  .formatted(answer.path("epoch"), above));
+        }
         return client.latest();
       }
       if (state.equals("restored") || state.equals("not_empty")) {

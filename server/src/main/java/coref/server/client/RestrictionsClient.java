@@ -4,6 +4,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.BadInputException;
+import coref.store.export.ExportFolder;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -49,7 +50,7 @@ record RestrictionsClient(CorefClient client) {
     Restrictions wanted =
         Files.exists(file)
             ? Restrictions.of(JSON.readTree(file.toFile()))
-            : inTrail(export.resolve(AuditClient.EXPORT_FILE));
+            : inTrail(export.resolve(ExportFolder.AUDIT_TRAIL));
     for (String role : wanted.revoked) {
       client.delete("/v1/tokens/" + role);
     }

@@ -14,6 +14,9 @@ import coref.server.client.ExportClient;
 import coref.server.client.IngestClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
+import coref.store.export.ExportReplacement;
+import coref.store.export.ExportVerifier;
+import coref.store.export.SnapshotClaim;
 import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Files;
@@ -180,5 +183,65 @@ class ClientTest {
     assertThatThrownBy(() -> new ExportClient(fixture.client(), out).write("latest", 0, 1))
         .isInstanceOf(BadInputException.class);
     assertThat(precious).exists();
+  }
+
+  @Test
+  void anExportLeavesAFolderAloneThatOnlyLooksLikeOne() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 20));
+    Path out = Files.createDirectory(folder.resolve("own"));
+    Path feed = Files.writeString(out.resolve("mentions-00001.ndjson"), "the user's own");
+    assertThatThrownBy(() -> new ExportClient(fixture.client(), out).write("latest", 0, 1))
+        .isInstanceOf(BadInputException.class);
+    assertThat(out.toFile().list()).containsExactly(feed.getFileName().toString());
+  }
+
+  @Test
+  void aSecondExportIntoAFolderIsRefusedAndChangesNothing() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 20));
+    Path out = folder.resolve("export");
+    ExportClient exporter = new ExportClient(fixture.client(), out);
+    exporter.write("latest", 0, 1);
+    try (ExportReplacement first = ExportReplacement.begin(out)) {
+      assertThatIOException()
+          .isThrownBy(() -> exporter.write("latest", 0, 1))
+          .withMessageContaining("Another export");
+      assertThat(first.staging()).exists();
+    }
+    assertThat(verify(out).mentions()).isEqualTo(20);
+  }
+
+  @Test
+  void anExportThatWasStoppedWhileItReplacedAnotherIsWhole() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 20));
+    Path out = folder.resolve("export");
+    new ExportClient(fixture.client(), out).write("latest", 0, 1);
+    fixture.resolve(GatewayFixture.mentions(20, 5));
+    new ExportClient(fixture.client(), folder.resolve("next")).write("latest", 0, 1);
+    Files.move(folder.resolve("next"), out.resolve(".whole"));
+    Files.delete(out.resolve("snapshot.json"));
+    Files.delete(out.resolve("model"));
+    assertThat(verify(out).mentions()).isEqualTo(25);
+
+    ExportReplacement.begin(out).close();
+    assertThat(out.resolve(".whole")).doesNotExist();
+    assertThat(verify(out).mentions()).isEqualTo(25);
+  }
+
+  @Test
+  void verifyNoticesAChangedTrailOrEpoch() throws Exception {
+    long epoch = fixture.resolve(GatewayFixture.mentions(0, 20));
+    Path out = folder.resolve("export");
+    new ExportClient(fixture.client(), out).write("" + epoch, 0, 1);
+    Path trail = Files.writeString(out.resolve("audit.ndjson"), "{}\n");
+    assertThatThrownBy(() -> verify(out)).hasMessageContaining("audit.ndjson");
+    Files.delete(trail);
+
+    Path header = out.resolve("snapshot.json");
+    Files.writeString(header, Files.readString(header).replace("\"epoch\" : ", "\"epoch\" : 9"));
+    assertThatThrownBy(() -> verify(out)).hasMessageContaining("snapshot.json was changed");
+  }
+
+  private SnapshotClaim verify(Path export) throws IOException {
+    return new ExportVerifier(folder, 1, 1 << 20).verify(List.of(export));
   }
 }

@@ -1,6 +1,7 @@
 package coref.store.export;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,9 +29,12 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.BiConsumer;
 import java.util.function.Consumer;
+import java.util.stream.Stream;
 
 /** The folder that {@code coref export} writes: one snapshot, or one slice of its mentions. */
 public record ExportFolder(Path folder) {
+  public static final String AUDIT_TRAIL = "audit.ndjson";
+  static final String SNAPSHOT = "snapshot.json";
   static final ObjectMapper JSON = new ObjectMapper();
 
   /** Escapes can make a mention's line longer than the one that it came in. */
@@ -38,6 +42,12 @@ public record ExportFolder(Path folder) {
 
   /** Raise it when an older build would lose something by skipping what is new. */
   private static final int FORMAT = 3;
+
+  /** A folder whose export was being replaced stands for the new one: {@link ExportReplacement}. */
+  public ExportFolder {
+    Path committed = folder.resolve(ExportReplacement.WHOLE);
+    folder = Files.isDirectory(committed) ? committed : folder;
+  }
 
   /**
    * What snapshot.json holds.
@@ -75,7 +85,59 @@ public record ExportFolder(Path folder) {
         digests.put(kind.label(), digestOf(kind));
       }
     }
-    Files.writeString(folder.resolve("snapshot.json"), json.toPrettyString() + "\n");
+    json.put("audit_digest", auditDigest()).put("header_digest", headerDigest(json));
+    Files.writeString(folder.resolve(SNAPSHOT), json.toPrettyString() + "\n");
+  }
+
+  /** The order of the trail counts. Each line has to be an entry, also where no digest says so. */
+  private String auditDigest() throws IOException {
+    long[] digest = {0};
+    for (Path file : files("{" + AUDIT_TRAIL + ",restrictions.json}")) {
+      readLines(
+          file,
+          line -> {
+            requireEntry(line.bytes());
+            digest[0] = Hashes.of(digest[0], Hashes.of(line.bytes()));
+          });
+    }
+    return HexFormat.of().toHexDigits(digest[0]);
+  }
+
+  private static void requireEntry(byte[] line) {
+    try {
+      if (JSON.readTree(line).isObject()) {
+        return;
+      }
+    } catch (IOException notJson) {
+      // Reported below.
+    }
+    throw new BadInputException("expected a JSON object");
+  }
+
+  /** Covers what no other file can confirm. */
+  private static String headerDigest(JsonNode json) {
+    return HexFormat.of()
+        .toHexDigits(
+            Hashes.of(
+                Stream.of("epoch", "part", "parts", "digest", "audit_digest")
+                    .map(field -> json.path(field).asText())
+                    .collect(joining(" "))));
+  }
+
+  /** Fails if snapshot.json or the audit trail was changed. Older exports have neither digest. */
+  void requireHeaderAndTrail() throws IOException {
+    JsonNode json = JSON.readTree(required(SNAPSHOT));
+    String trail = auditDigest();
+    if (!json.path("audit_digest").asText(trail).equals(trail)) {
+      throw new InvalidExportException(
+          folder.resolve(AUDIT_TRAIL)
+              + " or restrictions.json: lines are missing, or were changed after the export: the digest in snapshot.json differs");
+    }
+    if ((json.has("header_digest") || json.has("audit_digest"))
+        && !json.path("header_digest").asText().equals(headerDigest(json))) {
+      throw new InvalidExportException(
+          folder.resolve(SNAPSHOT) + " was changed after the export: its own digest differs");
+    }
   }
 
   /** Gives each mention with its entity. The exporter's files pair up, and each pair is small. */
@@ -96,7 +158,7 @@ public record ExportFolder(Path folder) {
           folder + ": no such folder; give the one that `coref export` wrote");
     }
     try {
-      JsonNode json = JSON.readTree(required("snapshot.json"));
+      JsonNode json = JSON.readTree(required(SNAPSHOT));
       if (json.path("export_format").asInt(1) > FORMAT) {
         throw new FormatVersions.FormatTooNewException(
             "of exports " + json.path("export_format"), "" + FORMAT);
@@ -113,7 +175,7 @@ public record ExportFolder(Path folder) {
           digests);
     } catch (JacksonException e) {
       throw new InvalidExportException(
-          folder.resolve("snapshot.json") + " is not JSON: " + e.getOriginalMessage());
+          folder.resolve(SNAPSHOT) + " is not JSON: " + e.getOriginalMessage());
     }
   }
 
@@ -160,7 +222,7 @@ public record ExportFolder(Path folder) {
     }
     byte[] bytes = required("model");
     if (Model.formatOf(bytes) != Model.format()
-        && Files.exists(folder.resolve("snapshot.json"))
+        && Files.exists(folder.resolve(SNAPSHOT))
         && !canBeScored()) {
       throw new InvalidExportException(
           ("%s has a model of format %d, and this version scores only under %d. `coref verify"

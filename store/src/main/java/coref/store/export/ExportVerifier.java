@@ -71,6 +71,9 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
         throw edited(edited);
       }
     }
+    for (ExportFolder export : exports) {
+      export.requireHeaderAndTrail();
+    }
     return claim;
   }
 
@@ -94,6 +97,7 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
         throw edited(export);
       }
     }
+    export.requireHeaderAndTrail();
   }
 
   /**
@@ -120,9 +124,11 @@ public record ExportVerifier(Path temporary, int threads, long memoryBytes) {
       }
     }
     members.finish();
+    export.requireHeaderAndTrail();
     if (hasModel) {
       Files.write(
-          shares.get(header.part()).resolve("model"), Files.readAllBytes(folder.resolve("model")));
+          shares.get(header.part()).resolve("model"),
+          Files.readAllBytes(export.folder().resolve("model")));
     }
     for (int share = 0; share < shares.size(); share++) {
       CompletionMarker marker =

@@ -166,6 +166,12 @@ public final class RestoreEndpoints implements AutoCloseable {
     } else {
       json.writeStringField("state", staged.isComplete() ? "restoring" : "receiving");
       json.writeStringField("export", staged.slices().get(0).export());
+      json.writeNumberField(
+          "above",
+          staged.slices().stream()
+              .mapToLong(slice -> Math.max(slice.above(), slice.snapshot().epoch()))
+              .max()
+              .orElseThrow());
       json.writeObjectField(
           "slices", staged.slices().stream().map(RestoreSubmission::part).toList());
     }

@@ -1,0 +1,104 @@
+"""The commands, as processes: what they read, print and exit with."""
+
+import json
+import os
+import subprocess
+from pathlib import Path
+
+import pandas as pd
+from coref import Client, frames
+from running import ENVIRONMENT, LAUNCHER, Service, coref, started
+
+
+def shell(service: Service, script: str, **environment: str) -> subprocess.CompletedProcess[str]:
+    variables = ENVIRONMENT | {"coref": str(LAUNCHER), "COREF_URL": service.url, "COREF_TOKEN": service.token}
+    return subprocess.run(["bash", "-c", script], env=variables | environment, capture_output=True, encoding="utf-8")
+
+
+def test_a_later_file_of_the_same_name_displaces_no_row(service: Service, tmp_path: Path) -> None:
+    table, options = tmp_path / "daily.csv", ("--type", "person", "--number-rows")
+    table.write_text("name\nOdalys Verrane\n")
+    service.run("ingest", table, *options)
+    service.run("ingest", table, *options)
+    table.write_text("name\nBrannoch Tilvey\n")
+    assert "--source" in service.run("ingest", table, *options, expect=2).stderr
+    service.run("ingest", table, *options, "--source", "tomorrow", "--wait")
+    assert service.status_of("/v1/mentions/tomorrow:2") == 200
+
+
+def test_a_pipe_is_checked_before_anything_is_sent(service: Service) -> None:
+    assert shell(service, "$coref ingest <(true)").returncode == 2
+    bad = shell(service, """$coref ingest <(echo '{"id":"piped"}')""")
+    assert bad.returncode == 2 and "Nothing was stored" in bad.stderr
+
+
+def test_names_survive_a_locale_that_is_not_installed(service: Service, client: Client) -> None:
+    client.ingest([{"id": "akt-ü2", "type": "person", "name": "Ипполит Жаворонков"}], wait=True)
+    found = shell(service, "$coref search 'Ипполит Жаворонков' --json", LC_ALL="", LANG="en_ZZ.UTF-8")
+    assert json.loads(found.stdout)["mentions"][0]["id"] == "akt-ü2"
+
+
+def test_a_result_that_cannot_be_written_is_a_failure(service: Service) -> None:
+    assert shell(service, "$coref status --json >/dev/full").returncode == 1
+
+
+def test_a_request_that_the_service_calls_bad_is_bad_usage(service: Service) -> None:
+    service.run("user", "set", "ana", "bogus", expect=2)
+
+
+def test_a_feed_cannot_steer_the_terminal(tmp_path: Path) -> None:
+    (tmp_path / "feed.ndjson").write_text(r'{"id":"a","\u001b]52\u0007":1,"\u001b]52\u0007":2}')
+    said = coref("resolve", tmp_path / "feed.ndjson", "--out", tmp_path / "out.tsv", expect=2).stderr
+    assert r"\u001b]52" in said and "\x1b" not in said
+
+
+def test_a_frame_and_its_parquet_give_the_same_mentions(service: Service, tmp_path: Path) -> None:
+    frame = pd.DataFrame(
+        {
+            "id": ["nested"],
+            "type": ["person"],
+            "name": [{"first": "Ysolde", "last": "Marchbanks"}],
+            "attrs": [{"city": "Leeds", "phone": None}],
+            "work": [{"city": "York"}],
+            "birth_date": pd.to_datetime(["1971-04-09"]).tz_localize("Europe/Berlin"),
+            "#": [b"7"],
+        }
+    )
+    expected = {"city": "Leeds", "work_city": "York", "birth_date": "1971-04-09", "#": "7"}
+    [mention] = frames.mentions(frame)
+    assert (mention.name, mention.attrs) == ("Ysolde Marchbanks", expected)
+
+    frame.assign(raw=[b"\xff"]).to_parquet(tmp_path / "t.parquet")
+    assert '"raw" cannot be read as text' in service.run("ingest", tmp_path / "t.parquet", expect=2).stderr
+    service.run("ingest", tmp_path / "t.parquet", "--ignore", "raw", "--wait")
+    [stored] = json.loads(service.run("search", "Ysolde Marchbanks", "--json").stdout)["mentions"]
+    assert stored["attrs"] == expected
+
+
+def test_slices_have_to_be_of_one_epoch(service: Service, client: Client, tmp_path: Path) -> None:
+    service.run("export", "--part", 0, "--parts", 2, "--out", tmp_path / "0", expect=2)
+    for part in (0, 1):
+        epoch = client.snapshot().epoch
+        service.run("export", "--epoch", epoch, "--part", part, "--parts", 2, "--out", tmp_path / str(part))
+        client.ingest([{"id": f"between {part}", "type": "person", "name": "Cosmo Ferreby"}], wait=True)
+    with started(tmp_path / "new") as new:
+        new.run("restore", tmp_path / "0", "--some-slices")
+        assert "slices of another export" in new.run("restore", tmp_path / "1", "--some-slices", expect=1).stderr
+
+
+def test_spark_refuses_what_one_process_refuses_and_writes_through_a_link(tmp_path: Path) -> None:
+    tables = tmp_path / "tables"
+    tables.mkdir()
+    for table in range(3):
+        (tables / f"{table}.csv").write_text("id,name\n" + "".join(f"{table}-{i},N {i}\n" for i in range(20_000)))
+    (tables / "3.csv").write_text("id,name\n0-4321,Other\n")
+    (tables / "_SUCCESS").touch()
+    target, link, pipe = tmp_path / "target.tsv", tmp_path / "link.tsv", tmp_path / "pipe.tsv"
+    link.symlink_to(target)
+    os.mkfifo(pipe)
+    options = ("--type", "person", "--shards", 2, "--spark", "local[2]")
+    assert '"0-4321"' in coref("resolve", tables / "*", *options, "--out", link, expect=2).stderr
+    coref("resolve", tables / "3.csv", *options, "--out", pipe, expect=2)
+    coref("resolve", tables / "3.csv", *options, "--out", link)
+    assert link.is_symlink() and pipe.is_fifo() and target.read_text().startswith("0-4321")
+    assert "also an input" in coref("resolve", target, "--format", "csv", *options, "--out", link, expect=2).stderr

@@ -1,0 +1,97 @@
+package coref.batch.tables;
+
+import static java.nio.ByteOrder.LITTLE_ENDIAN;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import java.nio.ByteBuffer;
+import java.time.ZoneId;
+import java.util.Base64;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.IntStream;
+
+/**
+ * The time zones of a Parquet file's columns. Parquet itself has none; pandas, Polars and all that
+ * write by way of Arrow add their schema to the metadata, as a FlatBuffer of Arrow's Message.fbs.
+ */
+final class ArrowZones {
+  private static final int MESSAGE_HEADER = 2;
+  private static final int SCHEMA_FIELDS = 1;
+  private static final int FIELD_NAME = 0;
+  private static final int FIELD_TYPE_TAG = 2;
+  private static final int FIELD_TYPE = 3;
+  private static final int FIELD_CHILDREN = 5;
+  private static final int TIMESTAMP_TAG = 10;
+  private static final int TIMESTAMP_ZONE = 1;
+
+  /** A forged schema can lead in circles. */
+  private static final int MAX_FIELDS = 1 << 20;
+
+  private static final int MAX_DEPTH = 64;
+
+  private final ByteBuffer bytes;
+  private final Map<List<String>, ZoneId> zones = new HashMap<>();
+  private int fields;
+
+  private ArrowZones(byte[] message) {
+    bytes = ByteBuffer.wrap(message).order(LITTLE_ENDIAN);
+  }
+
+  /** By the names of a column and of the timestamp, which are the same unless it is nested. */
+  static Map<List<String>, ZoneId> of(Map<String, String> metadata) {
+    String encoded = metadata.get("ARROW:schema");
+    if (encoded == null) {
+      return Map.of();
+    }
+    ArrowZones reader = new ArrowZones(Base64.getDecoder().decode(encoded));
+    int message = reader.follow(reader.bytes.getInt(0) == -1 ? 8 : 4);
+    int schema = reader.follow(reader.slot(message, MESSAGE_HEADER));
+    reader
+        .tables(schema, SCHEMA_FIELDS)
+        .forEach(field -> reader.visit(reader.text(field, FIELD_NAME), field, 0));
+    return reader.zones;
+  }
+
+  private void visit(String column, int field, int depth) {
+    if (++fields > MAX_FIELDS || depth > MAX_DEPTH) {
+      throw new IllegalArgumentException("the Arrow schema has no end");
+    }
+    int tag = slot(field, FIELD_TYPE_TAG);
+    if (tag != 0 && bytes.get(tag) == TIMESTAMP_TAG) {
+      String zone = text(follow(slot(field, FIELD_TYPE)), TIMESTAMP_ZONE);
+      if (!zone.isEmpty()) {
+        zones.put(List.of(column, text(field, FIELD_NAME)), ZoneId.of(zone));
+      }
+    }
+    tables(field, FIELD_CHILDREN).forEach(child -> visit(column, child, depth + 1));
+  }
+
+  /** Where a table keeps one of its values, or 0 if it has none. */
+  private int slot(int table, int index) {
+    int layout = table - bytes.getInt(table);
+    int entry = 4 + 2 * index;
+    int offset = entry < bytes.getChar(layout) ? bytes.getChar(layout + entry) : 0;
+    return offset == 0 ? 0 : table + offset;
+  }
+
+  private int follow(int position) {
+    return position + bytes.getInt(position);
+  }
+
+  private IntStream tables(int table, int index) {
+    if (slot(table, index) == 0) {
+      return IntStream.empty();
+    }
+    int vector = follow(slot(table, index));
+    return IntStream.range(0, bytes.getInt(vector)).map(i -> follow(vector + 4 + 4 * i));
+  }
+
+  private String text(int table, int index) {
+    if (slot(table, index) == 0) {
+      return "";
+    }
+    int text = follow(slot(table, index));
+    return new String(bytes.array(), text + 4, bytes.getInt(text), UTF_8);
+  }
+}

@@ -1,0 +1,109 @@
+package coref.server.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Finds out whether a service has other rows under the ids of a table whose rows are numbered, as
+ * it does when yesterday's file had the same name. Only one row of each such pair would be
+ * resolved.
+ */
+public final class NumberedRowsCheck {
+  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int CONCURRENT_LOOKUPS = 8;
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
+
+  /** Numbers run on, so after this many unknown ids in a row the earlier file has ended. */
+  private static final int MAX_UNKNOWN_ROWS = 64;
+
+  private final CorefClient client;
+
+  private final boolean vouchedFor;
+
+  /**
+   * @param vouchedFor whether the user has chosen the name, which does if the token may not read
+   */
+  public NumberedRowsCheck(CorefClient client, boolean vouchedFor) {
+    this.vouchedFor = vouchedFor;
+    this.client = client;
+  }
+
+  /** Waits until what was acknowledged before can be read: that may be the earlier file. */
+  public void awaitEarlierRows(EpochFailureMonitor failures)
+      throws IOException, InterruptedException {
+    long certain = client.latest().path("epoch").asLong() + 2;
+    while (client.latest().path("epoch").asLong() < certain && client.hasBacklog()) {
+      failures.check();
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+  }
+
+  /** Throws {@link BadInputException} for a row whose id names a different one. */
+  public void require(Path file, IngestClient.LineFormat format)
+      throws IOException, InterruptedException {
+    AtomicLong rows = new AtomicLong();
+    AtomicLong lastKnown = new AtomicLong();
+    try (ParallelTasks lookups = new ParallelTasks(CONCURRENT_LOOKUPS)) {
+      format.read(
+          file,
+          (line, number) -> {
+            long row = rows.incrementAndGet();
+            if (row == lastKnown.get() + MAX_UNKNOWN_ROWS) {
+              lookups.awaitAll();
+            }
+            if (row <= lastKnown.get() + MAX_UNKNOWN_ROWS) {
+              lookups.start(
+                  () -> {
+                    if (isKnown(parse(line), file + ":" + number)) {
+                      lastKnown.accumulateAndGet(row, Math::max);
+                    }
+                  });
+            }
+          });
+      lookups.awaitAll();
+    }
+  }
+
+  private boolean isKnown(Mention row, String place) throws IOException, InterruptedException {
+    Optional<JsonNode> answer;
+    try {
+      answer = client.find("/v1/mentions/" + CorefClient.encode(row.id()));
+    } catch (ErrorResponseException e) {
+      if (e.status() == 403 && vouchedFor) {
+        return false;
+      }
+      if (e.status() == 403) {
+        throw new BadInputException(
+            "With this token, which may not read, an earlier file of the same name cannot be ruled"
+                + " out. Pass --source with a name that no other table has had, such as today's date");
+      }
+      if (e.status() == 410) {
+        return true;
+      }
+      throw e;
+    }
+    if (answer.isPresent()) {
+      Mention held = parse(JSON.writeValueAsBytes(answer.get().path("mention")));
+      if (held.revision() == row.revision() && !held.equals(row)) {
+        throw new BadInputException(
+            ("%s: the service has a different row as \"%s\", from an earlier file of this name. Pass"
+                    + " --source with a new name, such as today's date, to keep both; or --shared-ids"
+                    + " if they are versions of the same mentions")
+                .formatted(place, row.id()));
+      }
+    }
+    return answer.isPresent();
+  }
+
+  private static Mention parse(byte[] line) {
+    return MentionJson.parse(line, 0, line.length);
+  }
+}
