@@ -38,7 +38,7 @@ final class CutDebouncer {
   static final int MAX_WINDOWS = 40;
 
   /** Nearly all that the gateways take. */
-  private static final double BULK_LOAD_EPOCHS = 1.75;
+  private static final double LOAD_EPOCHS = 1.75;
 
   /** For how many full epochs a load's first model is made: about half of what a disk holds. */
   private static final int EPOCHS_AHEAD = 12;
@@ -46,10 +46,10 @@ final class CutDebouncer {
   /** A cut of a load adds at least this share to the corpus, and an ordinary day far less. */
   private static final double MIN_LOAD_GROWTH = 0.125;
 
-  /** A bulk load's log has many streams, and its rate varies from one window to the next. */
-  private static final int WINDOWS_PER_BULK_POLL = 10;
+  /** A load's log has many streams, and its rate varies from one window to the next. */
+  private static final int WINDOWS_PER_LOAD_POLL = 10;
 
-  private static final int MAX_BULK_POLLS = 150;
+  private static final int MAX_LOAD_POLLS = 150;
 
   private static final int EPOCH_TO_WAIT = 25;
   private static final int RETRY_WINDOWS = 8;
@@ -116,7 +116,7 @@ final class CutDebouncer {
       throws IOException, InterruptedException {
     int quiet = 0;
     for (int windows = 0; windows < MAX_WINDOWS; windows++) {
-      if (search.isFull((long) (corpus / BULK_LOAD_EPOCHS), shards)) {
+      if (search.isFull((long) (corpus / LOAD_EPOCHS), shards)) {
         return true;
       }
       if (quiet == RETRY_WINDOWS + QUIET_WINDOWS) {
@@ -136,20 +136,17 @@ final class CutDebouncer {
   }
 
   /**
-   * Waits for a bulk load to arrive. Mentions that are left to the next cut cost a third more, so
-   * it waits for as long as the feeds are fast, which the gateways' limit ends. Only in a bulk load
-   * can a cut be larger than two epochs. A smaller cut waits too if the corpus is nearly empty,
-   * since only then is a model fitted to the whole load.
+   * While the corpus is nearly empty, a full cut waits for as long as the feeds are fast, which the
+   * gateways' limit ends. The first model is then fitted to more of the load.
    */
-  private Cut awaitBulk(Cut published, long held, Cut cut, int shards)
+  private Cut awaitFastFeeds(long held, Cut cut, int shards)
       throws IOException, InterruptedException {
-    boolean fast =
-        search.passes(cut.mentionsSince(published), shards) > 2 || !search.isFull(held, shards);
-    for (int looks = 0; fast && looks < MAX_BULK_POLLS; looks++) {
-      Thread.sleep(WINDOWS_PER_BULK_POLL * window.toMillis());
+    boolean fast = !search.isFull(held, shards);
+    for (int looks = 0; fast && looks < MAX_LOAD_POLLS; looks++) {
+      Thread.sleep(WINDOWS_PER_LOAD_POLL * window.toMillis());
       Cut before = cut;
       cut = log.cut(before);
-      fast = cut.mentionsSince(before) >= (long) WINDOWS_PER_BULK_POLL * OVERLOAD_MENTIONS * shards;
+      fast = cut.mentionsSince(before) >= (long) WINDOWS_PER_LOAD_POLL * OVERLOAD_MENTIONS * shards;
     }
     return cut;
   }
@@ -162,7 +159,7 @@ final class CutDebouncer {
     }
     if (search.isFull(cut.mentionsSince(published), shards)) {
       wasBurst = true;
-      return awaitBulk(published, held, cut, shards);
+      return awaitFastFeeds(held, cut, shards);
     }
     MILLISECONDS.sleep(retryMillis);
     long unwatched = unwatchedFor.dividedBy(window);

@@ -109,12 +109,12 @@ class CutDebouncerTest {
   }
 
   @Test
-  void aBulkLoadIsWaitedForUntilItsFeedsSlowDown() throws Exception {
+  void aFullCutIsTakenAtOnceHoweverFastTheFeeds() throws Exception {
     IngestLog log = new GrowingLog(LongStream.of(90_000, 80_000, 70_000, 90_000).iterator());
     CutDebouncer debouncer =
         new CutDebouncer(log, WINDOW, InferenceSettings.STANDARD.withFullMentions(2000));
     assertThat(taken(debouncer, 128_000)).isEqualTo(128_000);
-    assertThat(taken(debouncer, 200_000)).isEqualTo(440_000);
+    assertThat(taken(debouncer, 200_000)).isEqualTo(200_000);
   }
 
   @Test

@@ -29,15 +29,6 @@ public final class DiskReserve {
   /** What a mention takes until its epoch is old, with its share of the compaction. */
   private static final long BYTES_PER_MENTION = 10 << 10;
 
-  /**
-   * What a mention takes in a bulk load, beyond the log: three copies of its rows, written once and
-   * not compacted. Ordinary mentions need 1.3 KiB, and random ones that share no entity 1.9.
-   */
-  private static final long BULK_BYTES_PER_MENTION = 2 << 10;
-
-  /** The messages of one pass, which are deleted before the next. It may be two epochs' worth. */
-  private static final long PASS_BYTES_PER_MENTION = 4 << 10;
-
   private DiskReserve() {}
 
   /** How many bytes epochs can write to the folder's disk. */
@@ -48,12 +39,6 @@ public final class DiskReserve {
   /** How many mentions may wait for an epoch, for each node that has this {@link #usableBytes}. */
   public static long mentionsThatFit(long room) {
     return Math.max(0, room - COMPACTION_BYTES) / BYTES_PER_MENTION;
-  }
-
-  /** The same for a bulk load, if this many mentions for each node fill an epoch. */
-  public static long bulkMentionsThatFit(long room, long fullMentions) {
-    long spare = room - COMPACTION_BYTES - fullMentions * PASS_BYTES_PER_MENTION;
-    return Math.max(0, spare) / BULK_BYTES_PER_MENTION;
   }
 
   /** Fails unless this many bytes can be written to the folder and leave the reserve. */

@@ -66,10 +66,6 @@ public record NodeConfig(
               .formatted(seeds, REPLICATION_FACTOR, REPLICATION_FACTOR));
     }
     parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
-    if (!settings.getOrDefault("bulk-load", "off").matches("on|off")) {
-      throw new BadInputException(
-          "bulk-load is \"%s\"; expected \"on\" or \"off\".".formatted(settings.get("bulk-load")));
-    }
     erasureDeadlineIn(settings);
     if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw new BadInputException(
@@ -145,9 +141,12 @@ public record NodeConfig(
     return setting("backlog").map(Long::parseLong).orElse(50_000L);
   }
 
-  /** Whether a new cluster takes as many mentions as its disks allow, to resolve them by name. */
-  public boolean bulkLoad() {
-    return setting("bulk-load").equals(Optional.of("on"));
+  /** What to tell an operator who gives a setting that no longer exists. */
+  public static Optional<String> removedSetting(Map<String, String> settings) {
+    return settings.getOrDefault("bulk-load", "off").equals("off")
+        ? Optional.empty()
+        : Optional.of(
+            "The setting bulk-load has been removed, since no epoch was published during such a load. Leave it out: a base is loaded in ordinary epochs.");
   }
 
   /**

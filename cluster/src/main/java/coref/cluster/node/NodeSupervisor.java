@@ -151,6 +151,8 @@ public final class NodeSupervisor {
   private void supervise() throws IOException, InterruptedException {
     LoggerFactory.getLogger(NodeSupervisor.class)
         .info("Node {} is starting at {}, in {}", config.id(), config.address(), config.dir());
+    NodeConfig.removedSetting(config.settings())
+        .ifPresent(LoggerFactory.getLogger(NodeSupervisor.class)::warn);
     Runtime.getRuntime().addShutdownHook(new Thread(this::stop, "stop"));
     try {
       registration.start();

@@ -53,12 +53,6 @@ import org.slf4j.LoggerFactory;
 
 /** A node's gateway and shard server. It keeps nothing of its own, so it is stopped by killing. */
 public final class NodeServer implements Deployment {
-  /** In a corpus of more full epochs, new mentions would rewrite too many old entities. */
-  private static final int BULK_UNTIL_EPOCHS = 3;
-
-  /** As many full epochs as a load's first model suits. */
-  private static final int MAX_BULK_EPOCHS = 30;
-
   private static final Logger LOG = LoggerFactory.getLogger(NodeServer.class);
   private static final int HEAP_MB = 384;
   private static final int YOUNG_MB = 64;
@@ -235,20 +229,6 @@ public final class NodeServer implements Deployment {
   @Override
   public long mentionCapacity() {
     return DiskReserve.mentionsThatFit(DiskReserve.usableBytes(node.segments()));
-  }
-
-  /** It borrows nothing from other gateways, since that can double what they hold together. */
-  @Override
-  public long bulkBacklog(Manifest newest, long inherited) {
-    long fullEpoch = node.backlogPerShard() * newest.sharding().shards();
-    if (!node.bulkLoad() || newest.resolution().mentions() >= BULK_UNTIL_EPOCHS * fullEpoch) {
-      return 0;
-    }
-    int gateways = Math.max(node.seeds().size(), cluster.gateways().size());
-    long ownPart = fullEpoch / gateways;
-    long fitting =
-        DiskReserve.bulkMentionsThatFit(DiskReserve.usableBytes(node.segments()), ownPart);
-    return Math.max(0, Math.min(MAX_BULK_EPOCHS * ownPart, fitting) - inherited / gateways);
   }
 
   /** The distributor looks for work by itself. */

@@ -107,7 +107,6 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   private EventLoop loop;
   Gateway gateway;
   volatile long room = Long.MAX_VALUE;
-  volatile long bulkBacklog;
   volatile long backlogOfOthers;
   volatile boolean stalled;
   URI url;
@@ -423,11 +422,6 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   @Override
   public long mentionCapacity() {
     return room;
-  }
-
-  @Override
-  public long bulkBacklog(Manifest newest, long inherited) {
-    return Math.max(0, bulkBacklog - inherited);
   }
 
   @Override

@@ -120,43 +120,6 @@ class IngestEndpointTest {
   }
 
   @Test
-  void aBulkLoadHasALargerBacklogWhichLeavesRoomForRulings() throws Exception {
-    try (GatewayFixture fixture =
-        new GatewayFixture(folder, GatewayLimits.DEFAULT.withBacklogPerShard(100))) {
-      fixture.resolve(GatewayFixture.mentions(0, 3));
-      fixture.epochsHeld = true;
-      fixture.bulkBacklog = 14_000;
-      for (int request = 0; request < 3; request++) {
-        assertThat(fixture.post(GatewayFixture.mentions(0, 4000)).status()).isEqualTo(200);
-      }
-      problem(fixture.post(GatewayFixture.mentions(0, 4000)), 429);
-      assertThat(fixture.waiting()).isEqualTo(12_000);
-      String ruling = "{\"kind\":\"same\",\"mentions\":[\"m1\",\"m2\"]}";
-      var request = fixture.request("/v1/decisions", GatewayFixture.TOKENS.of(TokenRole.WRITE));
-      assertThat(GatewayFixture.send(request.POST(BodyPublishers.ofString(ruling))).status())
-          .isEqualTo(200);
-    }
-  }
-
-  @Test
-  void aGatewayThatStartsDuringABulkLoadCountsWhatWaitsAlready() throws Exception {
-    try (GatewayFixture fixture =
-        new GatewayFixture(folder, GatewayLimits.DEFAULT.withBacklogPerShard(100))) {
-      fixture.resolve(GatewayFixture.mentions(0, 3));
-      fixture.epochsHeld = true;
-      var beforeRestart = fixture.storage().log().appender();
-      Mention mention = new Mention("old", null, Mention.Type.PERSON, "Ann", Map.of(), null);
-      LogEntry.of(Collections.nCopies(8000, mention))
-          .forEach(old -> beforeRestart.append(old).join());
-      fixture.backlogOfOthers = 8000;
-      fixture.bulkBacklog = 14_000;
-
-      assertThat(fixture.post(GatewayFixture.mentions(0, 4000)).status()).isEqualTo(200);
-      problem(fixture.post(GatewayFixture.mentions(0, 4000)), 429);
-    }
-  }
-
-  @Test
   void aLogThatFailsIsNeverAnAcknowledgement() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, SMALL)) {
       fixture.logBroken = true;

@@ -13,6 +13,8 @@ import java.util.List;
  * Sorts mentions by a hash of their names, and divides them into {@value #PARTITIONS} entries of
  * the log. An entry's number gives its partition, so a pass of an epoch can read all mentions of
  * some names and few others. That is only an optimization: any entry may hold any mentions.
+ *
+ * <p>Gateways no longer write such entries. A log that an earlier version left may hold them.
  */
 public final class NamePartitioner {
   public static final int PARTITIONS = 16;

@@ -37,16 +37,6 @@ public interface Deployment {
   /** How many mentions this node's disk can see through an epoch. */
   long mentionCapacity();
 
-  /**
-   * The backlog that this gateway may hold if the snapshot is at the start of a bulk load, and
-   * otherwise 0. The disks have room for it only if it is partitioned by name.
-   *
-   * @param inherited the mentions that wait from before this gateway took any, at all gateways
-   */
-  default long bulkBacklog(Manifest newest, long inherited) {
-    return 0;
-  }
-
   /** Hears that there is new work: mentions, or a request for a refit. */
   void wake();
 

@@ -11,7 +11,7 @@ import java.util.Deque;
  * so the unit is an ordinary mention, and a long one counts as several.
  */
 final class IngestBacklog {
-  private record AcceptedWork(long mentions, long weight, boolean bulk, long nanos) {}
+  private record AcceptedWork(long mentions, long weight, long nanos) {}
 
   private final IngestLog.Appender appender;
   private final Deque<AcceptedWork> taken = new ArrayDeque<>();
@@ -50,11 +50,6 @@ final class IngestBacklog {
         : Duration.ofNanos(System.nanoTime() - taken.peek().nanos);
   }
 
-  /** That of a bulk load, which the usual limit does not cover. */
-  synchronized long bulkWeight() {
-    return taken.stream().filter(AcceptedWork::bulk).mapToLong(AcceptedWork::weight).sum();
-  }
-
   /** Counts the body in if it fits. A body is never too large for an empty backlog. */
   synchronized boolean tryBegin(ValidatedMentions body, Cut published, long allowed) {
     long weight = weight(published);
@@ -68,7 +63,7 @@ final class IngestBacklog {
   /** The body's appends have ended, well or not. */
   synchronized void end(ValidatedMentions body) {
     appendingWeight -= body.weight();
-    taken.add(new AcceptedWork(body.mentions(), body.weight(), body.bulk(), System.nanoTime()));
+    taken.add(new AcceptedWork(body.mentions(), body.weight(), System.nanoTime()));
     takenMentions += body.mentions();
     takenWeight += body.weight();
   }

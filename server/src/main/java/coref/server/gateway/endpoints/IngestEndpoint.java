@@ -53,12 +53,6 @@ public final class IngestEndpoint implements AutoCloseable {
   private final BoundedThreadPool parsers =
       BoundedThreadPool.lowPriority("parser", Math.min(BoundedThreadPool.CORES, 8));
 
-  /**
-   * The mentions that were published or waiting at this gateway's first request of a bulk load, or
-   * null. A gateway that has restarted knows no backlog of its own, but its share may be used up.
-   */
-  private volatile Long corpusAtStart;
-
   public IngestEndpoint(
       Deployment deployment,
       SnapshotSelector epochs,
@@ -121,17 +115,7 @@ public final class IngestEndpoint implements AutoCloseable {
     if (System.nanoTime() - due > 0) {
       throw overloaded();
     }
-    Manifest newest = epochs.lastSeen();
-    if (corpusAtStart == null && bulkBacklog(newest) > 0) {
-      Cut cut = deployment.storage().log().cut(newest.cut());
-      corpusAtStart = newest.resolution().mentions() + cut.mentionsSince(newest.cut());
-    }
-    return ValidatedMentions.parse(upload.read(), newest.epoch(), bulkBacklog(newest) > 0);
-  }
-
-  private long bulkBacklog(Manifest newest) {
-    long inherited = corpusAtStart == null ? 0 : corpusAtStart - newest.resolution().mentions();
-    return deployment.bulkBacklog(newest, Math.max(0, inherited));
+    return ValidatedMentions.parse(upload.read(), epochs.lastSeen().epoch());
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */
@@ -154,7 +138,7 @@ public final class IngestEndpoint implements AutoCloseable {
   /** The same, but the caller has to wake the epochs. */
   CompletableFuture<ApiResponse> storeOne(LogEntry batch, ApiResponse reply) {
     return admit(
-            ValidatedMentions.of(batch), backlogLimit() + backlog.bulkWeight() + DECISION_HEADROOM)
+            ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM)
         .thenApply(stored -> reply.withHeader(GATEWAY, gateway));
   }
 
@@ -163,10 +147,6 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   private CompletableFuture<Long> allowance(long more) {
-    long bulk = bulkBacklog(epochs.lastSeen());
-    if (weight() + more < bulk) {
-      return completedFuture(bulk);
-    }
     return deployment.backlogAllowed(backlogLimit(), weight() + more);
   }
 

@@ -13,20 +13,10 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-/**
- * The mentions of a request whose every line is good, ready for the log.
- *
- * @param appends each is one batch, or one for each partition by name
- * @param bulk whether it is part of a bulk load
- */
-record ValidatedMentions(List<List<LogEntry>> appends, boolean bulk) {
-  /** The size of an ordinary mention. A bulk load reserves less disk, so it counts more closely. */
+/** The mentions of a request whose every line is good, ready for the log. */
+record ValidatedMentions(List<LogEntry> batches) {
+  /** The size of an ordinary mention. */
   private static final int ORDINARY_BYTES = 512;
-
-  private static final int ORDINARY_BYTES_IN_BULK = 256;
-
-  /** The partitions of this many bytes are appended together. */
-  private static final int PARTITIONED_BYTES = 2 << 20;
 
   private static final int MAX_ERRORS = 100;
 
@@ -43,44 +33,33 @@ record ValidatedMentions(List<List<LogEntry>> appends, boolean bulk) {
   private record LineError(long line, String detail) {}
 
   /** Throws a {@link ProblemException} that lists the bad lines, if there is any. */
-  static ValidatedMentions parse(InputStream body, long newestEpoch, boolean bulk)
+  static ValidatedMentions parse(InputStream body, long newestEpoch)
       throws IOException {
-    List<List<LogEntry>> appends = new ArrayList<>();
-    NamePartitioner byName = new NamePartitioner();
+    List<LogEntry> batches = new ArrayList<>();
     List<Mention> mentions = new ArrayList<>();
     List<LineError> errors = new ArrayList<>();
     LineReader lines = new LineReader(body);
     while (errors.size() < MAX_ERRORS && advance(lines, errors)) {
       try {
         Mention mention = checkRevision(lines.mention(), BASE_MAX_REVISION + newestEpoch);
-        if (bulk) {
-          byName.add(mention);
-        } else {
-          mentions.add(mention);
-        }
+        mentions.add(mention);
       } catch (BadInputException e) {
         errors.add(new LineError(lines.number(), e.getMessage()));
       }
       if (mentions.size() == MENTIONS_HELD) {
-        LogEntry.of(mentions).forEach(batch -> appends.add(List.of(batch)));
+        batches.addAll(LogEntry.of(mentions));
         mentions.clear();
-      }
-      if (byName.bytes() >= PARTITIONED_BYTES) {
-        appends.add(byName.take());
       }
     }
     if (!errors.isEmpty()) {
       throw refusal(errors);
     }
-    LogEntry.of(mentions).forEach(batch -> appends.add(List.of(batch)));
-    if (byName.bytes() > 0) {
-      appends.add(byName.take());
-    }
-    return new ValidatedMentions(appends, bulk);
+    batches.addAll(LogEntry.of(mentions));
+    return new ValidatedMentions(batches);
   }
 
   static ValidatedMentions of(LogEntry ruling) {
-    return new ValidatedMentions(List.of(List.of(ruling)), false);
+    return new ValidatedMentions(List.of(ruling));
   }
 
   private static Mention checkRevision(Mention mention, long max) {
@@ -110,22 +89,19 @@ record ValidatedMentions(List<List<LogEntry>> appends, boolean bulk) {
   }
 
   long mentions() {
-    return appends.stream().flatMap(List::stream).mapToLong(LogEntry::mentions).sum();
+    return batches.stream().mapToLong(LogEntry::mentions).sum();
   }
 
   /** As how many ordinary mentions it counts in the {@link IngestBacklog}. */
   long weight() {
-    long bytes = appends.stream().flatMap(List::stream).mapToLong(one -> one.bytes().length).sum();
-    long weight = Math.max(mentions(), bytes / (bulk ? ORDINARY_BYTES_IN_BULK : ORDINARY_BYTES));
-    // Mentions that were too few to partition have their entities written again in every pass.
-    return bulk && appends.stream().allMatch(batches -> batches.size() == 1) ? 2 * weight : weight;
+    long bytes = batches.stream().mapToLong(one -> one.bytes().length).sum();
+    return Math.max(mentions(), bytes / ORDINARY_BYTES);
   }
 
   /** Completes when all of it is durable. */
   CompletableFuture<Void> appendTo(IngestLog.Appender log) {
     return CompletableFuture.allOf(
-        appends.stream()
-            .map(all -> all.size() == 1 ? log.append(all.get(0)) : log.appendPartitions(all))
+        batches.stream().map(log::append)
             .toArray(CompletableFuture[]::new));
   }
 }
