@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import coref.store.LeaseClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
@@ -44,7 +45,7 @@ final class EpochPointerReader implements AutoCloseable {
 
   private static final int MANIFESTS_CACHED = 8;
 
-  /** The term is zero unless it is a lease. */
+  /** The term is zero unless it is a lease. Times are those of the {@link LeaseClock}. */
   record PointerRead(
       EpochPointerState pointer, Manifest manifest, long begunNanos, Duration leaseDuration) {
     boolean leased() {
@@ -91,7 +92,7 @@ final class EpochPointerReader implements AutoCloseable {
   }
 
   PointerRead read() throws IOException {
-    long now = System.nanoTime();
+    long now = LeaseClock.nanoTime();
     Optional<PointerRead> leased = leasedAt(now);
     if (leased.isPresent()) {
       return leased.get();
@@ -178,7 +179,7 @@ final class EpochPointerReader implements AutoCloseable {
   }
 
   private CompletableFuture<PointerRead> round(ZooKeeper session, String znode, long epoch) {
-    long begun = System.nanoTime();
+    long begun = LeaseClock.nanoTime();
     // A quorum also logs the refusal to create a znode that exists.
     CompletableFuture<Code> logged =
         HedgedSessions.commit(

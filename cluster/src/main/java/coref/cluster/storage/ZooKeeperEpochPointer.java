@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import coref.store.LeaseClock;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
@@ -54,7 +55,7 @@ final class ZooKeeperEpochPointer implements EpochPointer {
 
   @Override
   public Optional<Manifest> latestIfKnown() {
-    return latest.leasedAt(System.nanoTime()).map(EpochPointerReader.PointerRead::manifest);
+    return latest.leasedAt(LeaseClock.nanoTime()).map(EpochPointerReader.PointerRead::manifest);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package coref.server.gateway.access;
 
+import coref.store.LeaseClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -18,7 +19,7 @@ import java.util.concurrent.ScheduledExecutorService;
 /**
  * A gateway's copy of the table of users, so that a request is authenticated from memory.
  *
- * <p>The copy is a lease on the monotonic clock: it is used for {@link #MAX_AGE} from the start of
+ * <p>The copy is a lease on the {@link LeaseClock}: it is used for {@link #MAX_AGE} from the start of
  * the read that confirmed it, and is renewed in the background. A change that takes something away
  * is answered only once that time has passed. So by then no gateway accepts what was revoked, not
  * even one that is cut off or paused: it has either read the new table, or answers 503.
@@ -49,6 +50,7 @@ public final class UserCache implements AutoCloseable {
 
   /**
    * The version was the newest at some time after {@code confirmed}, and stored by {@code seen}.
+   * The first is on the {@link LeaseClock}, and the second on the monotonic clock.
    */
   private record Copy(UserTable table, int version, long confirmedNanos, long seenNanos) {}
 
@@ -109,8 +111,8 @@ public final class UserCache implements AutoCloseable {
 
   /** The table, unless the copy is too old. This never waits. */
   public Optional<UserTable> ifFresh() {
-    long now = System.nanoTime();
-    usedNanos = now;
+    usedNanos = System.nanoTime();
+    long now = LeaseClock.nanoTime();
     return Optional.ofNullable(copy)
         .filter(it -> !store.isShared() || now - it.confirmedNanos <= MAX_AGE.toNanos())
         .map(Copy::table);
@@ -153,7 +155,7 @@ public final class UserCache implements AutoCloseable {
   }
 
   private Copy read() throws IOException {
-    long begun = System.nanoTime();
+    long begun = LeaseClock.nanoTime();
     AccessStore.Versioned stored = store.readUsers();
     Copy known = copy;
     Copy read =
@@ -201,7 +203,7 @@ public final class UserCache implements AutoCloseable {
       if (next.table.equals(base.table)) {
         return new Applied(base.table, base.seenNanos + WAIT_OUT_NANOS);
       }
-      long begun = System.nanoTime();
+      long begun = LeaseClock.nanoTime();
       if (store.replaceUsers(base.version, next.table.toBytes(), next.auditRecord)) {
         long now = System.nanoTime();
         keep(new Copy(next.table, base.version + 1, begun, now));
