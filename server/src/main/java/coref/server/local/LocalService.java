@@ -56,6 +56,9 @@ public final class LocalService implements AutoCloseable {
             EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE);
   }
 
+  /** Of the next snapshot, of the newest, and of two that streams may be reading. */
+  private static final int VIEWS_PER_SHARD = 4;
+
   private final Closer parts = Closer.create();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
   private final URI url;
@@ -128,6 +131,7 @@ public final class LocalService implements AutoCloseable {
       throws IOException, InterruptedException {
     try {
       server.load(candidate, shards).get();
+      server.keepAtMost(VIEWS_PER_SHARD * shards.size());
     } catch (ExecutionException e) {
       throw new IOException("could not open the segments of epoch " + candidate.epoch(), e);
     }

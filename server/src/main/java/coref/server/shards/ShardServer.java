@@ -1,5 +1,6 @@
 package coref.server.shards;
 
+import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.query.shard.ShardQueryHandler;
@@ -159,8 +160,33 @@ public final class ShardServer implements AutoCloseable {
     folder.deleteReleased();
   }
 
+  /**
+   * Closes at once all but so many of the views that are not in use, and their files. Otherwise the
+   * open files grow with the rate of epochs.
+   */
+  public void keepAtMost(int unusedViews) {
+    closeAll(removeLeastRecentlyUsed(unusedViews));
+    folder.deleteReleased();
+  }
+
+  private synchronized List<OpenView> removeLeastRecentlyUsed(int kept) {
+    long now = System.nanoTime();
+    List<OpenView> surplus =
+        views.values().stream()
+            .filter(opened -> opened.users == 0)
+            .sorted(Comparator.comparingLong(opened -> now - opened.lastUsed))
+            .skip(kept)
+            .toList();
+    views.values().removeAll(Set.copyOf(surplus));
+    return surplus;
+  }
+
   private void closeUnusedFor(Duration time) {
-    for (OpenView opened : removeUnusedFor(time)) {
+    closeAll(removeUnusedFor(time));
+  }
+
+  private static void closeAll(List<OpenView> removed) {
+    for (OpenView opened : removed) {
       var unused = opened.view.thenAccept(ShardView::close);
     }
   }
