@@ -11,6 +11,7 @@ import coref.store.Storage;
 import coref.store.ThreadPools;
 import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochNumbers;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
@@ -115,6 +116,7 @@ public final class EpochLoop implements AutoCloseable {
   private final IdleSearchScheduler idle;
   private final PurgeSchedule purges;
   private final Semaphore wakeUps = new Semaphore(0);
+  private final EpochRateLimit rate = new EpochRateLimit(System::nanoTime);
   private final StallTimer stall = new StallTimer(this::progress, System::nanoTime);
   private volatile Thread runner;
 
@@ -206,6 +208,10 @@ public final class EpochLoop implements AutoCloseable {
     Manifest published = storage.pointer().latest();
     collector.onPublished(published);
     attempts.startEpoch(published.epoch() + 1);
+    if (published.epoch() >= EpochNumbers.LAST) {
+      attempts.blocked("NoEpochsLeft", "The service has used its last epoch number");
+      return false;
+    }
     DataLoss dataLoss = monitor.onPublished(published);
     if (!dataLoss.irreplaceable().isEmpty() && !storage.pointer().consent().covers(dataLoss)) {
       attempts.blocked("LostLedgers", dataLoss.advice());
@@ -255,6 +261,7 @@ public final class EpochLoop implements AutoCloseable {
     debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();
     justPublished = true;
+    NANOSECONDS.sleep(rate.published());
     return true;
   }
 

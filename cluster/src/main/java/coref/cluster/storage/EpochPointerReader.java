@@ -1,6 +1,5 @@
 package coref.cluster.storage;
 
-import coref.store.LeaseClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
@@ -11,6 +10,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.ThreeDisks;
+import coref.store.LeaseClock;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;

@@ -1,7 +1,7 @@
 package coref.cluster.storage;
 
-import coref.store.LeaseClock;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.LeaseClock;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;

@@ -1,6 +1,5 @@
 package coref.server.shards;
 
-import java.util.Comparator;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.query.shard.ShardQueryHandler;
@@ -14,6 +13,7 @@ import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Collection;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;

@@ -2,8 +2,8 @@ package coref.store.restore;
 
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
-import coref.store.BlobStore;
 import coref.store.export.SnapshotClaim;
+import coref.store.snapshot.EpochNumbers;
 import java.util.List;
 
 /**
@@ -14,9 +14,6 @@ import java.util.List;
  */
 public record RestoreSubmission(
     SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
-  /** That leaves the service half of all epoch numbers. */
-  private static final long MAX_EPOCH = BlobStore.STAGED / 2;
-
   public RestoreSubmission {
     if (snapshot == null || chunks == null || chunks.stream().anyMatch(chunk -> chunk == null)) {
       throw new BadInputException("\"snapshot\" and \"chunks\" are required");
@@ -24,8 +21,13 @@ public record RestoreSubmission(
     if (part < 0 || part >= parts || parts > Sharding.BUCKETS) {
       throw new BadInputException("there is no slice %d of %d".formatted(part, parts));
     }
-    if (Math.min(snapshot.epoch(), above) < 0 || Math.max(snapshot.epoch(), above) > MAX_EPOCH) {
-      throw new BadInputException("the epoch to go on from is not between 0 and " + MAX_EPOCH);
+    if (snapshot.epoch() < 0 || snapshot.epoch() >= EpochNumbers.LAST) {
+      throw new BadInputException("no epoch can follow the export's, " + snapshot.epoch());
+    }
+    // A slip of the finger must not use up the numbers that are left.
+    long highest = (snapshot.epoch() + EpochNumbers.LAST) / 2;
+    if (above < 0 || above > highest) {
+      throw new BadInputException("the epoch to go on from is not between 0 and " + highest);
     }
   }
 

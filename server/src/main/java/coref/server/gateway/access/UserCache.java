@@ -1,12 +1,12 @@
 package coref.server.gateway.access;
 
-import coref.store.LeaseClock;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.BoundedThreadPool;
 import coref.store.AccessStore;
+import coref.store.LeaseClock;
 import coref.store.ThreadPools;
 import java.io.IOException;
 import java.time.Duration;
@@ -19,10 +19,10 @@ import java.util.concurrent.ScheduledExecutorService;
 /**
  * A gateway's copy of the table of users, so that a request is authenticated from memory.
  *
- * <p>The copy is a lease on the {@link LeaseClock}: it is used for {@link #MAX_AGE} from the start of
- * the read that confirmed it, and is renewed in the background. A change that takes something away
- * is answered only once that time has passed. So by then no gateway accepts what was revoked, not
- * even one that is cut off or paused: it has either read the new table, or answers 503.
+ * <p>The copy is a lease on the {@link LeaseClock}: it is used for {@link #MAX_AGE} from the start
+ * of the read that confirmed it, and is renewed in the background. A change that takes something
+ * away is answered only once that time has passed. So by then no gateway accepts what was revoked,
+ * not even one that is cut off or paused: it has either read the new table, or answers 503.
  */
 public final class UserCache implements AutoCloseable {
   static final Duration MAX_AGE = Duration.ofSeconds(5);

@@ -12,9 +12,9 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
-import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.snapshot.EpochNumbers;
 import coref.store.snapshot.Manifest;
 import io.vertx.core.Context;
 import io.vertx.core.Vertx;
@@ -96,6 +96,7 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   private CompletableFuture<ApiResponse> store(RequestBodyReceiver.Upload upload) {
+    requireEpochsLeft(EpochNumbers.LAST_FOR_MENTIONS);
     long due = System.nanoTime() + PARSER_TIMEOUT.toNanos();
     // Asking first spares an overloaded node the parsing.
     return allowance(0)
@@ -137,9 +138,17 @@ public final class IngestEndpoint implements AutoCloseable {
 
   /** The same, but the caller has to wake the epochs. */
   CompletableFuture<ApiResponse> storeOne(LogEntry batch, ApiResponse reply) {
-    return admit(
-            ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM)
+    requireEpochsLeft(EpochNumbers.LAST_FOR_DECISIONS);
+    return admit(ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM)
         .thenApply(stored -> reply.withHeader(GATEWAY, gateway));
+  }
+
+  private void requireEpochsLeft(long last) {
+    if (epochs.lastSeen().epoch() > last) {
+      throw ProblemException.unavailable(
+          "This service has nearly used up its epoch numbers, and takes nothing more. It can still"
+              + " be read and exported. Nothing was stored.");
+    }
   }
 
   private long backlogLimit() {

@@ -6,7 +6,6 @@ import coref.model.mentions.Mention;
 import coref.server.gateway.http.ProblemException;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
-import coref.store.log.NamePartitioner;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -33,8 +32,7 @@ record ValidatedMentions(List<LogEntry> batches) {
   private record LineError(long line, String detail) {}
 
   /** Throws a {@link ProblemException} that lists the bad lines, if there is any. */
-  static ValidatedMentions parse(InputStream body, long newestEpoch)
-      throws IOException {
+  static ValidatedMentions parse(InputStream body, long newestEpoch) throws IOException {
     List<LogEntry> batches = new ArrayList<>();
     List<Mention> mentions = new ArrayList<>();
     List<LineError> errors = new ArrayList<>();
@@ -101,7 +99,6 @@ record ValidatedMentions(List<LogEntry> batches) {
   /** Completes when all of it is durable. */
   CompletableFuture<Void> appendTo(IngestLog.Appender log) {
     return CompletableFuture.allOf(
-        batches.stream().map(log::append)
-            .toArray(CompletableFuture[]::new));
+        batches.stream().map(log::append).toArray(CompletableFuture[]::new));
   }
 }

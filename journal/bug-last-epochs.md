@@ -1,0 +1,13 @@
+# Near epoch 2^28 a service deleted its data, and from 2^27 its backups were refused
+
+**How it showed.** `cases/last-epochs`: 0 of 2,800 acknowledged mentions were left. `cases/backup-of-a-high-epoch`: the restore exited 2.
+
+**Cause.** A blob's id has 28 bits for its epoch, and the last numbers mark uploads, which the collector deletes. Nothing kept the epochs from reaching them, and `serve` could get there in months.
+A restore allowed only the lower half of the numbers.
+
+**Fix.** `EpochNumbers` names the last epoch, and none is built after it. Mentions get 503 for the last million epochs, and decisions and erasures for the last 65,536, so all that is acknowledged is published.
+A restore takes any export that an epoch can follow. `--above` may use half of the numbers that are left. After a burst of 10,000 epochs there is at most one a second, so the numbers last for over eight years at the worst.
+
+**Test.** `LocalServiceTest.nearTheLastEpochNothingMoreIsTakenAndAllIsKept`, `RestoreSubmissionTest`, `EpochRateLimitTest`.
+
+**Cost.** After some minutes of a steady feed, a small `serve` publishes once a second and not twenty times. A service that does reach the end can only be read and exported.
