@@ -1,5 +1,7 @@
 package coref.distributor;
 
+import coref.store.segment.CorruptSegmentException;
+import coref.store.BlobStore;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -62,8 +64,18 @@ final class AttemptLog {
   void failed(Throwable failure) {
     if (attempts != null && failure != lastFailure) {
       lastFailure = failure;
+      if (isOfStorage(failure)) {
+        attempts = attempts.running(null);
+      }
       failed(rootCause(failure).getClass().getSimpleName(), describe(failure));
     }
+  }
+
+  /** Such a failure is blamed on no share: the control reads too little to meet it as well. */
+  static boolean isOfStorage(Throwable failure) {
+    return failure instanceof BlobStore.UnreadableBlobException
+        || failure instanceof CorruptSegmentException
+        || (failure.getCause() != null && isOfStorage(failure.getCause()));
   }
 
   private void failed(String cause, String error) {

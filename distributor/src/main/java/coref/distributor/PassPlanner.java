@@ -21,6 +21,7 @@ import org.slf4j.LoggerFactory;
  * <p>A lost executor looks the same whether a mention killed it or its node died. So a share is
  * blamed only for a failure that follows a successful <i>control</i>: a pass that reads the log and
  * writes to the storage, but resolves no mention. An outage fails the control, and shrinks nothing.
+ * Nor does a stored blob that cannot be read: that ends the attempt.
  *
  * <p>The blame is in the {@link AttemptLog}, so the next attempt, or the next distributor, goes
  * straight to the shares that are still in question. After {@value #MAX_BLAMES} failures the shares
@@ -123,6 +124,7 @@ final class PassPlanner {
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       if ((!onTrial && completed < PASSES_WORTH_KEEPING)
           || e instanceof CancellationException
+          || AttemptLog.isOfStorage(e)
           || Thread.currentThread().isInterrupted()) {
         throw e;
       }

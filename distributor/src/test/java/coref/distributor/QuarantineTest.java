@@ -1,5 +1,8 @@
 package coref.distributor;
 
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import java.util.Set;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.context.CounterNames;
@@ -283,6 +286,28 @@ final class QuarantineTest {
     assertThat(failuresLeft[0]).isNegative();
     assertThat(after.quarantine().mentions()).isZero();
     assertThat(pointer.latest().report().totals()).containsEntry("passes", 1L);
+  }
+
+  @Test
+  void aDamagedSegmentIsListedAsLostAndBlamesNoMention() throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    Manifest base = pointer.latest();
+    Segment damaged =
+        base.segments().get(0).stream().filter(it -> it.family().isGeneration()).findAny().get();
+    Path link = folder.resolve("link");
+    local.storage.blobs().fetch(damaged.blob(), link);
+    Files.write(link, new byte[(int) damaged.bytes()]);
+    send(60, 120, id -> false);
+
+    for (int attempt = 0; attempt < 6; attempt++) {
+      assertThatThrownBy(() -> builder.build(base, local.storage.log().cut(base.cut()), 0))
+          .isInstanceOf(Exception.class);
+    }
+
+    assertThat(pointer.attempts().blamed()).isEmpty();
+    assertThat(local.storage.findUnreadable(Set.of(damaged.blob()), base.cut(), base.cut()))
+        .hasSize(1);
   }
 
   @Test

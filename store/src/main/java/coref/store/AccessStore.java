@@ -1,5 +1,7 @@
 package coref.store;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+import java.util.Locale;
 import java.io.IOException;
 import java.util.List;
 
@@ -15,7 +17,15 @@ public interface AccessStore {
   }
 
   /** One append to the audit trail. A later append has a higher number. */
-  record AuditRecord(long number, byte[] bytes) {}
+  record AuditRecord(long number, byte[] bytes) {
+    /** The entry that stands where records were lost. It sorts first by time, which is unknown. */
+    public static AuditRecord inPlaceOfLost(long number) {
+      String entry =
+          "{\"id\":\"lost-%d\",\"time\":\"1970-01-01T00:00:00Z\",\"user\":null,\"token\":\"\","
+              + "\"action\":\"entries_lost\",\"details\":{}}\n";
+      return new AuditRecord(number, String.format(Locale.ROOT, entry, number).getBytes(UTF_8));
+    }
+  }
 
   /** Whether other processes may change the table of users too. */
   boolean isShared();

@@ -25,6 +25,15 @@ public interface BlobStore {
     }
   }
 
+  /** A blob that is needed cannot be had intact. That is never the fault of a mention. */
+  final class UnreadableBlobException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    public UnreadableBlobException(long id, IOException cause) {
+      super("blob %d cannot be read: %s".formatted(id, cause.getMessage()), cause);
+    }
+  }
+
   /** In place of an epoch, for the lines of an upload. A ledger's id has room for 28 bits of it. */
   long STAGED = (1 << 28) - 2;
 
@@ -71,7 +80,7 @@ public interface BlobStore {
     return Optional.empty();
   }
 
-  /** Reports that the blob's file in {@link #folderOnThisNode} is bad, so that it gets repaired. */
+  /** Reports that this node's file of the blob is bad, so that it is repaired, or listed as lost. */
   default void reportCorrupt(long id) {}
 
   /** Writes the blob to a new file. */

@@ -28,7 +28,7 @@ final class LocalAccessStore implements AccessStore {
     Path usersFile = folder.resolve(USERS);
     users =
         Files.exists(usersFile) ? new Versioned(0, Files.readAllBytes(usersFile)) : Versioned.NONE;
-    for (long number : DurableFiles.numbers(folder, "audit")) {
+    for (long number : LogFile.numbers(folder, "audit")) {
       Path file = folder.resolve(number + ".audit");
       try {
         auditFiles.add(LogFile.recover(file));
@@ -84,7 +84,8 @@ final class LocalAccessStore implements AccessStore {
         file.read(
             first,
             Math.min(entries, first + RECORDS_PER_READ),
-            batch -> records.add(new AuditRecord(from + records.size(), batch.bytes())));
+            batch -> records.add(new AuditRecord(from + records.size(), batch.bytes())),
+            () -> records.add(AuditRecord.inPlaceOfLost(from + records.size())));
         break;
       }
       first -= entries;

@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import java.nio.file.attribute.BasicFileAttributes;
 import coref.store.BlobStore;
 import coref.store.DurableFiles;
 import java.io.IOException;
@@ -20,6 +21,10 @@ import java.util.concurrent.atomic.AtomicLong;
 final class LocalBlobStore implements BlobStore {
   private final Path folder;
   private final Map<Long, ListedBlob> blobs = new ConcurrentHashMap<>();
+
+  /** The version of each blob's file in which it failed its checksum. */
+  private final Map<Long, String> corrupt = new ConcurrentHashMap<>();
+
   private final AtomicLong lastId = new AtomicLong();
 
   LocalBlobStore(Path folder) throws IOException {
@@ -68,12 +73,33 @@ final class LocalBlobStore implements BlobStore {
     if (blob != null) {
       Files.deleteIfExists(fileOf(blob));
       blobs.remove(id);
+      corrupt.remove(id);
     }
   }
 
-  boolean isMissing(long id) {
+  @Override
+  public void reportCorrupt(long id) {
     ListedBlob blob = blobs.get(id);
-    return blob == null || Files.notExists(fileOf(blob));
+    if (blob != null) {
+      corrupt.put(id, versionOf(blob));
+    }
+  }
+
+  /** Whether its file is gone, or was found corrupt and has not been put back since. */
+  boolean isUnreadable(long id) {
+    ListedBlob blob = blobs.get(id);
+    return blob == null
+        || Files.notExists(fileOf(blob))
+        || (corrupt.containsKey(id) && versionOf(blob).equals(corrupt.get(id)));
+  }
+
+  private String versionOf(ListedBlob blob) {
+    try {
+      BasicFileAttributes file = Files.readAttributes(fileOf(blob), BasicFileAttributes.class);
+      return file.fileKey() + " " + file.lastModifiedTime();
+    } catch (IOException e) {
+      return e.toString();
+    }
   }
 
   /** Whether the file is a link to that blob. The id of a deleted one may be given out again. */

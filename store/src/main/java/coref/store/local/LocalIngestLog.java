@@ -1,6 +1,5 @@
 package coref.store.local;
 
-import coref.store.DurableFiles;
 import coref.store.ThreadPools;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
@@ -48,7 +47,7 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
     this.folder = folder;
     this.fileBytes = fileBytes;
     nextStream = firstUnused;
-    for (long stream : DurableFiles.numbers(folder, "log")) {
+    for (long stream : LogFile.numbers(folder, "log")) {
       streams.put(stream, LogFile.recover(fileOf(stream)));
       nextStream = Math.max(nextStream, stream + 1);
     }
@@ -139,11 +138,30 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
   @Override
   public void read(long stream, long first, long end, Consumer<LogEntry> consumer)
       throws IOException {
+    stream(stream).read(first, end, consumer);
+  }
+
+  @Override
+  public void readSurvivors(
+      long stream, long first, long end, List<String> goneNodes, Consumer<LogEntry> consumer)
+      throws IOException {
+    stream(stream).read(first, end, consumer, () -> {});
+  }
+
+  private LogFile stream(long stream) throws IOException {
     LogFile file = streams.get(stream);
     if (file == null) {
       throw new IOException(fileOf(stream) + " has been trimmed");
     }
-    file.read(first, end, consumer);
+    return file;
+  }
+
+  /** The streams that are known to be damaged where this cut does not hold them. */
+  List<Long> damagedAfter(Cut published) {
+    return streams.entrySet().stream()
+        .filter(it -> it.getValue().isDamagedFrom(published.of(it.getKey()).entries()))
+        .map(Map.Entry::getKey)
+        .toList();
   }
 
   @Override

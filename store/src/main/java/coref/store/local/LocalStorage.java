@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import java.util.stream.Stream;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.DurableFiles;
@@ -78,15 +79,18 @@ public final class LocalStorage implements Storage {
 
   @Override
   public boolean suspectsDamage() {
-    return pointer.latest().blobs().anyMatch(blobs::isMissing);
+    return pointer.latest().blobs().anyMatch(blobs::isUnreadable)
+        || !log.damagedAfter(pointer.latest().cut()).isEmpty();
   }
 
-  /** Only blobs whose files are gone. A damaged log is refused when it is opened. */
   @Override
   public List<UnreadableData> findUnreadable(Set<Long> wanted, Cut published, Cut cut) {
-    return wanted.stream()
-        .filter(blobs::isMissing)
-        .map(blob -> new UnreadableData(blob, false, List.of()))
+    return Stream.concat(
+            wanted.stream()
+                .filter(blobs::isUnreadable)
+                .map(blob -> new UnreadableData(blob, false, List.of())),
+            log.damagedAfter(published).stream()
+                .map(stream -> new UnreadableData(stream, true, List.of())))
         .toList();
   }
 

@@ -1,5 +1,14 @@
 package coref.store.local;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
+import java.util.concurrent.ConcurrentSkipListSet;
+import java.util.TreeMap;
+import java.util.Optional;
+import java.util.Objects;
+import java.util.NavigableSet;
+import java.util.NavigableMap;
+import java.util.Arrays;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import coref.store.DurableFiles;
@@ -23,10 +32,12 @@ import java.util.zip.CRC32C;
  * One stream of the local log. It is written by one thread of one process, and never again.
  *
  * <p>A crash may tear the last group of entries, which was not acknowledged. Damage before that is
- * lost data and must not pass for a torn end. So each entry says how much of the file was already
- * synced when it was written.
+ * lost data and must not pass for a torn end. So a group is acknowledged only once the {@link
+ * SyncedEnd} covers it, and each entry says how much of the file was synced when it was written.
+ * A damaged entry keeps its number, and those after it can still be read.
  */
 final class LogFile {
+  private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
   private static final int HEADER_BYTES = 24;
   private static final int CHECKED_BYTES = 20;
 
@@ -51,40 +62,104 @@ final class LogFile {
   /** Where each durable entry starts, and where the last one ends. */
   private final LongArrayList offsets = LongArrayList.of(0);
 
+  /** The numbers of the entries that were synced, and cannot be read. */
+  private final NavigableSet<Long> damaged = new ConcurrentSkipListSet<>();
+
   private long mentions;
 
   private LogFile(Path path) {
     this.path = path;
   }
 
+  /** The numbers N of the files N.extension, also of those of which only the end is left. */
+  static long[] numbers(Path folder, String extension) throws IOException {
+    return Arrays.stream(DurableFiles.numbers(folder, extension + "(\\" + SyncedEnd.SUFFIX + ")?"))
+        .distinct()
+        .toArray();
+  }
+
   static LogFile create(Path path) throws IOException {
     Files.createFile(path);
+    Files.createFile(SyncedEnd.fileOf(path));
     DurableFiles.sync(path.getParent());
     return new LogFile(path);
   }
 
   static LogFile recover(Path path) throws IOException {
-    DurableFiles.sync(path);
-    LogFile file = new LogFile(path);
-    try (InputStream in = file.openAt(0)) {
-      for (LogEntry batch; (batch = readEntry(in, file.bytes())) != null; ) {
-        file.count(List.of(batch));
-      }
+    if (Files.notExists(path)) {
+      Files.createFile(path);
     }
-    file.requireTornEnd();
+    DurableFiles.sync(path);
+    Optional<SyncedEnd> recorded = SyncedEnd.read(path);
+    LogFile file = new LogFile(path);
+    file.countIntactEntries(Long.MAX_VALUE);
+    NavigableMap<Long, Header> rest = file.headersFrom(file.bytes());
+    long synced =
+        recorded
+            .map(SyncedEnd::bytes)
+            .orElse(rest.values().stream().mapToLong(Header::synced).max().orElse(0));
+    if (file.bytes() < synced) {
+      file.countPastDamage(rest, synced, recorded);
+      LOG.error("{} is damaged: {} of its entries cannot be read", path, file.damaged.size());
+    }
     return file;
   }
 
-  private void requireTornEnd() throws IOException {
-    long end = bytes();
-    try (InputStream in = openAt(end)) {
+  private void countIntactEntries(long end) throws IOException {
+    try (InputStream in = openAt(bytes())) {
+      for (LogEntry batch; bytes() < end && (batch = readEntry(in, bytes())) != null; ) {
+        count(List.of(batch));
+      }
+    }
+  }
+
+  private NavigableMap<Long, Header> headersFrom(long offset) throws IOException {
+    NavigableMap<Long, Header> headers = new TreeMap<>();
+    try (InputStream in = openAt(offset)) {
       byte[] rest = in.readAllBytes();
       for (int at = 0; at + HEADER_BYTES <= rest.length; at++) {
-        Header later = Header.parse(rest, at, end + at);
-        if (later != null && later.synced > end) {
-          throw damaged(end);
+        Header header = Header.parse(rest, at, offset + at);
+        if (header != null) {
+          headers.put(offset + at, header);
         }
       }
+    }
+    return headers;
+  }
+
+  /**
+   * A stretch without headers may have held any number of entries. All that are missing are counted
+   * in the first such stretch, so that no entry gets too low a number, and passes for published.
+   */
+  private void countPastDamage(
+      NavigableMap<Long, Header> headers, long synced, Optional<SyncedEnd> recorded)
+      throws IOException {
+    int firstGap = -1;
+    for (; bytes() < synced; countIntactEntries(synced)) {
+      Header header = headers.get(bytes());
+      damaged.add(position().entries());
+      if (header != null) {
+        offsets.add(bytes() + HEADER_BYTES + header.length);
+        mentions += header.mentions;
+      } else if (recorded.isPresent()) {
+        firstGap = firstGap < 0 ? offsets.size() - 1 : firstGap;
+        offsets.add(Math.min(synced, Objects.requireNonNullElse(headers.higherKey(bytes()), synced)));
+      } else {
+        throw new IOException(
+            damaged(bytes()).getMessage()
+                + ". Restore it from a backup, or delete it and send the recent mentions again");
+      }
+    }
+    if (firstGap >= 0) {
+      long missing = recorded.get().entries() - position().entries();
+      List<Long> later = List.copyOf(damaged.tailSet((long) firstGap));
+      later.forEach(damaged::remove);
+      later.forEach(entry -> damaged.add(entry + missing));
+      for (long entry = firstGap; entry < firstGap + missing; entry++) {
+        offsets.add(firstGap, offsets.getLong(firstGap));
+        damaged.add(entry);
+      }
+      mentions = recorded.get().mentions();
     }
   }
 
@@ -103,23 +178,51 @@ final class LogFile {
         }
       }
       channel.force(false);
+      Cut.StreamPosition before = position();
+      long added = batches.stream().mapToLong(LogEntry::mentions).sum();
+      new SyncedEnd(channel.position(), before.entries() + batches.size(), before.mentions() + added)
+          .write(path);
     }
     count(batches);
   }
 
   void read(long first, long end, Consumer<LogEntry> consumer) throws IOException {
+    long reached = readUntilDamage(first, end, consumer);
+    if (reached < end) {
+      throw damaged(offset(reached));
+    }
+  }
+
+  /** The same, but with a call for each entry that cannot be read. */
+  void read(long first, long end, Consumer<LogEntry> consumer, Runnable inPlaceOfDamaged)
+      throws IOException {
+    for (long entry = first; (entry = readUntilDamage(entry, end, consumer)) < end; entry++) {
+      inPlaceOfDamaged.run();
+    }
+  }
+
+  private long readUntilDamage(long first, long end, Consumer<LogEntry> consumer)
+      throws IOException {
     if (end > position().entries()) {
       throw new IOException(path + " has " + position().entries() + " entries; expected " + end);
     }
-    try (InputStream in = openAt(offset(first))) {
+    try (InputStream in = Files.exists(path) ? openAt(offset(first)) : InputStream.nullInputStream()) {
       for (long entry = first; entry < end; entry++) {
         LogEntry batch = readEntry(in, offset(entry));
         if (batch == null) {
-          throw damaged(offset(entry));
+          damaged.add(entry);
+          return entry;
         }
+        damaged.remove(entry);
         consumer.accept(batch);
       }
     }
+    return end;
+  }
+
+  /** Whether an entry from this one on is known to be damaged. */
+  boolean isDamagedFrom(long entry) {
+    return damaged.ceiling(entry) != null;
   }
 
   synchronized Cut.StreamPosition position() {
@@ -131,6 +234,7 @@ final class LogFile {
   }
 
   void delete() throws IOException {
+    Files.deleteIfExists(SyncedEnd.fileOf(path));
     Files.deleteIfExists(path);
   }
 
@@ -164,14 +268,10 @@ final class LogFile {
   }
 
   private IOException damaged(long offset) {
-    return new IOException(
-        path
-            + " is damaged at byte "
-            + offset
-            + ", among acknowledged mentions. Restore it from a backup, or delete it and send the recent mentions again");
+    return new IOException(path + " is damaged at byte " + offset + ", among acknowledged entries");
   }
 
-  private static int crc(byte[] bytes, int from, int length) {
+  static int crc(byte[] bytes, int from, int length) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, from, length);
     return (int) crc.getValue();

@@ -185,13 +185,13 @@ final class LocalSegment implements SegmentBytes {
       blobs.fetch(segment.blob(), fetched);
       FileBytes fresh = openIfIntact(fetched);
       if (fresh == null) {
-        throw new IOException(
-            "blob "
-                + segment.blob()
-                + " is not the segment that its snapshot names: restore it from a backup");
+        blobs.reportCorrupt(segment.blob());
+        throw new IOException("it is not the segment that its snapshot names");
       }
       fresh.moveTo(cached);
       return fresh;
+    } catch (IOException e) {
+      throw new BlobStore.UnreadableBlobException(segment.blob(), e);
     } finally {
       Files.deleteIfExists(fetched);
     }

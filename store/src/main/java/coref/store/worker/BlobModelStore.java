@@ -93,12 +93,16 @@ public final class BlobModelStore implements ModelStore {
 
   /** The model's bytes, which may be of a format that this build does not read. */
   public static byte[] bytesOf(BlobStore blobs, String address) throws IOException {
-    byte[] bytes = blobs.read(Manifest.blobOfModel(address));
-    String version = Model.versionOf(bytes);
-    if (!address.endsWith(":" + version)) {
-      throw new IOException(
-          "model " + address + " has the version " + version + ": its blob is corrupt");
+    long blob = Manifest.blobOfModel(address);
+    try {
+      byte[] bytes = blobs.read(blob);
+      if (!address.endsWith(":" + Model.versionOf(bytes))) {
+        blobs.reportCorrupt(blob);
+        throw new IOException("it is corrupt, and not the model " + address);
+      }
+      return bytes;
+    } catch (IOException e) {
+      throw new BlobStore.UnreadableBlobException(blob, e);
     }
-    return bytes;
   }
 }

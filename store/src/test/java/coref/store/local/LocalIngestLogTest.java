@@ -1,5 +1,8 @@
 package coref.store.local;
 
+import java.util.TreeMap;
+import java.util.Map;
+import java.util.ArrayList;
 import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -24,6 +27,7 @@ final class LocalIngestLogTest {
   private Path file;
   private byte[] whole;
   private int synced;
+  private byte[] acknowledgedEnd;
 
   @BeforeEach
   void write() throws IOException {
@@ -31,8 +35,11 @@ final class LocalIngestLogTest {
     LogFile log = LogFile.create(file);
     log.append(List.of(batch("a")));
     synced = (int) log.bytes();
+    byte[] end = Files.readAllBytes(SyncedEnd.fileOf(file));
     log.append(List.of(batch("b"), batch("c")));
     whole = Files.readAllBytes(file);
+    acknowledgedEnd = Files.readAllBytes(SyncedEnd.fileOf(file));
+    Files.write(SyncedEnd.fileOf(file), end);
   }
 
   private List<String> recover(byte[] bytes) throws IOException {
@@ -58,7 +65,44 @@ final class LocalIngestLogTest {
   }
 
   @Test
-  void damageAmongAcknowledgedEntriesIsNeverPassedOver() {
+  void damageToAnyAcknowledgedByteIsReportedAndCostsOnlyItsEntry() throws IOException {
+    Files.write(SyncedEnd.fileOf(file), acknowledgedEnd);
+    for (int at = 0; at < whole.length; at++) {
+      byte[] damaged = whole.clone();
+      damaged[at] ^= 4;
+      List<String> left = new ArrayList<>(List.of("a", "b", "c"));
+      left.remove(at / synced);
+      assertThat(survivorsOf(damaged)).isEqualTo(left);
+      assertThat(survivorsOf(Arrays.copyOf(whole, at))).hasSize(at / synced);
+    }
+  }
+
+  private List<String> survivorsOf(byte[] damaged) throws IOException {
+    Files.write(file, damaged);
+    List<String> ids = new ArrayList<>();
+    try (LocalIngestLog log = new LocalIngestLog(folder, 0, 1 << 20)) {
+      assertThat(log.damagedAfter(Cut.EMPTY)).containsExactly(0L);
+      assertThat(log.cut(Cut.EMPTY).of(0)).isEqualTo(new Cut.StreamPosition(3, 3));
+      log.readSurvivors(0, 0, 3, List.of(), it -> it.forEach(m -> ids.add(m.id()), event -> {}));
+    }
+    return ids;
+  }
+
+  @Test
+  void damageToWhatIsPublishedCostsNothing() throws IOException {
+    Files.write(SyncedEnd.fileOf(file), acknowledgedEnd);
+    Arrays.fill(whole, 0, 2 * synced, (byte) 0);
+    Files.write(file, whole);
+    Cut published = new Cut(new TreeMap<>(Map.of(0L, new Cut.StreamPosition(2, 2))));
+    try (LocalIngestLog log = new LocalIngestLog(folder, 0, 1 << 20)) {
+      assertThat(log.damagedAfter(published)).isEmpty();
+      assertThat(idsBetween(log, published, log.cut(published))).containsExactly("c");
+    }
+  }
+
+  @Test
+  void damageAmongAcknowledgedEntriesIsNeverPassedOver() throws IOException {
+    Files.delete(SyncedEnd.fileOf(file)); // As an older version left it.
     for (int at = 0; at < synced; at++) {
       byte[] damaged = whole.clone();
       damaged[at] ^= 4;

@@ -1,0 +1,50 @@
+package coref.store.local;
+
+import static java.nio.file.StandardOpenOption.WRITE;
+
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
+import java.nio.channels.FileChannel;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Optional;
+
+/**
+ * How far a {@link LogFile} is synced. It is kept in a file of its own, which damage to the end of
+ * the log does not reach, and is small enough to be overwritten in one sector.
+ */
+record SyncedEnd(long bytes, long entries, long mentions) {
+  static final String SUFFIX = ".synced";
+
+  private static final int CHECKED_BYTES = 24;
+  private static final int BYTES = CHECKED_BYTES + Integer.BYTES;
+
+  static Path fileOf(Path log) {
+    return log.resolveSibling(log.getFileName() + SUFFIX);
+  }
+
+  /** Empty if it is damaged, or was never written. */
+  static Optional<SyncedEnd> read(Path log) throws IOException {
+    byte[] bytes = Files.exists(fileOf(log)) ? Files.readAllBytes(fileOf(log)) : new byte[0];
+    ByteBuffer in = ByteBuffer.wrap(bytes).order(ByteOrder.LITTLE_ENDIAN);
+    return bytes.length == BYTES && in.getInt(CHECKED_BYTES) == checksum(bytes)
+        ? Optional.of(new SyncedEnd(in.getLong(), in.getLong(), in.getLong()))
+        : Optional.empty();
+  }
+
+  void write(Path log) throws IOException {
+    ByteBuffer out = ByteBuffer.allocate(BYTES).order(ByteOrder.LITTLE_ENDIAN);
+    out.putLong(bytes).putLong(entries).putLong(mentions).putInt(checksum(out.array())).flip();
+    try (FileChannel channel = FileChannel.open(fileOf(log), WRITE)) {
+      while (out.hasRemaining()) {
+        channel.write(out);
+      }
+      channel.force(false);
+    }
+  }
+
+  private static int checksum(byte[] bytes) {
+    return LogFile.crc(bytes, 0, CHECKED_BYTES);
+  }
+}
