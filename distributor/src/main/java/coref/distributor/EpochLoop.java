@@ -280,7 +280,8 @@ public final class EpochLoop implements AutoCloseable {
   /** The next snapshot, from the published one or from a rebuild of it. */
   private Manifest build(Manifest published, Manifest base, Cut cut, long refitRequests)
       throws IOException, InterruptedException {
-    if (!base.cut().equals(published.cut())) {
+    // A salvage has appended to the log, and a restore must hold all that it has let through.
+    if (!base.equals(published)) {
       cut = storage.log().cut(base.cut());
     }
     cut =
@@ -328,6 +329,7 @@ public final class EpochLoop implements AutoCloseable {
   private void loadAndPublish(Manifest next)
       throws IOException, DeposedException, InterruptedException {
     loader.load(next);
+    rebuilder.requireNotAborted(next);
     LOG.info("epoch {}: publishing", next.epoch());
     publish(next);
     LOG.info(

@@ -101,6 +101,11 @@ public interface BlobStore {
 
   List<ListedBlob> list() throws IOException;
 
+  /** Those that were uploaded for a restore. It has each one that was stored before the call. */
+  default List<ListedBlob> listStaged() throws IOException {
+    return list().stream().filter(ListedBlob::isStaged).toList();
+  }
+
   /** Does nothing if the blob is gone already. */
   void delete(long id) throws IOException;
 

@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import static coref.cluster.patches.bookkeeper.BlobFiles.ENTRY_BYTES;
 
 import coref.cluster.bookkeeper.LedgerClient;
@@ -160,6 +161,17 @@ final class LedgerBlobStore implements BlobStore {
     return ledgers.get().list().stream()
         .filter(id -> !LedgerIds.isStream(id))
         .map(id -> new ListedBlob(id, LedgerIds.epochOf(id)))
+        .toList();
+  }
+
+  /** They belong to no shard, and so share one folder. */
+  @Override
+  public List<ListedBlob> listStaged() throws IOException {
+    return LedgerZnodes.listSameFolders(
+            ledgers.get().zooKeeper(), List.of(LedgerIds.newBlob(STAGED, 0)))
+        .stream()
+        .map(id -> new ListedBlob(id, LedgerIds.epochOf(id)))
+        .filter(ListedBlob::isStaged)
         .toList();
   }
 

@@ -1,5 +1,6 @@
 package coref.distributor.rebuild;
 
+import coref.store.snapshot.Provenance;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -68,6 +69,14 @@ public final class SnapshotRebuilder {
       nextPollAt = System.nanoTime() + STAGING_POLL_INTERVAL.toNanos();
     }
     return Optional.empty();
+  }
+
+  /** Fails for the first epoch of a restore that was aborted, since mentions are taken again. */
+  public void requireNotAborted(Manifest next) throws IOException {
+    Provenance.RestoreInfo restore = next.provenance().restore();
+    if (restore != null && restore.epoch() == next.epoch() && !staging.state().isComplete()) {
+      throw new IOException("The restore was aborted");
+    }
   }
 
   private Manifest upgrade(Manifest published) throws IOException {

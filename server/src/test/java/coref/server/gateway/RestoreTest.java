@@ -1,5 +1,8 @@
 package coref.server.gateway;
 
+import java.util.Map;
+import coref.store.log.LogEntry;
+import coref.model.mentions.Mention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -217,16 +220,23 @@ class RestoreTest {
     GatewayFixture.await(
         () -> fixture.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
     waiting.cancel(true);
-    assertThat(fixture.post(GatewayFixture.mention("meanwhile", "Alan Turing")).status())
-        .isEqualTo(200);
+    assertThat(fixture.post(GatewayFixture.mention("refused", "Alan Turing")).status())
+        .isEqualTo(503);
+    appendAsIfAcknowledgedJustBefore();
     fixture.close();
 
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     GatewayFixture.await(() -> fixture.client().latest().path("epoch").asLong() > 0);
 
     assertThat(fixture.get("/v1/mentions/meanwhile").status()).isEqualTo(200);
+    assertThat(fixture.get("/v1/mentions/refused").status()).isEqualTo(404);
     assertThat(ExportContents.from(fixture.client(), folder).lines(ExportFile.ASSIGNMENTS))
         .containsAll(whole.lines(ExportFile.ASSIGNMENTS));
+  }
+
+  private void appendAsIfAcknowledgedJustBefore() throws IOException {
+    Mention late = new Mention("meanwhile", null, Mention.Type.PERSON, "Al Turing", Map.of(), null);
+    fixture.files.log().appender().append(LogEntry.of(List.of(late)).get(0)).join();
   }
 
   /** Otherwise one that keeps failing would hold those mentions back for ever. */
@@ -238,13 +248,10 @@ class RestoreTest {
     GatewayFixture.await(
         () -> fixture.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
     waiting.cancel(true);
-    assertThat(fixture.post(GatewayFixture.mention("meanwhile", "Alan Turing")).status())
-        .isEqualTo(200);
+    appendAsIfAcknowledgedJustBefore();
 
     fixture.client().delete("/v1/restore");
-    fixture.close();
-
-    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    fixture.epochsHeld = false;
     GatewayFixture.await(() -> fixture.client().latest().path("epoch").asLong() > 0);
     assertThat(fixture.client().latest().path("mentions").asLong()).isOne();
   }

@@ -83,7 +83,7 @@ public final class RestoreStaging {
 
   /** The export that is furthest along. A slice counts only while all of its chunks are there. */
   public StagingState state() throws IOException {
-    List<BlobStore.ListedBlob> listed = blobs.list();
+    List<BlobStore.ListedBlob> listed = blobs.listStaged();
     Set<Long> stored =
         listed.stream()
             .filter(BlobStore.ListedBlob::isStaged)

@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import coref.store.restore.RestoreStaging;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -50,6 +51,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private final GatewayMetrics metrics;
   private final IngestLog.Appender appender;
   private final IngestBacklog backlog;
+  private final RestoreStaging staging;
   private final BoundedThreadPool parsers =
       BoundedThreadPool.lowPriority("parser", Math.min(BoundedThreadPool.CORES, 8));
 
@@ -67,6 +69,7 @@ public final class IngestEndpoint implements AutoCloseable {
     this.metrics = metrics;
     this.appender = deployment.storage().log().appender();
     this.backlog = new IngestBacklog(appender);
+    this.staging = new RestoreStaging(deployment.storage().blobs());
   }
 
   public CompletableFuture<ApiResponse> mentions(ApiRequest request) {
@@ -105,11 +108,28 @@ public final class IngestEndpoint implements AutoCloseable {
               if (weight() > 0 && weight() >= allowed) {
                 throw overloaded();
               }
-              return parsers.call(() -> parse(upload, due));
+              return parsers.call(() -> requireNoRestore(parse(upload, due), "Nothing was stored."));
             })
         .thenApply(this::requireDiskSpace)
         .thenCompose(body -> allowance(body.weight()).thenCompose(most -> admit(body, most)))
+        .thenCompose(
+            stored ->
+                epochs.lastSeen().isEmpty()
+                    ? parsers.call(() -> requireNoRestore(stored, "These may be stored."))
+                    : completedFuture(stored))
         .thenApply(this::acknowledgement);
+  }
+
+  /**
+   * A restore skips epochs, so by promise 5 its first has to hold all that was acknowledged. Its cut
+   * follows its last slice, and so holds an append after which that slice was still missing.
+   */
+  private <T> T requireNoRestore(T result, String outcome) throws IOException {
+    if (epochs.lastSeen().isEmpty() && staging.state().isComplete()) {
+      throw ProblemException.unavailable(
+          "An export is being restored; send these again once it is published. " + outcome);
+    }
+    return result;
   }
 
   private ValidatedMentions parse(RequestBodyReceiver.Upload upload, long due) throws IOException {
