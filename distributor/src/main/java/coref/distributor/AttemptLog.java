@@ -1,7 +1,7 @@
 package coref.distributor;
 
-import coref.store.segment.CorruptSegmentException;
 import coref.store.BlobStore;
+import coref.store.segment.CorruptSegmentException;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;

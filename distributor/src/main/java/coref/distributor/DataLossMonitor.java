@@ -93,7 +93,7 @@ final class DataLossMonitor implements AutoCloseable {
       return;
     }
     DataLoss now = storage.suspectsDamage() ? find(snapshot) : DataLoss.NONE;
-    if (now.ledgers().isEmpty()) {
+    if (now.ledgers().size() == now.count(Kind.AUDIT)) {
       undamagedAtNanos = System.nanoTime();
     }
     if (!now.equals(stored)) {
@@ -109,11 +109,14 @@ final class DataLossMonitor implements AutoCloseable {
       stored = now;
     }
     // Last, so that the status lists the ledgers before epochs are said to wait for them.
-    found = now;
+    found = now.only(kind -> kind != Kind.AUDIT);
   }
 
   private DataLoss find(Manifest snapshot) throws IOException {
     Map<Long, DataLoss.LostLedger> blobs = blobsOf(snapshot);
+    for (long archive : storage.access().archives()) {
+      blobs.put(archive, new DataLoss.LostLedger(archive, Kind.AUDIT, null, null, List.of()));
+    }
     Cut cut = storage.log().cut(snapshot.cut());
     List<DataLoss.LostLedger> ledgers = new ArrayList<>();
     for (UnreadableData it :

@@ -1,9 +1,7 @@
 package coref.distributor;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import java.util.Set;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
@@ -37,11 +35,13 @@ import coref.store.snapshot.Segment;
 import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Consumer;
 import java.util.function.Predicate;
@@ -298,7 +298,7 @@ final class QuarantineTest {
     Path link = folder.resolve("link");
     local.storage.blobs().fetch(damaged.blob(), link);
     Files.write(link, new byte[(int) damaged.bytes()]);
-    send(60, 120, id -> false);
+    send(60, 66, id -> false);
 
     for (int attempt = 0; attempt < 6; attempt++) {
       assertThatThrownBy(() -> builder.build(base, local.storage.log().cut(base.cut()), 0))

@@ -1,9 +1,10 @@
 package coref.store;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
-import java.util.Locale;
+
 import java.io.IOException;
 import java.util.List;
+import java.util.Locale;
 
 /**
  * Stores the table of users and the audit trail, as bytes that the gateway interprets. Neither is
@@ -54,4 +55,16 @@ public interface AccessStore {
    * no such record was stored before this call began.
    */
   List<AuditRecord> readAudit(long from) throws IOException;
+
+  /** The blobs to which old records were moved. */
+  default List<Long> archives() throws IOException {
+    return List.of();
+  }
+
+  /**
+   * Replaces one of the {@link #archives} by its records that can be read, and {@linkplain
+   * AuditRecord#inPlaceOfLost one} for the others. It fails if a node may have more that is down,
+   * and not among those that are gone.
+   */
+  default void salvageArchive(long blob, List<String> goneNodes) throws IOException {}
 }

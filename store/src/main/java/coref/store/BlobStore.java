@@ -5,6 +5,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.Predicate;
 
 /** Durable, immutable files that any node can fetch: segments and models. */
 public interface BlobStore {
@@ -80,11 +81,28 @@ public interface BlobStore {
     return Optional.empty();
   }
 
-  /** Reports that this node's file of the blob is bad, so that it is repaired, or listed as lost. */
+  /**
+   * Reports that this node's file of the blob is bad, so that it is repaired, or listed as lost.
+   */
   default void reportCorrupt(long id) {}
 
   /** Writes the blob to a new file. */
   void fetch(long id, Path file) throws IOException;
+
+  /** Takes a part of a blob. */
+  interface PartConsumer {
+    void accept(long offset, byte[] bytes) throws IOException;
+  }
+
+  /**
+   * Reads what is left of a blob, in order. On one disk that may be damaged too.
+   *
+   * @param isGone tells the nodes that are given up. It fails if another may have a missing part
+   */
+  default void readSurvivors(long id, Predicate<String> isGone, PartConsumer parts)
+      throws IOException {
+    parts.accept(0, read(id));
+  }
 
   /** The whole of a blob that fits in memory. */
   default byte[] read(long id) throws IOException {

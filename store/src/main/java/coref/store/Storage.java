@@ -22,6 +22,11 @@ public interface Storage extends AutoCloseable {
 
   EpochPointer pointer();
 
+  /** The users and the audit trail. Storage that serves only epochs need not have them. */
+  default AccessStore access() {
+    throw new UnsupportedOperationException("This storage keeps no audit trail");
+  }
+
   /** Whether it is worth calling {@link #findUnreadable}. This is cheap. */
   default boolean suspectsDamage() throws IOException {
     return false;

@@ -11,9 +11,12 @@ import java.io.IOException;
 import java.io.InputStreamReader;
 import java.io.PrintWriter;
 import java.io.Reader;
+import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.zip.GZIPInputStream;
 import picocli.CommandLine.Command;
@@ -45,9 +48,21 @@ public final class SalvageCommand implements Callable<Integer> {
     JsonNode first = lost(client);
     JsonNode lost = first;
     String failure = "";
+    // The operator has spoken of these only, and not of a node that goes down later.
+    Set<String> gone = new TreeSet<>();
+    first
+        .path("ledgers")
+        .forEach(it -> it.path("down_nodes").forEach(node -> gone.add(node.asText())));
+    Set<String> archives = new TreeSet<>();
     // The consent is repeated, since the salvage itself may find further ledgers to be lost.
     for (JsonNode told = null; lost.path("needs_salvage").asBoolean(); lost = lost(client)) {
-      consent(client);
+      consent(client, gone);
+      for (JsonNode ledger : lost.path("ledgers")) {
+        if (ledger.path("kind").asText().equals("audit")
+            && archives.add(ledger.path("id").asText())) {
+          spec.commandLine().getOut().println("audit\t" + ledger.path("id").asText());
+        }
+      }
       if (!lost.path("ledgers").equals(told)) {
         told = lost.path("ledgers");
         progress.printf("Going on without %d ledgers...%n", told.size());
@@ -63,7 +78,15 @@ public final class SalvageCommand implements Callable<Integer> {
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
     JsonNode salvage = lost.path("last_salvage");
+    if (!archives.isEmpty()) {
+      progress.printf(
+          "Gave up %d archives of the audit trail. An entry `entries_lost` stands for each.%n",
+          archives.size());
+    }
     if (salvage.equals(first.path("last_salvage"))) {
+      if (!archives.isEmpty()) {
+        return 0;
+      }
       progress.println("Nothing needs a salvage now, and nothing was given up.");
     }
     if (!salvage.isNull()) {
@@ -88,9 +111,11 @@ public final class SalvageCommand implements Callable<Integer> {
     return client.get("/v1/salvage").path("lost");
   }
 
-  private void consent(CorefClient client) throws IOException, InterruptedException {
+  private void consent(CorefClient client, Set<String> gone)
+      throws IOException, InterruptedException {
     try {
-      client.post("/v1/salvage?nodes_are_gone=" + nodesAreGone, "");
+      String nodes = URLEncoder.encode(String.join(",", gone), UTF_8);
+      client.post("/v1/salvage?nodes_are_gone=" + nodesAreGone + "&gone=" + nodes, "");
     } catch (ErrorResponseException e) {
       if (e.status() != 409) {
         throw e;

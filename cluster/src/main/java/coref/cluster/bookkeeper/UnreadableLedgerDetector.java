@@ -18,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.net.BookieId;
@@ -51,6 +52,11 @@ public final class UnreadableLedgerDetector {
    * read counts as down: the error may pass, and only the operator can say that it will not.
    */
   private record EntryLookup(Optional<byte[]> stored, List<String> downNodes) {}
+
+  /** Takes an entry that can be read, with its number. */
+  public interface SurvivorConsumer {
+    void accept(long entry, byte[] bytes) throws IOException;
+  }
 
   private final LedgerClient ledgers;
 
@@ -114,19 +120,20 @@ public final class UnreadableLedgerDetector {
    * a node that is down and not known to be gone, it reports the entry and fails.
    */
   public void readSurvivors(
-      long id, long first, long end, List<String> goneNodes, LedgerClient.EntryConsumer consumer)
+      long id, long first, long end, Predicate<String> isGone, SurvivorConsumer consumer)
       throws IOException {
     LedgerZnodes.sync(ledgers.zooKeeper());
     Set<BookieId> up = new LedgerInventory(ledgers).bookiesUp();
     for (LedgerMetadata ledger : new LedgerInventory(ledgers).describe(List.of(id))) {
-      for (long entry = first; entry < end; entry++) {
+      long stop = LedgerIds.isStream(id) ? end : Math.min(end, ledger.getLastEntryId() + 1);
+      for (long entry = first; entry < stop; entry++) {
         EntryLookup lookup = read(ledger, entry, up);
         if (lookup.stored.isPresent()) {
-          consumer.accept(RawEntryReader.payloadOf(lookup.stored.get()));
+          consumer.accept(entry, RawEntryReader.payloadOf(lookup.stored.get()));
           continue;
         }
         List<String> down = lookup.downNodes;
-        if (!goneNodes.containsAll(down)) {
+        if (!down.stream().allMatch(isGone)) {
           report(ledgers.zooKeeper(), id, entry);
           throw new IOException(
               "Entry %d of ledger %d may survive on the nodes %s, which are down"

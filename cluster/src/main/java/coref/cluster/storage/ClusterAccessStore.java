@@ -18,6 +18,8 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import org.apache.curator.framework.CuratorFramework;
@@ -230,6 +232,46 @@ final class ClusterAccessStore implements AccessStore {
       records.add(new AuditRecord(in.varint(), in.bytes()));
     }
     return records;
+  }
+
+  @Override
+  public List<Long> archives() throws IOException {
+    return List.copyOf(archivesByBlob().keySet());
+  }
+
+  /** To the number of each one's last record. */
+  private Map<Long, Long> archivesByBlob() throws IOException {
+    createParents();
+    List<Long> numbers = numbersIn(ARCHIVES, 0);
+    List<Op> reads = numbers.stream().map(last -> Op.getData(znode(ARCHIVES, last))).toList();
+    List<OpResult> results = ZooKeeperClients.readAll(session(), reads, RECORDS_PER_REQUEST);
+    Map<Long, Long> archives = new TreeMap<>();
+    for (int i = 0; i < numbers.size(); i++) {
+      if (results.get(i) instanceof OpResult.GetDataResult found) {
+        archives.put(Longs.fromByteArray(found.getData()), numbers.get(i));
+      }
+    }
+    return archives;
+  }
+
+  @Override
+  public void salvageArchive(long blob, List<String> goneNodes) throws IOException {
+    Long last = archivesByBlob().get(blob);
+    if (last == null) {
+      return;
+    }
+    DamagedArchive left = new DamagedArchive();
+    blobs.readSurvivors(blob, goneNodes::contains, left);
+    Stat stat = new Stat();
+    String znode = znode(ARCHIVES, last);
+    byte[] named =
+        ZooKeeperClients.call(() -> curator.getData().storingStatIn(stat).forPath(znode));
+    // Another request may have replaced it, and deleted it while it was read here.
+    if (Longs.fromByteArray(named) == blob) {
+      long repaired = blobs.write(left.repaired(last), BlobStore.AUDIT);
+      commit(List.of(Op.setData(znode, Longs.toByteArray(repaired), stat.getVersion())));
+      blobs.delete(blob);
+    }
   }
 
   private void archiveQuietly() {

@@ -95,6 +95,7 @@ public final class ClusterStorage implements Storage {
         curator, latest, leaderZnode, new ZooKeeperPurgeTracker(ledgers::get));
   }
 
+  @Override
   public AccessStore access() {
     return new ClusterAccessStore(curator, latest, blobs());
   }

@@ -1,10 +1,11 @@
 package coref.cluster.storage;
 
-import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import static coref.cluster.patches.bookkeeper.BlobFiles.ENTRY_BYTES;
 
 import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.UnreadableLedgerDetector;
 import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
@@ -23,6 +24,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
@@ -145,6 +147,18 @@ final class LedgerBlobStore implements BlobStore {
     } finally {
       var unused = ledger.closeAsync();
     }
+  }
+
+  @Override
+  public void readSurvivors(long id, Predicate<String> isGone, PartConsumer parts)
+      throws IOException {
+    new UnreadableLedgerDetector(ledgers.get())
+        .readSurvivors(
+            id,
+            0,
+            Long.MAX_VALUE,
+            isGone,
+            (entry, bytes) -> parts.accept(entry * ENTRY_BYTES, bytes));
   }
 
   @Override

@@ -95,7 +95,12 @@ final class LedgerIngestLog implements IngestLog {
       long stream, long first, long end, List<String> goneNodes, Consumer<LogEntry> consumer)
       throws IOException {
     new UnreadableLedgerDetector(ledgers.get())
-        .readSurvivors(stream, first, end, goneNodes, entry -> consumer.accept(decode(entry)));
+        .readSurvivors(
+            stream,
+            first,
+            end,
+            goneNodes::contains,
+            (number, entry) -> consumer.accept(decode(entry)));
   }
 
   @Override

@@ -2,6 +2,7 @@ package coref.cluster.storage;
 
 import static coref.store.log.NamePartitioner.PARTITIONS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -158,6 +159,24 @@ class ClusterStorageTest extends StorageContract {
 
     assertThat(curator.getChildren().forPath(ClusterAccessStore.RECORDS)).hasSizeLessThan(128);
     assertThat(auditTrail(fixture.storage(2).access())).containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void aLostArchiveIsReplacedByAnEntryThatSaysSo() throws Exception {
+    ClusterStorage storage = fixture.storage(0);
+    ClusterAccessStore access = (ClusterAccessStore) storage.access();
+    for (int i = 0; i < 5; i++) {
+      access.appendAudit(new byte[500_000]);
+    }
+    StorageTestCluster.await("an archive", () -> !access.archive() && !access.archives().isEmpty());
+    long lost = access.archives().get(0);
+    storage.blobs().delete(lost);
+    assertThatThrownBy(() -> auditTrail(access)).hasMessageContaining("cannot be read");
+
+    access.salvageArchive(lost, List.of());
+
+    assertThat(access.archives()).doesNotContain(lost);
+    assertThat(auditTrail(access)).anyMatch(it -> new String(it, UTF_8).contains("entries_lost"));
   }
 
   @Test

@@ -1,6 +1,5 @@
 package coref.distributor.rebuild;
 
-import coref.store.snapshot.Provenance;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -11,6 +10,7 @@ import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;

@@ -1,14 +1,12 @@
 package coref.server.gateway;
 
-import java.util.Map;
-import coref.store.log.LogEntry;
-import coref.model.mentions.Mention;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.model.mentions.Mention;
 import coref.server.client.CorefClient;
 import coref.server.client.ExportClient;
 import coref.server.client.RestoreClient;
@@ -20,6 +18,7 @@ import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;
 import coref.store.export.InvalidExportException;
 import coref.store.local.LocalStorage;
+import coref.store.log.LogEntry;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;

@@ -1,17 +1,20 @@
 package coref.store.local;
 
-import java.nio.file.attribute.BasicFileAttributes;
 import coref.store.BlobStore;
 import coref.store.DurableFiles;
+import coref.store.segment.CorruptSegmentException;
+import coref.store.segment.FileBytes;
 import java.io.IOException;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Predicate;
 
 /**
  * Blobs as files called id-epoch.blob. They are hard links where possible, so that a segment and
@@ -19,6 +22,8 @@ import java.util.concurrent.atomic.AtomicLong;
  * snapshot.
  */
 final class LocalBlobStore implements BlobStore {
+  private static final int PART_BYTES = 64 << 10;
+
   private final Path folder;
   private final Map<Long, ListedBlob> blobs = new ConcurrentHashMap<>();
 
@@ -60,6 +65,27 @@ final class LocalBlobStore implements BlobStore {
       throw new IOException("there is no blob " + id + " in " + folder);
     }
     linkOrCopy(fileOf(blob), file);
+  }
+
+  @Override
+  public void readSurvivors(long id, Predicate<String> isGone, PartConsumer parts)
+      throws IOException {
+    ListedBlob blob = blobs.get(id);
+    if (blob == null || Files.notExists(fileOf(blob))) {
+      return;
+    }
+    FileBytes file = new FileBytes(fileOf(blob));
+    try {
+      for (long at = 0; at < file.length(); at += PART_BYTES) {
+        try {
+          parts.accept(at, file.copy(at, (int) Math.min(PART_BYTES, file.length() - at)));
+        } catch (CorruptSegmentException badSector) {
+          // The other parts may still be read.
+        }
+      }
+    } finally {
+      file.close();
+    }
   }
 
   @Override

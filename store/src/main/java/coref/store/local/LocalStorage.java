@@ -1,6 +1,5 @@
 package coref.store.local;
 
-import java.util.stream.Stream;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.DurableFiles;
@@ -12,6 +11,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
+import java.util.stream.Stream;
 
 /**
  * Storage in the sub-folders log, blobs, epochs and access of a folder, for one process at a time.
@@ -73,6 +73,7 @@ public final class LocalStorage implements Storage {
     return pointer;
   }
 
+  @Override
   public AccessStore access() {
     return access;
   }

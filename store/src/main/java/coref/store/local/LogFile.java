@@ -1,14 +1,5 @@
 package coref.store.local;
 
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
-import java.util.concurrent.ConcurrentSkipListSet;
-import java.util.TreeMap;
-import java.util.Optional;
-import java.util.Objects;
-import java.util.NavigableSet;
-import java.util.NavigableMap;
-import java.util.Arrays;
 import static java.nio.file.StandardOpenOption.WRITE;
 
 import coref.store.DurableFiles;
@@ -24,17 +15,26 @@ import java.nio.channels.Channels;
 import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
+import java.util.NavigableSet;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
 import java.util.zip.CRC32C;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * One stream of the local log. It is written by one thread of one process, and never again.
  *
  * <p>A crash may tear the last group of entries, which was not acknowledged. Damage before that is
  * lost data and must not pass for a torn end. So a group is acknowledged only once the {@link
- * SyncedEnd} covers it, and each entry says how much of the file was synced when it was written.
- * A damaged entry keeps its number, and those after it can still be read.
+ * SyncedEnd} covers it, and each entry says how much of the file was synced when it was written. A
+ * damaged entry keeps its number, and those after it can still be read.
  */
 final class LogFile {
   private static final Logger LOG = LoggerFactory.getLogger(LogFile.class);
@@ -143,7 +143,8 @@ final class LogFile {
         mentions += header.mentions;
       } else if (recorded.isPresent()) {
         firstGap = firstGap < 0 ? offsets.size() - 1 : firstGap;
-        offsets.add(Math.min(synced, Objects.requireNonNullElse(headers.higherKey(bytes()), synced)));
+        offsets.add(
+            Math.min(synced, Objects.requireNonNullElse(headers.higherKey(bytes()), synced)));
       } else {
         throw new IOException(
             damaged(bytes()).getMessage()
@@ -180,7 +181,8 @@ final class LogFile {
       channel.force(false);
       Cut.StreamPosition before = position();
       long added = batches.stream().mapToLong(LogEntry::mentions).sum();
-      new SyncedEnd(channel.position(), before.entries() + batches.size(), before.mentions() + added)
+      new SyncedEnd(
+              channel.position(), before.entries() + batches.size(), before.mentions() + added)
           .write(path);
     }
     count(batches);
@@ -206,7 +208,8 @@ final class LogFile {
     if (end > position().entries()) {
       throw new IOException(path + " has " + position().entries() + " entries; expected " + end);
     }
-    try (InputStream in = Files.exists(path) ? openAt(offset(first)) : InputStream.nullInputStream()) {
+    try (InputStream in =
+        Files.exists(path) ? openAt(offset(first)) : InputStream.nullInputStream()) {
       for (long entry = first; entry < end; entry++) {
         LogEntry batch = readEntry(in, offset(entry));
         if (batch == null) {

@@ -1,5 +1,6 @@
 package coref.store.snapshot;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Locale;
+import java.util.function.Predicate;
 
 /**
  * The ledgers that a snapshot or the next epoch needs, and of which no copy can be read. The
@@ -30,7 +32,9 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
     /** A segment of {@link TableFamily#RECORD}. */
     RECORD,
     /** A segment of another family, or a model. */
-    DERIVED;
+    DERIVED,
+    /** An archive of the audit trail. No epoch needs it. */
+    AUDIT;
 
     public String label() {
       return name().toLowerCase(Locale.ROOT);
@@ -50,21 +54,24 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
    * An operator's consent to go on without the ledgers of one {@link DataLoss}.
    *
    * @param damage its {@link #fingerprint}
-   * @param nodesAreGone whether it also covers ledgers that nodes which are down may have
+   * @param goneNodes those that the operator has given up. It covers no ledger that another node
+   *     may have
    */
-  public record SalvageConsent(long damage, boolean nodesAreGone) {
-    public static final SalvageConsent NONE = new SalvageConsent(0, false);
+  public record SalvageConsent(long damage, List<String> goneNodes) {
+    public static final SalvageConsent NONE = new SalvageConsent(0, List.of());
 
     public boolean covers(DataLoss found) {
-      return damage == found.fingerprint() && (nodesAreGone || found.awaitedNodes().isEmpty());
+      return damage == found.fingerprint() && goneNodes.containsAll(found.awaitedNodes());
     }
 
     public byte[] toBytes() throws IOException {
       return JSON.writeValueAsBytes(this);
     }
 
+    /** One of an older version names no nodes, and has to be given again. */
     public static SalvageConsent fromBytes(byte[] bytes) throws IOException {
-      return JSON.readValue(bytes, SalvageConsent.class);
+      JsonNode json = JSON.readTree(bytes);
+      return json.has("goneNodes") ? JSON.treeToValue(json, SalvageConsent.class) : NONE;
     }
   }
 
@@ -75,19 +82,29 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
             .toList();
   }
 
-  /** This, unless it is of an older snapshot than that one. */
+  /** This, but only the archives if it is of an older snapshot than that one. */
   public DataLoss ifCurrentAt(Manifest newest) {
-    return epoch >= newest.epoch() ? this : NONE;
+    return epoch >= newest.epoch() ? this : only(kind -> kind == Kind.AUDIT);
   }
 
-  /** Those that cannot be made again. Epochs wait while there are any. */
+  public DataLoss only(Predicate<Kind> wanted) {
+    List<LostLedger> some = ledgers.stream().filter(ledger -> wanted.test(ledger.kind)).toList();
+    return some.isEmpty() ? NONE : new DataLoss(epoch, some);
+  }
+
+  /** Those of the log and the record, which cannot be made again. Epochs wait for them. */
   public List<LostLedger> irreplaceable() {
-    return ledgers.stream().filter(ledger -> ledger.kind != Kind.DERIVED).toList();
+    return only(kind -> kind == Kind.LOG || kind == Kind.RECORD).ledgers;
   }
 
-  /** The nodes whose return might bring back one of the {@link #irreplaceable}. */
+  /** Whether any of it stays listed until an operator gives it up. */
+  public boolean needsSalvage() {
+    return ledgers.size() > count(Kind.DERIVED);
+  }
+
+  /** The nodes whose return might bring back a ledger that cannot be made again. */
   public List<String> awaitedNodes() {
-    return irreplaceable().stream()
+    return only(kind -> kind != Kind.DERIVED).ledgers.stream()
         .flatMap(ledger -> ledger.downNodes.stream())
         .distinct()
         .sorted()
@@ -107,13 +124,20 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
 
   /** What has happened and what to do about it, for an operator. */
   public String advice() {
-    if (irreplaceable().isEmpty()) {
+    if (!needsSalvage()) {
       return "No copy can be read of %d ledgers of derived data. It is being made again."
           .formatted(ledgers.size());
     }
-    String what =
-        "No copy can be read of %d ledgers of the log and %d segments of the record, so epochs wait. "
-            .formatted(count(Kind.LOG), count(Kind.RECORD));
+    String what = "";
+    if (!irreplaceable().isEmpty()) {
+      what +=
+          "No copy can be read of %d ledgers of the log and %d segments of the record, so epochs wait. "
+              .formatted(count(Kind.LOG), count(Kind.RECORD));
+    }
+    if (count(Kind.AUDIT) > 0) {
+      what +=
+          "No copy can be read of %d archives of the audit trail. ".formatted(count(Kind.AUDIT));
+    }
     return awaitedNodes().isEmpty()
         ? what + "Put a disk with them back, or run `coref salvage` to go on without them."
         : what

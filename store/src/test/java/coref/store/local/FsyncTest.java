@@ -40,7 +40,11 @@ final class FsyncTest {
     try (LocalStorage storage = LocalStorage.open(folder, 1)) {
       assertThat(callsBeforeTheEndOf(() -> storage.log().appender().append(batch("a")).get()))
           .contains("sync log")
-          .endsWith("write log/0.log", "sync log/0.log", "write log/0.log.synced", "sync log/0.log.synced");
+          .endsWith(
+              "write log/0.log",
+              "sync log/0.log",
+              "write log/0.log.synced",
+              "sync log/0.log.synced");
     }
   }
 

@@ -1,8 +1,5 @@
 package coref.store.local;
 
-import java.util.TreeMap;
-import java.util.Map;
-import java.util.ArrayList;
 import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,8 +10,11 @@ import coref.store.log.Cut;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;

@@ -1,6 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import coref.store.restore.RestoreStaging;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -15,6 +14,7 @@ import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.restore.RestoreStaging;
 import coref.store.snapshot.EpochNumbers;
 import coref.store.snapshot.Manifest;
 import io.vertx.core.Context;
@@ -108,7 +108,8 @@ public final class IngestEndpoint implements AutoCloseable {
               if (weight() > 0 && weight() >= allowed) {
                 throw overloaded();
               }
-              return parsers.call(() -> requireNoRestore(parse(upload, due), "Nothing was stored."));
+              return parsers.call(
+                  () -> requireNoRestore(parse(upload, due), "Nothing was stored."));
             })
         .thenApply(this::requireDiskSpace)
         .thenCompose(body -> allowance(body.weight()).thenCompose(most -> admit(body, most)))
@@ -121,8 +122,8 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   /**
-   * A restore skips epochs, so by promise 5 its first has to hold all that was acknowledged. Its cut
-   * follows its last slice, and so holds an append after which that slice was still missing.
+   * A restore skips epochs, so by promise 5 its first has to hold all that was acknowledged. Its
+   * cut follows its last slice, and so holds an append after which that slice was still missing.
    */
   private <T> T requireNoRestore(T result, String outcome) throws IOException {
     if (epochs.lastSeen().isEmpty() && staging.state().isComplete()) {

@@ -16,6 +16,7 @@ import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.Callable;
@@ -64,7 +65,7 @@ public final class SalvageEndpoints {
                         it.mentions(),
                         it.downNodes()))
             .toList(),
-        !dataLoss.irreplaceable().isEmpty(),
+        dataLoss.needsSalvage(),
         dataLoss.ledgers().isEmpty() ? null : dataLoss.advice(),
         last == null
             ? null
@@ -91,10 +92,13 @@ public final class SalvageEndpoints {
       throws IOException {
     EpochPointer pointer = deployment.storage().pointer();
     DataLoss dataLoss = pointer.dataLoss().ifCurrentAt(newest);
-    DataLoss.SalvageConsent consent =
-        new DataLoss.SalvageConsent(dataLoss.fingerprint(), nodesAreGone);
-    if (dataLoss.irreplaceable().isEmpty()) {
-      return new ProblemException(409, "No ledger of the log or the record is known to be lost.")
+    List<String> gone = new ArrayList<>(nodesAreGone ? dataLoss.awaitedNodes() : List.of());
+    if (request.parameter("gone") != null) {
+      gone.retainAll(List.of(request.parameter("gone").split(",", -1)));
+    }
+    DataLoss.SalvageConsent consent = new DataLoss.SalvageConsent(dataLoss.fingerprint(), gone);
+    if (!dataLoss.needsSalvage()) {
+      return new ProblemException(409, "Nothing is known to be lost that needs a salvage.")
           .toReply();
     }
     if (!consent.covers(dataLoss)) {
@@ -103,6 +107,10 @@ public final class SalvageEndpoints {
     deployment
         .access()
         .appendAudit(AuditTrail.entry(request, "salvage", Map.of("nodes_are_gone", nodesAreGone)));
+    // First, since the distributor reads the trail.
+    for (DataLoss.LostLedger archive : dataLoss.only(DataLoss.Kind.AUDIT::equals).ledgers()) {
+      deployment.access().salvageArchive(archive.id(), gone);
+    }
     pointer.consent(consent);
     deployment.wake();
     return ApiResponse.object(json -> json.writeStringField("status", "requested")).withStatus(202);
