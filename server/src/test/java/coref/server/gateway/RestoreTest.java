@@ -154,6 +154,7 @@ class RestoreTest {
       new ExportClient(old.client(), export).write("latest", 0, 1);
     }
     Files.delete(export.resolve(lacking));
+    new ExportFolder(export).complete(Files.readAllBytes(export.resolve("snapshot.json")), 0, 1);
 
     client().restore(List.of(export), verifier, 0);
 
