@@ -3,9 +3,12 @@ package coref.store;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /** Durable, immutable files that any node can fetch: segments and models. */
 public interface BlobStore {
@@ -117,11 +120,18 @@ public interface BlobStore {
     }
   }
 
+  /** A large cluster has a million. Do not copy them into a collection of objects. */
   List<ListedBlob> list() throws IOException;
 
-  /** Those that were uploaded for a restore. It has each one that was stored before the call. */
-  default List<ListedBlob> listStaged() throws IOException {
-    return list().stream().filter(ListedBlob::isStaged).toList();
+  /** Those of {@link #STAGED_NOTE}, cheaply. It has each one that was stored before the call. */
+  default List<ListedBlob> listStagedNotes() throws IOException {
+    return list().stream().filter(blob -> blob.epoch() == STAGED_NOTE).toList();
+  }
+
+  /** Tells whether an id is one of these, in eight bytes for each. */
+  static LongPredicate isAmong(Stream<ListedBlob> listed) {
+    long[] ids = listed.mapToLong(ListedBlob::id).sorted().toArray();
+    return id -> Arrays.binarySearch(ids, id) >= 0;
   }
 
   /** Does nothing if the blob is gone already. */

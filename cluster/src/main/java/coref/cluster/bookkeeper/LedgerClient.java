@@ -32,6 +32,7 @@ import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
 import java.util.concurrent.TimeoutException;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiFunction;
 import java.util.function.IntFunction;
 import java.util.stream.LongStream;
 import org.apache.bookkeeper.client.BookKeeper;
@@ -45,6 +46,7 @@ import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
@@ -303,6 +305,20 @@ public final class LedgerClient implements AutoCloseable {
             .build();
     return Optional.of(
         await(metadata.writeLedgerMetadata(id, closed, open.getVersion())).getValue());
+  }
+
+  /** Replaces each ensemble of a closed ledger, given its first entry. It copies nothing. */
+  public void changeEnsembles(long id, BiFunction<Long, List<BookieId>, List<BookieId>> change)
+      throws IOException {
+    LedgerManager metadata = client.getLedgerManager();
+    Versioned<LedgerMetadata> now = await(metadata.readLedgerMetadata(id));
+    LedgerMetadataBuilder next = LedgerMetadataBuilder.from(now.getValue());
+    now.getValue()
+        .getAllEnsembles()
+        .forEach(
+            (first, ensemble) ->
+                next.replaceEnsembleEntry(first, change.apply(first, List.copyOf(ensemble))));
+    var unused = await(metadata.writeLedgerMetadata(id, next.build(), now.getVersion()));
   }
 
   static boolean isNoSuchLedger(IOException failure) {

@@ -7,17 +7,20 @@ import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.bookkeeper.naming.LedgerZnodes.LedgerConsumer;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodePort;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.Supplier;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.api.BKException.Code;
@@ -40,7 +43,25 @@ public final class LedgerInventory {
 
   /** How many ledgers count on this node for a copy. */
   public long countOn(NodeAddress node) throws IOException {
-    return needed().stream().filter(it -> bookiesOf(it).contains(Bookies.id(node))).count();
+    LongAdder count = new LongAdder();
+    forEachNeeded(ledger -> count.add(bookiesOf(ledger).contains(Bookies.id(node)) ? 1 : 0));
+    return count.sum();
+  }
+
+  /** Whether each entry that this node should have is also on a bookie that is up and whole. */
+  public boolean othersHaveAllOf(NodeAddress node) throws IOException {
+    BookieId own = Bookies.id(node);
+    Set<BookieId> whole = respondingBookies();
+    repairingNodes(whole).forEach(other -> whole.remove(Bookies.id(other)));
+    whole.remove(own);
+    LongAdder atRisk = new LongAdder();
+    forEachNeeded(
+        ledger ->
+            atRisk.add(
+                ledger.getAllEnsembles().values().stream()
+                    .filter(it -> it.contains(own) && Collections.disjoint(it, whole))
+                    .count()));
+    return !whole.isEmpty() && atRisk.sum() == 0;
   }
 
   /** The nodes of those bookies that have not yet checked that they lack nothing. */
@@ -89,19 +110,25 @@ public final class LedgerInventory {
   /**
    * Numbers of ledgers.
    *
-   * @param underReplicated those that count on a bookie that is down
+   * @param underReplicated those that count on a bookie that is down, or twice on one
    * @param poorlySpread those with two copies in one zone, and none in another that is up
    */
   public record Counts(long underReplicated, long poorlySpread) {}
 
   public Counts count(Set<BookieId> up, BookieZones zones) throws IOException {
-    List<LedgerMetadata> all = needed();
     Set<String> zonesUp = zones.zonesOf(up);
-    return new Counts(
-        all.stream().filter(ledger -> !up.containsAll(bookiesOf(ledger))).count(),
-        all.stream()
-            .filter(ledger -> zones.poorlySpread(ledger, zonesUp).findAny().isPresent())
-            .count());
+    LongAdder underReplicated = new LongAdder();
+    LongAdder poorlySpread = new LongAdder();
+    forEachNeeded(
+        ledger -> {
+          if (!up.containsAll(bookiesOf(ledger)) || LedgerZnodes.namesABookieTwice(ledger)) {
+            underReplicated.increment();
+          }
+          if (zones.poorlySpread(ledger, zonesUp).findAny().isPresent()) {
+            poorlySpread.increment();
+          }
+        });
+    return new Counts(underReplicated.sum(), poorlySpread.sum());
   }
 
   /** Whether this node's bookie takes new entries. */
@@ -128,23 +155,30 @@ public final class LedgerInventory {
   }
 
   /** All but the empty ones, and unfinished blobs. */
-  private List<LedgerMetadata> needed() throws IOException {
+  private void forEachNeeded(LedgerConsumer consumer) throws IOException {
     List<Long> ids = ledgers.list();
     Set<Long> streams =
         ledgers.streams().all().stream()
             .filter(stream -> stream.position().entries() > 0)
             .map(StreamPositions.StreamState::id)
             .collect(Collectors.toSet());
-    return describe(ids).stream()
-        .filter(
-            ledger ->
-                LedgerIds.isStream(ledger.getLedgerId())
-                    ? streams.contains(ledger.getLedgerId())
-                    : ledger.isClosed() && ledger.getLastEntryId() >= 0)
-        .toList();
+    forEach(
+        ids,
+        ledger -> {
+          if (LedgerIds.isStream(ledger.getLedgerId())
+              ? streams.contains(ledger.getLedgerId())
+              : ledger.isClosed() && ledger.getLastEntryId() >= 0) {
+            consumer.accept(ledger);
+          }
+        });
   }
 
-  /** The metadata of those that still exist. */
+  /** The metadata of those that still exist, however many they are. */
+  public void forEach(List<Long> ids, LedgerConsumer consumer) throws IOException {
+    LedgerZnodes.forEach(ledgers.zooKeeper(), ids, consumer);
+  }
+
+  /** The same for a few. */
   public List<LedgerMetadata> describe(List<Long> ids) throws IOException {
     return LedgerZnodes.describe(ledgers.zooKeeper(), ids);
   }

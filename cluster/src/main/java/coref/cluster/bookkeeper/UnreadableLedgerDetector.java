@@ -3,6 +3,7 @@ package coref.cluster.bookkeeper;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
+import com.google.common.collect.Sets;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.patches.bookkeeper.RawEntryReader;
@@ -11,6 +12,7 @@ import coref.store.Storage.UnreadableData;
 import coref.store.log.Cut;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -144,10 +146,66 @@ public final class UnreadableLedgerDetector {
   }
 
   private EntryLookup read(LedgerMetadata ledger, long entry, Set<BookieId> up) throws IOException {
+    EntryLookup lookup = read(ledger, entry, up, ledger.getEnsembleAt(entry));
+    return lookup.stored.isPresent() ? lookup : readFormerCopy(ledger, entry, up, lookup);
+  }
+
+  /**
+   * A bookie keeps a copy that has moved away. If one has the entry, it takes the place of one that
+   * has not. Readers then find it, the others are refilled from it, and so is what it lacks itself.
+   */
+  private EntryLookup readFormerCopy(
+      LedgerMetadata ledger, long entry, Set<BookieId> up, EntryLookup otherwise)
+      throws IOException {
+    List<BookieId> holders = ledger.getEnsembleAt(entry);
+    Set<BookieId> others = Sets.difference(up, Set.copyOf(holders));
+    var answers = new RawEntryReader(ledgers.client(), ledger).readEach(others, entry);
+    IOException silence = null;
+    for (var answer : answers.entrySet()) {
+      Optional<byte[]> stored = Optional.empty();
+      try {
+        stored = LedgerClient.await(answer.getValue());
+      } catch (IOException e) {
+        if (!RawEntryReader.isDiskError(e)) {
+          silence = new IOException("The bookie %s does not answer".formatted(answer.getKey()), e);
+        }
+      }
+      if (stored.isPresent()) {
+        reinstate(ledger, entry, answer.getKey(), up);
+        return new EntryLookup(stored, List.of());
+      }
+    }
+    if (silence != null) {
+      throw silence;
+    }
+    return otherwise;
+  }
+
+  /** It comes first, and the last goes, or one that is down. */
+  private void reinstate(LedgerMetadata ledger, long entry, BookieId former, Set<BookieId> up)
+      throws IOException {
+    if (ledgers.closed(ledger).isPresent()) {
+      long fragment = ledger.getAllEnsembles().floorKey(entry);
+      ledgers.changeEnsembles(
+          ledger.getLedgerId(),
+          (first, ensemble) ->
+              first != fragment || ensemble.contains(former)
+                  ? ensemble
+                  : Stream.concat(
+                          Stream.of(former),
+                          ensemble.stream().sorted(Comparator.comparing(it -> !up.contains(it))))
+                      .limit(ensemble.size())
+                      .toList());
+    }
+  }
+
+  private EntryLookup read(
+      LedgerMetadata ledger, long entry, Set<BookieId> up, List<BookieId> holders)
+      throws IOException {
     RawEntryReader entries = new RawEntryReader(ledgers.client(), ledger);
     List<String> down = new ArrayList<>();
     IOException silence = null;
-    for (BookieId bookie : ledger.getEnsembleAt(entry)) {
+    for (BookieId bookie : holders) {
       String node = LedgerInventory.nodeOf(bookie).toString();
       if (!up.contains(bookie)) {
         down.add(node);
@@ -217,7 +275,7 @@ public final class UnreadableLedgerDetector {
     void scanOtherLedgers() throws IOException {
       List<Long> ids = new ArrayList<>(needed.keySet());
       ids.removeAll(found.keySet());
-      for (LedgerMetadata ledger : new LedgerInventory(ledgers).describe(ids)) {
+      new LedgerInventory(ledgers).forEach(ids, ledger -> {
         if (ledger.getAllEnsembles().values().stream().anyMatch(this::areFailing)) {
           EntryRange range = rangeOf(ledger);
           for (long entry : Stream.of(range.first, range.end - 1).distinct().toList()) {
@@ -227,7 +285,7 @@ public final class UnreadableLedgerDetector {
             }
           }
         }
-      }
+      });
     }
 
     private boolean areFailing(List<BookieId> ensemble) {

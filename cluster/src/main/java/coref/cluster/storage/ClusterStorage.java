@@ -127,7 +127,7 @@ public final class ClusterStorage implements Storage {
     // At the same time, since a silent node keeps each of the two waiting.
     var asked = CompletableFuture.supplyAsync(() -> VoterStatus.askAll(ensemble, statuses));
     var up = census.respondingBookies();
-    var counts = underReplicated.count(census, up, BookieZones.of(members.zones()));
+    var counts = underReplicated.count(census::count, up, BookieZones.of(members.zones()));
     Map<NodeAddress, VoterStatus> voters = asked.join();
     var trees = TreeDigests.of(voters).map(StorageHealth.HexTreeDigests::of);
     Optional<Map.Entry<NodeAddress, VoterStatus>> leader =

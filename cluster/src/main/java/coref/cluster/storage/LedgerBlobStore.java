@@ -2,6 +2,8 @@ package coref.cluster.storage;
 
 import static coref.cluster.patches.bookkeeper.BlobFiles.ENTRY_BYTES;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Longs;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
 import coref.cluster.bookkeeper.naming.LedgerIds;
@@ -24,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
 import java.util.function.Predicate;
 import org.apache.bookkeeper.client.api.ReadHandle;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
@@ -77,7 +80,10 @@ final class LedgerBlobStore implements BlobStore {
 
   @Override
   public long put(Path file, long epoch) throws IOException {
-    return put(file, epoch, 0, Map.of());
+    // A restore's uploads and the trail's archives pile up, and a folder is listed in one answer.
+    boolean many = epoch == STAGED || epoch == AUDIT;
+    int folder = many ? ThreadLocalRandom.current().nextInt(LedgerIds.STREAMS) : 0;
+    return put(file, epoch, folder, Map.of());
   }
 
   @Override
@@ -172,20 +178,23 @@ final class LedgerBlobStore implements BlobStore {
 
   @Override
   public List<ListedBlob> list() throws IOException {
-    return ledgers.get().list().stream()
-        .filter(id -> !LedgerIds.isStream(id))
-        .map(id -> new ListedBlob(id, LedgerIds.epochOf(id)))
-        .toList();
+    long[] ids =
+        ledgers.get().list().stream()
+            .mapToLong(id -> id)
+            .filter(id -> !LedgerIds.isStream(id))
+            .toArray();
+    // A view, since a large cluster has too many for an object each.
+    return Lists.transform(Longs.asList(ids), id -> new ListedBlob(id, LedgerIds.epochOf(id)));
   }
 
   /** They belong to no shard, and so share one folder. */
   @Override
-  public List<ListedBlob> listStaged() throws IOException {
+  public List<ListedBlob> listStagedNotes() throws IOException {
     return LedgerZnodes.listSameFolders(
-            ledgers.get().zooKeeper(), List.of(LedgerIds.newBlob(STAGED, 0)))
+            ledgers.get().zooKeeper(), List.of(LedgerIds.newBlob(STAGED_NOTE, 0)))
         .stream()
         .map(id -> new ListedBlob(id, LedgerIds.epochOf(id)))
-        .filter(ListedBlob::isStaged)
+        .filter(blob -> blob.epoch() == STAGED_NOTE)
         .toList();
   }
 

@@ -9,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
@@ -41,9 +42,11 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
+import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
@@ -339,6 +342,25 @@ class ClusterStorageTest extends StorageContract {
       assertThatThrownBy(() -> storage.blobs().write(new byte[1], 0))
           .isInstanceOf(IOException.class);
     }
+    // The first entry of a stream that was deleted while its gateway was paused.
+    try (LedgerClient ledgers = LedgerClient.connect(fixture.node(0))) {
+      WriteAdvHandle late = ledgers.create(LedgerIds.newStream(), Map.of(), WriteFlag.NONE).get();
+      ledgers.delete(List.of(late.getId()));
+      assertThatThrownBy(late.writeAsync(0, new byte[1])::get)
+          .isInstanceOf(ExecutionException.class);
+    }
+  }
+
+  @Test
+  void theUploadsOfARestoreAreSpreadOverTheFolders() throws Exception {
+    BlobStore blobs = fixture.storage(1).blobs();
+    List<Long> ids = new ArrayList<>();
+    for (int i = 0; i < 6; i++) {
+      ids.add(StorageTestCluster.retry(() -> blobs.write(new byte[1], BlobStore.STAGED)));
+    }
+    blobs.deleteAll(ids);
+    assertThat(ids.stream().map(id -> Path.of(LedgerZnodes.znodeOf(id)).getParent()).distinct())
+        .hasSizeGreaterThan(1);
   }
 
   @Test

@@ -257,6 +257,27 @@ class StorageFaultsTest {
     }
   }
 
+  /** A bookie that has found nothing to move can be sent a copy that it has to move on. */
+  @Test
+  void copiesSpreadOverTwoNewZonesWithoutWaitingForAnAudit() throws Exception {
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 5)) {
+      fixture.up(3, "a", "a", "a");
+      ClusterStorage storage = fixture.storage(0);
+      write(storage, storage.log().appender());
+      fixture.up(5, "a", "a", "a", "b", "c");
+      MembershipCache members = new MembershipCache(fixture.curator(0));
+      StorageTestCluster.await(
+          "a copy of everything in each zone",
+          () -> {
+            StorageHealth health = storage.health(members.get());
+            return members.get().all().size() == 5
+                && health.bookies().size() == 5
+                && health.fullyReplicated()
+                && health.poorlySpread() == 0;
+          });
+    }
+  }
+
   /** One bookie returns with a disk that has the stream's first entry, and two with empty ones. */
   @Test
   void aLogEntryThatNoBookieHasIsFoundAndTheOthersAreRead() throws Exception {

@@ -7,8 +7,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.google.common.collect.Iterables;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodePort;
-import coref.cluster.patches.bookkeeper.FolderLedgerManager;
 import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.VoterStatus;
@@ -27,7 +27,6 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.FutureTask;
 import java.util.stream.Stream;
-import org.apache.bookkeeper.conf.ClientConfiguration;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs.OpCode;
@@ -215,13 +214,12 @@ class VoterFaultsTest {
       int leader = voters.awaitAny(VoterStatus::leads);
       ZooKeeper session = voters.session(leader);
       create(session, "/ledgers", 0);
-      var listing = new FolderLedgerManager(new ClientConfiguration(), session, () -> List.of(1L));
-      assertThat(listing.getLedgerRanges(0).hasNext()).isFalse();
+      assertThat(LedgerZnodes.listSameFolders(session, List.of(1L))).isEmpty();
 
       for (int follower : voters.others(leader)) {
         voters.pause(follower);
       }
-      assertThatThrownBy(listing.getLedgerRanges(0)::hasNext).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> LedgerZnodes.listSameFolders(session, List.of(1L))).isInstanceOf(IOException.class);
     }
   }
 

@@ -9,12 +9,14 @@ import coref.store.BlobStore;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
-import java.util.Set;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.LongPredicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -70,7 +72,7 @@ public final class RestoreStaging {
   /** Stores the submission, and withdraws any earlier refusal. Repeating it does no harm. */
   public void submit(RestoreSubmission submission) throws IOException {
     List<Long> refusals = new ArrayList<>();
-    notes(blobs.list())
+    notes(blobs.listStagedNotes())
         .forEach(
             (id, note) -> {
               if (note.refusal != null) {
@@ -83,19 +85,19 @@ public final class RestoreStaging {
 
   /** The export that is furthest along. A slice counts only while all of its chunks are there. */
   public StagingState state() throws IOException {
-    List<BlobStore.ListedBlob> listed = blobs.listStaged();
-    Set<Long> stored =
-        listed.stream()
-            .filter(BlobStore.ListedBlob::isStaged)
-            .map(BlobStore.ListedBlob::id)
-            .collect(toSet());
+    Collection<StagedNote> found = notes(blobs.listStagedNotes()).values();
+    LongPredicate stored =
+        BlobStore.isAmong(
+            found.isEmpty()
+                ? Stream.empty()
+                : blobs.list().stream().filter(BlobStore.ListedBlob::isStaged));
     Map<String, Map<Integer, RestoreSubmission>> exports = new TreeMap<>();
-    for (StagedNote note : notes(listed).values()) {
+    for (StagedNote note : found) {
       if (note.refusal != null) {
         return new StagingState(List.of(), note.refusal);
       }
       RestoreSubmission slice = note.submission;
-      if (slice.chunks().stream().map(StagedChunk::id).allMatch(stored::contains)) {
+      if (slice.chunks().stream().mapToLong(StagedChunk::id).allMatch(stored)) {
         exports.computeIfAbsent(slice.export(), name -> new TreeMap<>()).put(slice.part(), slice);
       }
     }
@@ -157,7 +159,7 @@ public final class RestoreStaging {
 
   private void failUnlessDeleted(BlobStore.ListedBlob blob, IOException failure)
       throws IOException {
-    if (blobs.list().contains(blob)) {
+    if (blobs.listStagedNotes().contains(blob)) {
       throw new IOException(
           "An upload for a restore cannot be read. If its nodes are gone for good, run `coref restore --abort`, and restore again",
           failure);

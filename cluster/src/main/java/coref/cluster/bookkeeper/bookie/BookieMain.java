@@ -16,8 +16,8 @@ import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.UUID;
-import org.apache.bookkeeper.proto.BookieServer;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -48,13 +48,11 @@ public final class BookieMain {
     checkCluster(node, ledgers);
     new LedgerInventory(ledgers).setRepairing(node.address(), true);
     DiskPurger.register(node, ledgers);
-    LocalBookie bookie;
-    try {
-      bookie = LocalBookie.start(node, ledgers);
-    } catch (IOException | RuntimeException e) {
-      resetIfSafe(node, ledgers);
-      throw e;
-    }
+    HistoryMark mark = new HistoryMark(node, ledgers);
+    UnloadableFiles unloadable = new UnloadableFiles(node);
+    unloadable.beforeStart(ledgers, mark);
+    LocalBookie bookie = LocalBookie.start(node, ledgers);
+    unloadable.afterStart();
     LOG.info("The bookie is up");
     CuratorFramework curator = ZooKeeperClients.connect(node);
     MembershipCache membership = new MembershipCache(curator);
@@ -62,14 +60,13 @@ public final class BookieMain {
     if (!node.zone().isEmpty()) {
       ledgers.spreadOverZones(membership);
     }
-    Thread maintainer = new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership));
-    maintainer.setDaemon(true);
-    maintainer.start();
-    Thread purger = new Thread(new DiskPurger(node, ledgers, bookie), "purger");
-    purger.setDaemon(true);
-    purger.start();
-    BookieServer server = bookie.server();
-    while (server.isRunning() && maintainer.isAlive() && purger.isAlive()) {
+    List<Thread> threads =
+        List.of(
+            new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership, mark), "repair"),
+            new Thread(new LedgerCollector(node, ledgers, bookie, mark), "collector"),
+            new Thread(new DiskPurger(node, ledgers, bookie, mark), "purger"));
+    threads.forEach(Thread::start);
+    while (bookie.server().isRunning() && threads.stream().allMatch(Thread::isAlive)) {
       Thread.sleep(CHECK_INTERVAL_MILLIS);
     }
     Runtime.getRuntime().halt(1);
@@ -98,13 +95,5 @@ public final class BookieMain {
               .formatted(file.getParent()));
     }
     DurableFiles.replaceChecked(file, id);
-  }
-
-  /** Files that BookKeeper cannot load are of no use once their ledgers are rebuilt elsewhere. */
-  private static void resetIfSafe(NodeConfig node, LedgerClient ledgers) throws IOException {
-    if (new LedgerInventory(ledgers).countOn(node.address()) == 0) {
-      LOG.error("The bookie cannot start, and no ledger needs its files. Deleting them");
-      DurableFiles.deleteTree(Bookies.folder(node));
-    }
   }
 }

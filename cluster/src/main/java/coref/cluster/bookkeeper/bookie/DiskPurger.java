@@ -60,8 +60,10 @@ final class DiskPurger implements Runnable {
   private final LedgerClient ledgers;
   private final ZooKeeperPurgeTracker tracker;
   private final LocalBookie bookie;
+  private final HistoryMark mark;
 
-  DiskPurger(NodeConfig node, LedgerClient ledgers, LocalBookie bookie) {
+  DiskPurger(NodeConfig node, LedgerClient ledgers, LocalBookie bookie, HistoryMark mark) {
+    this.mark = mark;
     this.node = node;
     this.ledgers = ledgers;
     this.tracker = new ZooKeeperPurgeTracker(() -> ledgers);
@@ -95,10 +97,17 @@ final class DiskPurger implements Runnable {
 
   private void catchUp() throws IOException, InterruptedException {
     Collected collected = tracker.lastCollected();
-    ((BlobBookie) bookie.server().getBookie()).refuseBlobsBefore(collected.epoch());
+    ((BlobBookie) bookie.server().getBookie()).refuseWhatWasPurged(collected.epoch());
     tracker.confirm(node.id(), purged(node));
     if (purged(node) >= collected.erasures()) {
       return;
+    }
+    mark.advance();
+    if (!tracker.lastCollected().equals(collected)) {
+      return; // It was another tree's word, or there has been another purge.
+    }
+    if (new UnloadableFiles(node).areKept()) {
+      throw new IOException("it keeps files that could not be loaded, until it has been refilled");
     }
     LOG.info("Removing what is left of epochs before {}", collected.epoch());
     dropDeletedLedgers(collected.epoch());
@@ -124,15 +133,14 @@ final class DiskPurger implements Runnable {
     // A task that was paused may have begun one after the collector had looked.
     ledgers.delete(deleted.stream().filter(id -> isBlobBefore(firstEpoch, id)).toList());
     new LedgerInventory(ledgers)
-        .describe(List.copyOf(deleted))
-        .forEach(ledger -> deleted.remove(ledger.getLedgerId()));
+        .forEach(List.copyOf(deleted), ledger -> deleted.remove(ledger.getLedgerId()));
     collectGarbageUntil(
         "deleted ledgers", () -> bookie.ledgers().stream().noneMatch(deleted::contains));
   }
 
   /**
    * BookKeeper deletes only files that it has filled, and has no call to begin new ones. So they
-   * are filled with a ledger of zeros, which has no metadata and is collected like a deleted one.
+   * are filled with a ledger of zeros, which has no metadata.
    */
   private void replaceJournalsAndEntryLogs() throws IOException, InterruptedException {
     if (DiskReserve.usableBytes(entryLogs(node)) < 2L * PADDING_MB * MB) {
@@ -147,6 +155,7 @@ final class DiskPurger implements Runnable {
       addZeros(padding, entry);
       bookie.storage().flush();
     }
+    bookie.storage().deleteLedger(padding);
     logs.stream()
         .mapToLong(log -> Long.parseLong(log.getFileName().toString().replace(".log", ""), 16))
         .max()
@@ -157,6 +166,7 @@ final class DiskPurger implements Runnable {
   private void addZeros(long ledger, long entry) throws IOException {
     ByteBuf bytes = Unpooled.buffer(MB).writeLong(ledger).writeLong(entry);
     bytes.writeZero(bytes.writableBytes());
+    bookie.storage().setMasterKey(ledger, new byte[0]); // An unknown stream would be refused.
     CompletableFuture<Integer> written = new CompletableFuture<>();
     WriteCallback callback = (code, id, number, address, context) -> written.complete(code);
     ZooKeeperClients.call(

@@ -1,8 +1,7 @@
 package coref.cluster.bookkeeper.bookie;
 
-import static java.util.concurrent.TimeUnit.SECONDS;
-
 import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
@@ -10,7 +9,6 @@ import coref.cluster.patches.bookkeeper.BlobBookie;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.patches.bookkeeper.BookieStorage;
-import coref.cluster.patches.bookkeeper.FolderLedgerManager;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
@@ -45,10 +43,6 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
 
   /** The ledgers that it has any entry of. */
   List<Long> ledgers() throws IOException {
-    return ledgersIn(storage);
-  }
-
-  private static List<Long> ledgersIn(BookieStorage storage) throws IOException {
     List<Long> ids = new ArrayList<>();
     storage.getActiveLedgersInRange(0, Long.MAX_VALUE).forEach(ids::add);
     return ids;
@@ -71,12 +65,14 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
           LedgerDirsManager dirs =
               BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
           BookieStorage storage = new BookieStorage(new BlobFiles(BlobFiles.folder(node)));
-          var folders =
-              new FolderLedgerManager(settings, ledgers.zooKeeper(), () -> ledgersIn(storage));
-          storage.initialize(settings, folders, dirs, dirs, NO_STATS, allocator);
+          // Without a manager of ledgers it deletes none: that is left to the LedgerCollector.
+          storage.initialize(settings, null, dirs, dirs, NO_STATS, allocator);
+          storage.recoverIndex();
           storage.setCheckpointSource(CheckpointSource.DEFAULT);
           var registration = new TakeoverRegistrationManager(settings, ledgers.zooKeeper());
-          var bookie = new BlobBookie(settings, registration, storage, disk, dirs, allocator);
+          var bookie = new BlobBookie(settings, registration, storage, disk, dirs, allocator, ledgers.zooKeeper());
+          bookie.refuseWhatWasPurged(
+              new ZooKeeperPurgeTracker(() -> ledgers).lastCollected().epoch());
           BookieServer server =
               new BookieServer(
                   settings, bookie, NO_STATS, allocator, new UncleanShutdownDetectionImpl(dirs));
@@ -124,8 +120,7 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
    */
   private static void configureFastGc(ServerConfiguration settings) {
     settings.setEntryLogSizeLimit(ENTRY_LOG_MB * MB);
-    settings.setGcWaitTime(10_000).setVerifyMetadataOnGc(true);
-    settings.setGcOverreplicatedLedgerWaitTime(0, SECONDS);
+    settings.setGcWaitTime(10_000);
     settings.setMinorCompactionThreshold(0.3).setMinorCompactionInterval(20);
     settings.setMajorCompactionThreshold(0.85).setMajorCompactionInterval(60);
     settings.setIsForceGCAllowWhenNoSpace(true);

@@ -1,9 +1,11 @@
 package coref.cluster.bookkeeper.bookie;
 
+import com.google.common.collect.Sets;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.FailureDetector;
 import coref.cluster.zookeeper.ZooKeeperClients;
@@ -41,6 +43,15 @@ final class ReReplicator {
    */
   private static final int BACKOFF_STEPS = 7;
 
+  /**
+   * After this long with nothing of its own to rebuild, a bookie takes on the ledgers that others
+   * are responsible for. Those may have lost their copies, and so not know of them.
+   */
+  private static final Duration STEP_IN_AFTER = Duration.ofSeconds(30);
+
+  /** Is never up, so a copy that is said to be there gets rebuilt. */
+  private static final BookieId NOWHERE = BookieId.parse("0.0.0.0:65535");
+
   private final LedgerClient ledgers;
   private final LocalBookie bookie;
   private final LedgerInventory inventory;
@@ -54,6 +65,12 @@ final class ReReplicator {
 
   /** The leaving bookies that none of its ledgers named when last checked; null to check again. */
   private Set<BookieId> clearOf;
+
+  /** Whether a finished ledger named a leaving bookie when last checked. */
+  private boolean rebuilding = true;
+
+  /** Times how long it has only waited for others to rebuild what was on these bookies. */
+  private final FailureDetector<Set<BookieId>> waiting = new FailureDetector<>(STEP_IN_AFTER);
 
   private int backoffStepsLeft;
 
@@ -96,6 +113,7 @@ final class ReReplicator {
       clearOf = null;
       if (reReplicate(up, leaving)) {
         clearOf = leaving;
+        waiting.reset();
       }
     }
   }
@@ -114,23 +132,34 @@ final class ReReplicator {
     }
     if (available.size() < 2
         || available.equals(spreadOver)
-        || clearOf == null
+        || rebuilding
         || backoffStepsLeft > 0) {
       return;
     }
     Set<BookieId> up = bookiesUp.get();
+    List<Long> poorlySpread = new ArrayList<>();
+    inventory.forEach(
+        bookie.ledgers(),
+        ledger -> {
+          if (zones.poorlySpread(ledger, available).findAny().isPresent()
+              && isFinished(ledger)
+              && LedgerInventory.bookiesOf(ledger).contains(bookie.id())) {
+            poorlySpread.add(ledger.getLedgerId());
+          }
+        });
     int moved = 0;
     int failures = 0;
-    for (LedgerMetadata ledger : inventory.describe(bookie.ledgers())) {
-      Optional<List<BookieId>> ensemble = zones.poorlySpread(ledger, available).findFirst();
-      if (ensemble.isPresent()
-          && (ledger.isClosed() || LedgerIds.isStream(ledger.getLedgerId()))
-          && up.containsAll(LedgerInventory.bookiesOf(ledger))
-          && isResponsibleFor(ledger, up)) {
-        if (reReplicate(ledger, Set.of(surplusCopy(ledger, ensemble.get(), zones)))) {
-          moved++;
-        } else if (++failures == MAX_FAILURES) {
-          break;
+    for (int i = 0; i < poorlySpread.size() && failures < MAX_FAILURES; i++) {
+      for (LedgerMetadata ledger : inventory.describe(List.of(poorlySpread.get(i)))) {
+        Optional<List<BookieId>> ensemble = zones.poorlySpread(ledger, available).findFirst();
+        if (ensemble.isPresent()
+            && up.containsAll(LedgerInventory.bookiesOf(ledger))
+            && isResponsibleFor(ledger, up)) {
+          if (reReplicate(ledger, Set.of(surplusCopy(ledger, ensemble.get(), zones)))) {
+            moved++;
+          } else {
+            failures++;
+          }
         }
       }
       // A lost copy is more urgent.
@@ -142,7 +171,13 @@ final class ReReplicator {
       LOG.info("Moved a copy of {} ledgers to a zone that had none", moved);
     }
     backoffStepsLeft = failures > 0 ? BACKOFF_STEPS : 0;
-    spreadOver = moved + failures == 0 ? available : null;
+    // Another's move can make this bookie responsible for the next.
+    spreadOver = poorlySpread.isEmpty() ? available : null;
+  }
+
+  /** A stream can be ended at any time. A blob is left to its writer, which may be dead. */
+  private static boolean isFinished(LedgerMetadata ledger) {
+    return ledger.isClosed() || LedgerIds.isStream(ledger.getLedgerId());
   }
 
   /** One of two in a zone, and if possible not the one that a shard's server reads. */
@@ -156,19 +191,43 @@ final class ReReplicator {
 
   /** The log first, and blobs in any order. Returns whether no ledger named a leaving bookie. */
   private boolean reReplicate(Set<BookieId> up, Set<BookieId> leaving) throws IOException {
-    boolean clear = true;
+    Set<BookieId> staying = Sets.difference(up, leaving);
+    List<Long> own = new ArrayList<>();
+    List<Long> ofOthers = new ArrayList<>();
+    List<Long> later = new ArrayList<>();
+    inventory.forEach(
+        bookie.ledgers(),
+        ledger -> {
+          Set<BookieId> holders = LedgerInventory.bookiesOf(ledger);
+          known.addAll(holders);
+          if (!holders.contains(bookie.id())) {
+            return;
+          }
+          if (LedgerZnodes.namesABookieTwice(ledger)) {
+            dropDoubles(ledger.getLedgerId());
+            later.add(ledger.getLedgerId());
+          } else if (!Collections.disjoint(holders, leaving)) {
+            boolean responsible =
+                isResponsibleFor(ledger, Collections.disjoint(holders, staying) ? up : staying);
+            (!isFinished(ledger) ? later : responsible ? own : ofOthers).add(ledger.getLedgerId());
+          }
+        });
+    rebuilding = !own.isEmpty() || !ofOthers.isEmpty();
+    boolean stepIn = !waiting.timedOut(own.isEmpty() ? List.of(leaving) : List.of()).isEmpty();
+    rebuild(stepIn ? ofOthers : own, leaving);
+    return !rebuilding && later.isEmpty();
+  }
+
+  private void rebuild(List<Long> ids, Set<BookieId> leaving) throws IOException {
+    Collections.shuffle(ids);
+    ids.sort(Comparator.comparing(id -> !LedgerIds.isStream(id)));
     int rebuilt = 0;
     int failures = 0;
-    List<LedgerMetadata> mine = new ArrayList<>(inventory.describe(bookie.ledgers()));
-    Collections.shuffle(mine);
-    mine.sort(Comparator.comparing(ledger -> !LedgerIds.isStream(ledger.getLedgerId())));
-    for (LedgerMetadata ledger : mine) {
-      Set<BookieId> replaced = LedgerInventory.bookiesOf(ledger);
-      known.addAll(replaced);
-      if (replaced.contains(bookie.id())) {
+    for (int i = 0; i < ids.size() && failures < MAX_FAILURES; i++) {
+      for (LedgerMetadata ledger : inventory.describe(List.of(ids.get(i)))) {
+        Set<BookieId> replaced = LedgerInventory.bookiesOf(ledger);
         replaced.retainAll(leaving);
-        clear &= replaced.isEmpty();
-        if (!replaced.isEmpty() && isResponsibleFor(ledger, up) && failures < MAX_FAILURES) {
+        if (!replaced.isEmpty()) {
           boolean done = reReplicate(ledger, replaced);
           rebuilt += done ? 1 : 0;
           failures = done || LedgerIds.isStream(ledger.getLedgerId()) ? 0 : failures + 1;
@@ -179,7 +238,15 @@ final class ReReplicator {
     if (rebuilt > 0) {
       LOG.info("Rebuilt the copies of {} ledgers that were on {}", rebuilt, leaving);
     }
-    return clear;
+  }
+
+  private void dropDoubles(long id) throws IOException {
+    ledgers.changeEnsembles(
+        id,
+        (first, ensemble) -> {
+          Set<BookieId> seen = new HashSet<>();
+          return ensemble.stream().map(it -> seen.add(it) ? it : NOWHERE).toList();
+        });
   }
 
   private boolean reReplicate(LedgerMetadata ledger, Set<BookieId> replaced) {
@@ -198,11 +265,11 @@ final class ReReplicator {
     }
   }
 
-  /** The first of a ledger's bookies that is up. Ensembles are random, so the work is spread. */
-  private boolean isResponsibleFor(LedgerMetadata ledger, Set<BookieId> up) {
+  /** The first of a ledger's bookies among these. Ensembles are random, so the work is spread. */
+  private boolean isResponsibleFor(LedgerMetadata ledger, Set<BookieId> candidates) {
     return ledger.getAllEnsembles().values().stream()
         .flatMap(List::stream)
-        .filter(up::contains)
+        .filter(candidates::contains)
         .findFirst()
         .equals(Optional.of(bookie.id()));
   }

@@ -7,6 +7,7 @@ import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.patches.bookkeeper.BlobBookie;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.MembershipCache;
@@ -31,7 +32,11 @@ final class ReplicaMaintainer implements Runnable {
   /** Every entry is read at the start, and then once a day. */
   private static final int AUDITS_PER_SCRUB = 144;
 
+  /** A copy arrives before its ledger names this bookie. */
+  private static final int RECHECKS_AFTER_A_COPY = 5;
+
   private final NodeConfig node;
+  private final HistoryMark mark;
   private final LedgerInventory inventory;
   private final LocalBookie bookie;
   private final MembershipCache membership;
@@ -39,16 +44,22 @@ final class ReplicaMaintainer implements Runnable {
   private final ReReplicator reReplicator;
   private long auditAtNanos = System.nanoTime();
   private long audits;
-  private boolean repaired;
+
+  /** Whether the status lists this bookie as refilling. It does from each start. */
+  private boolean refilling = true;
+
+  private long rebuiltEntries;
+  private int rechecksLeft;
   private boolean draining;
 
   ReplicaMaintainer(
-      NodeConfig node, LedgerClient ledgers, LocalBookie bookie, MembershipCache membership) {
+      NodeConfig node, LedgerClient ledgers, LocalBookie bookie, MembershipCache membership, HistoryMark mark) {
+    this.mark = mark;
     this.node = node;
     this.inventory = new LedgerInventory(ledgers);
     this.bookie = bookie;
     this.membership = membership;
-    this.repair = new ReplicaRepair(ledgers, bookie);
+    this.repair = new ReplicaRepair(ledgers, bookie, () -> setRefilling(true));
     this.reReplicator = new ReReplicator(ledgers, bookie, node.lostAfter());
   }
 
@@ -82,12 +93,20 @@ final class ReplicaMaintainer implements Runnable {
               + AUDIT_INTERVAL_NANOS / 2
               + ThreadLocalRandom.current().nextLong(AUDIT_INTERVAL_NANOS);
     }
-    if (repair.step() > 0) {
+    long sent = ((BlobBookie) bookie.server().getBookie()).rebuiltEntries();
+    rechecksLeft = sent > rebuiltEntries ? RECHECKS_AFTER_A_COPY : Math.max(0, rechecksLeft - 1);
+    rebuiltEntries = sent;
+    if (repair.step() > 0 || rechecksLeft > 0) {
       reReplicator.checkAllAgain();
     }
-    if (!repaired && repair.complete() && !repair.hasCorruptCache()) {
-      inventory.setRepairing(node.address(), false);
-      repaired = true;
+    if (mark.inDoubt()) {
+      setRefilling(true);
+      return;
+    }
+    if (refilling && repair.complete() && !repair.hasCorruptCache()) {
+      mark.check();
+      new UnloadableFiles(node).discard();
+      setRefilling(false);
       LOG.info("This bookie has every entry that it should");
     }
     reReplicator.step(
@@ -97,6 +116,14 @@ final class ReplicaMaintainer implements Runnable {
             .collect(Collectors.toSet()));
     if (!node.zone().isEmpty()) {
       reReplicator.spread(BookieZones.of(members.zones()));
+    }
+  }
+
+  private void setRefilling(boolean now) throws IOException {
+    if (now != refilling) {
+      refilling = true; // If the outcome is unknown, it is taken off the list again.
+      inventory.setRepairing(node.address(), now);
+      refilling = now;
     }
   }
 

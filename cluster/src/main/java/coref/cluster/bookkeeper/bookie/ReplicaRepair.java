@@ -31,7 +31,14 @@ import org.slf4j.LoggerFactory;
 final class ReplicaRepair {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaRepair.class);
 
+  /** Hears that an entry is missing or damaged, before it is fetched. */
+  interface LackListener {
+    void onLack() throws IOException;
+  }
+
   private final LedgerClient ledgers;
+  private final LedgerInventory inventory;
+  private final LackListener listener;
   private final LocalBookie bookie;
   private final Set<Long> unchecked = new HashSet<>();
 
@@ -43,24 +50,36 @@ final class ReplicaRepair {
 
   private boolean listedAll;
   private boolean failed;
+  private long copied;
   private boolean hasCorruptCache;
 
-  ReplicaRepair(LedgerClient ledgers, LocalBookie bookie) {
+  ReplicaRepair(LedgerClient ledgers, LocalBookie bookie, LackListener listener) {
     this.ledgers = ledgers;
+    this.inventory = new LedgerInventory(ledgers);
     this.bookie = bookie;
+    this.listener = listener;
   }
 
-  /** With {@code scrub}, each entry is read and its digest checked, not only looked up. */
+  /** With {@code scrub} every entry is read, and else only each ledger's first and last. */
   void checkAllAgain(boolean scrub) throws IOException {
     // Only while it was not running can a bookie have lost every trace of a shard.
-    unchecked.addAll(
+    inventory.forEach(
         listedAll
             ? LedgerZnodes.listSameFolders(ledgers.zooKeeper(), bookie.ledgers())
-            : ledgers.list());
+            : ledgers.list(),
+        ledger -> {
+          if (isHeld(ledger)) {
+            unchecked.add(ledger.getLedgerId());
+          }
+        });
     listedAll = true;
     if (scrub) {
       toScrub.addAll(unchecked);
     }
+  }
+
+  private boolean isHeld(LedgerMetadata ledger) {
+    return LedgerInventory.bookiesOf(ledger).contains(bookie.id());
   }
 
   /** Whether the last step left nothing unchecked but unfinished ledgers. */
@@ -75,68 +94,92 @@ final class ReplicaRepair {
 
   /** Tries each unchecked ledger, and returns how many entries it copied. */
   long step() throws IOException {
-    toScrub.addAll(bookie.storage().blobs().takeCheckRequests());
+    toScrub.addAll(bookie.storage().takeSuspects());
     unchecked.addAll(toScrub);
-    List<LedgerMetadata> mine = new LedgerInventory(ledgers).describe(List.copyOf(unchecked));
-    mine.removeIf(ledger -> !LedgerInventory.bookiesOf(ledger).contains(bookie.id()));
-    unchecked.clear();
     unreliable.clear();
     failed = false;
-    long copied = 0;
-    for (LedgerMetadata ledger : mine) {
-      try {
-        Optional<LedgerMetadata> closed = ledgers.closed(ledger);
-        if (closed.isPresent()) {
-          copied += ZooKeeperClients.call(() -> copyMissing(closed.get()));
-        } else {
-          unchecked.add(ledger.getLedgerId());
-        }
-      } catch (IOException e) {
-        if (!failed) {
-          LOG.warn(
-              "Could not restore this bookie's copy of ledger {}: {}",
-              ledger.getLedgerId(),
-              e.toString());
-        }
-        unchecked.add(ledger.getLedgerId());
-        failed = true;
-      }
-    }
-    toScrub.retainAll(unchecked);
+    copied = 0;
+    Set<Long> left = new HashSet<>();
+    inventory.forEach(
+        List.copyOf(unchecked),
+        ledger -> {
+          if (!repair(ledger)) {
+            left.add(ledger.getLedgerId());
+          }
+        });
     if (copied > 0) {
       bookie.storage().flush();
-      LOG.info("Checked {} ledgers, and copied {} missing entries", mine.size(), copied);
+      LOG.info("Checked {} ledgers, and copied {} missing entries", unchecked.size(), copied);
     }
+    unchecked.retainAll(left);
+    toScrub.retainAll(left);
     return copied;
   }
 
-  private int copyMissing(LedgerMetadata ledger) throws Exception {
-    long id = ledger.getLedgerId();
-    RawEntryReader entries = new RawEntryReader(ledgers.client(), ledger);
-    int copied = 0;
-    List<Long> replaced = new ArrayList<>();
-    for (long entry = 0; entry <= ledger.getLastEntryId(); entry++) {
-      List<BookieId> holders = new ArrayList<>(ledger.getEnsembleAt(entry));
-      if (holders.remove(bookie.id())
-          && !(toScrub.contains(id) ? isIntact(id, entry, entries) : isIndexed(id, entry))) {
-        if (bookie.server().getBookie().isReadOnly()) {
-          throw new IOException("this bookie takes no entries now");
-        }
-        byte[] intact = fetch(id, entry, holders, entries);
-        bookie.storage().setMasterKey(id, entries.masterKey());
-        if (isIndexed(id, entry)) {
-          replaced.add(entry);
-        }
-        bookie.storage().addEntry(Unpooled.wrappedBuffer(intact));
-        copied++;
+  /**
+   * Returns whether it is done with the ledger. A copy that has moved elsewhere is tried once if it
+   * fails a read, since a damaged entry keeps its entry log from being freed.
+   */
+  private boolean repair(LedgerMetadata ledger) {
+    boolean held = isHeld(ledger);
+    try {
+      if (!held && !toScrub.contains(ledger.getLedgerId())) {
+        return true;
       }
+      Optional<LedgerMetadata> closed = ledgers.closed(ledger);
+      if (closed.isPresent()) {
+        ZooKeeperClients.call(
+            () -> {
+              copyMissing(closed.get());
+              return null;
+            });
+      }
+      return closed.isPresent();
+    } catch (IOException e) {
+      if (!failed) {
+        LOG.warn(
+            "Could not restore this bookie's copy of ledger {}: {}",
+            ledger.getLedgerId(),
+            e.toString());
+      }
+      failed |= held;
+      return !held;
+    }
+  }
+
+  private void copyMissing(LedgerMetadata ledger) throws IOException, BookieException {
+    long id = ledger.getLedgerId();
+    long last = ledger.getLastEntryId();
+    RawEntryReader entries = new RawEntryReader(ledgers.client(), ledger);
+    List<Long> replaced = new ArrayList<>();
+    for (long entry = 0; entry <= last; entry++) {
+      List<BookieId> peers = new ArrayList<>(ledger.getEnsembleAt(entry));
+      boolean held = peers.removeIf(bookie.id()::equals);
+      boolean indexed = isIndexed(id, entry);
+      boolean read = toScrub.contains(id) || entry == 0 || entry == last;
+      if (indexed ? !read || isIntact(id, entry, entries) : !held) {
+        continue;
+      }
+      toScrub.add(id);
+      if (held) {
+        listener.onLack();
+      }
+      if (bookie.server().getBookie().isReadOnly()) {
+        throw new IOException("this bookie takes no entries now");
+      }
+      byte[] intact = fetch(id, entry, peers, entries);
+      bookie.storage().setMasterKey(id, RawEntryReader.masterKey());
+      if (indexed) {
+        replaced.add(entry);
+      }
+      bookie.storage().addEntry(Unpooled.wrappedBuffer(intact));
+      copied++;
     }
     if (!replaced.isEmpty()) {
       LOG.error("Replaced {} corrupt entries of ledger {}: check the disk", replaced.size(), id);
       bookie.storage().flush();
       hasCorruptCache |= replaced.stream().anyMatch(entry -> !isIntact(id, entry, entries));
     }
-    return copied;
   }
 
   private boolean isIndexed(long ledger, long entry) throws IOException, BookieException {
@@ -145,7 +188,7 @@ final class ReplicaRepair {
 
   private boolean isIntact(long ledger, long entry, RawEntryReader entries) {
     try {
-      ByteBuf stored = bookie.storage().getEntry(ledger, entry);
+      ByteBuf stored = bookie.storage().read(ledger, entry);
       try {
         return entries.isIntact(entry, stored);
       } finally {
@@ -167,6 +210,19 @@ final class ReplicaRepair {
         }
       } catch (IOException e) {
         unreliable.add(peer);
+      }
+    }
+    // A bookie that it has moved away from may still have it.
+    Set<BookieId> others = inventory.bookiesUp();
+    others.removeIf(it -> it.equals(bookie.id()) || peers.contains(it) || unreliable.contains(it));
+    for (var answer : entries.readEach(others, entry).entrySet()) {
+      try {
+        Optional<byte[]> intact = LedgerClient.await(answer.getValue());
+        if (intact.isPresent()) {
+          return intact.get();
+        }
+      } catch (IOException e) {
+        unreliable.add(answer.getKey());
       }
     }
     UnreadableLedgerDetector.report(ledgers.zooKeeper(), ledger, entry);

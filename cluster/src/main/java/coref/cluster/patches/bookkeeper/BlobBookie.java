@@ -1,14 +1,17 @@
 package coref.cluster.patches.bookkeeper;
 
 import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufAllocator;
+import io.netty.buffer.ByteBufUtil;
+import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
-import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.BookieImpl;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
@@ -19,6 +22,7 @@ import org.apache.bookkeeper.proto.BookieProtocol;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.WriteCallback;
 import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.util.DiskChecker;
+import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -33,8 +37,10 @@ public final class BlobBookie extends BookieImpl {
   private static final int MAX_CONCURRENT_SYNCS = 4;
 
   private final BlobFiles blobs;
+  private final ZooKeeper zooKeeper;
+  private final Executor lookups = Executors.newSingleThreadExecutor();
   private final ReReplicationThrottle throttle;
-  private final AtomicBoolean sentRebuiltCopies = new AtomicBoolean();
+  private final AtomicLong rebuiltEntries = new AtomicLong();
   private final Executor syncs = Executors.newFixedThreadPool(MAX_CONCURRENT_SYNCS);
 
   /** The blobs whose first entry this process wrote. An earlier one's writes may have been lost. */
@@ -42,13 +48,18 @@ public final class BlobBookie extends BookieImpl {
 
   private volatile long firstEpoch;
 
+  private interface Write {
+    void store(ByteBuf entry) throws IOException, BookieException, InterruptedException;
+  }
+
   public BlobBookie(
       ServerConfiguration settings,
       RegistrationManager registration,
       BookieStorage storage,
       DiskChecker disk,
       LedgerDirsManager dirs,
-      ByteBufAllocator allocator)
+      ByteBufAllocator allocator,
+ ZooKeeper zooKeeper)
       throws IOException, InterruptedException, BookieException {
     super(
         settings,
@@ -60,6 +71,7 @@ public final class BlobBookie extends BookieImpl {
         NullStatsLogger.INSTANCE,
         allocator,
         BookieServiceInfo.NO_INFO);
+    this.zooKeeper = zooKeeper;
     blobs = storage.blobs();
     throttle = new ReReplicationThrottle(blobs::freeBytes, System::nanoTime);
     storage.registerLedgerDeletionListener(begun::remove);
@@ -73,7 +85,11 @@ public final class BlobBookie extends BookieImpl {
       refuse(entry, callback, context);
       return;
     }
-    super.addEntry(deferred ? stubOf(entry) : entry, deferred, callback, context, key);
+    storeUnlessDeleted(
+        entry,
+        callback,
+        context,
+        it -> super.addEntry(deferred ? stubOf(it) : it, deferred, callback, context, key));
   }
 
   /** Rebuilding comes this way. The log is always taken, and so is a blob that has been begun. */
@@ -81,7 +97,7 @@ public final class BlobBookie extends BookieImpl {
   public void recoveryAddEntry(ByteBuf entry, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException, InterruptedException {
     long ledger = BlobFiles.ledgerOf(entry);
-    if (!sentRebuiltCopies.getAndSet(true)) {
+    if (rebuiltEntries.getAndIncrement() == 0) {
       LOG.info("Taking rebuilt copies, with {} MiB of room", blobs.freeBytes() >> 20);
     }
     if (isOfPurgedEpoch(entry)
@@ -89,11 +105,48 @@ public final class BlobBookie extends BookieImpl {
       refuse(entry, callback, context);
       return;
     }
-    super.recoveryAddEntry(entry, callback, context, key);
+    storeUnlessDeleted(
+        entry, callback, context, it -> super.recoveryAddEntry(it, callback, context, key));
   }
 
-  /** Keeps a task that wakes from a long pause from storing erased bytes again. */
-  public void refuseBlobsBefore(long epoch) {
+  /** A stream's id does not tell its age, so after a purge ZooKeeper is asked about each new one. */
+  private void storeUnlessDeleted(
+      ByteBuf entry, WriteCallback callback, Object context, Write write)
+      throws IOException, BookieException, InterruptedException {
+    long ledger = BlobFiles.ledgerOf(entry);
+    if (firstEpoch == 0 || !LedgerIds.isStream(ledger) || getLedgerStorage().ledgerExists(ledger)) {
+      write.store(entry);
+      return;
+    }
+    long number = BlobFiles.numberOf(entry);
+    ByteBuf copy = Unpooled.wrappedBuffer(ByteBufUtil.getBytes(entry));
+    entry.release();
+    lookups.execute(
+        () -> {
+          try {
+            if (!getLedgerStorage().ledgerExists(ledger)
+                && !LedgerZnodes.exists(zooKeeper, ledger)) {
+              throw new IOException("it has been deleted");
+            }
+            write.store(copy);
+          } catch (IOException | BookieException | InterruptedException e) {
+            LOG.warn("Refused an entry of stream {}: {}", ledger, e.toString());
+            callback.writeComplete(BookieProtocol.EIO, ledger, number, null, context);
+          }
+        });
+  }
+
+  /** How many entries it has been sent by those who rebuild or move copies. */
+  public long rebuiltEntries() {
+    return rebuiltEntries.get();
+  }
+
+  /**
+   * Keeps a task or a gateway that wakes from a long pause from storing erased bytes again.
+   *
+   * @param epoch that of the last purge, or 0
+   */
+  public void refuseWhatWasPurged(long epoch) {
     firstEpoch = epoch;
   }
 

@@ -2,15 +2,16 @@ package coref.cluster.patches.bookkeeper;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.ConcurrentHashMap;
 import org.apache.bookkeeper.bookie.BookieException;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import org.apache.bookkeeper.proto.BookieProtocol;
 
 /** A bookie's storage: BookKeeper's own, but for the payloads of blobs, which go to their files. */
 public final class BookieStorage extends FailStopStorage {
-  private static final Logger LOG = LoggerFactory.getLogger(BookieStorage.class);
-
   private final BlobFiles blobs;
+  private final Set<Long> suspects = ConcurrentHashMap.newKeySet();
 
   public BookieStorage(BlobFiles blobs) {
     this.blobs = blobs;
@@ -20,16 +21,35 @@ public final class BookieStorage extends FailStopStorage {
     return blobs;
   }
 
-  /** BookKeeper calls this once it has replayed the journal. */
   @Override
-  public void start() {
-    registerLedgerDeletionListener(this::deleteIfForgotten);
-    try {
-      blobs.list().forEach(this::deleteIfForgotten);
-    } catch (IOException e) {
-      LOG.warn("Could not look for files that a crash left behind: {}", e.toString());
+  public void recoverIndex() throws IOException {
+    super.recoverIndex();
+    for (long blob : blobs.list()) {
+      if (!ledgerExists(blob)) {
+        setMasterKey(blob, RawEntryReader.masterKey());
+      }
     }
-    super.start();
+  }
+
+  @Override
+  public void deleteLedger(long ledger) throws IOException {
+    super.deleteLedger(ledger);
+    blobs.delete(ledger);
+  }
+
+  /** The ledgers that have failed a read since the last call, here or in the node's servers. */
+  public List<Long> takeSuspects() throws IOException {
+    List<Long> taken = blobs.takeCheckRequests();
+    for (long ledger : suspects) {
+      suspects.remove(ledger);
+      taken.add(ledger);
+    }
+    return taken;
+  }
+
+  @Override
+  void suspect(long ledger) {
+    suspects.add(ledger);
   }
 
   @Override
@@ -39,6 +59,18 @@ public final class BookieStorage extends FailStopStorage {
 
   @Override
   public ByteBuf getEntry(long ledger, long entry) throws IOException, BookieException {
+    try {
+      return read(ledger, entry);
+    } catch (IOException e) {
+      if (entry != BookieProtocol.LAST_ADD_CONFIRMED) {
+        suspect(ledger);
+      }
+      throw e;
+    }
+  }
+
+  /** Like {@link #getEntry}, for a check: a failure asks for no other. */
+  public ByteBuf read(long ledger, long entry) throws IOException, BookieException {
     ByteBuf stored = super.getEntry(ledger, entry);
     if (!BlobFiles.isOfBlob(stored)) {
       return stored;
@@ -53,15 +85,5 @@ public final class BookieStorage extends FailStopStorage {
   @Override
   void beforeFlush() throws IOException {
     blobs.sync();
-  }
-
-  private void deleteIfForgotten(long ledger) {
-    try {
-      if (!ledgerExists(ledger)) {
-        blobs.delete(ledger);
-      }
-    } catch (IOException e) {
-      LOG.warn("Could not delete blob {}: {}", ledger, e.toString());
-    }
   }
 }

@@ -4,7 +4,9 @@ import io.netty.buffer.ByteBuf;
 import java.io.IOException;
 import java.util.Collection;
 import org.apache.bookkeeper.bookie.AbstractLogCompactor;
+import org.apache.bookkeeper.bookie.BookieException;
 import org.apache.bookkeeper.bookie.CheckpointSource.Checkpoint;
+import org.apache.bookkeeper.bookie.EntryLocation;
 import org.apache.bookkeeper.bookie.EntryLogMetadata;
 import org.apache.bookkeeper.bookie.LedgerDirsManager;
 import org.apache.bookkeeper.bookie.storage.CompactionEntryLog;
@@ -24,11 +26,17 @@ import org.slf4j.LoggerFactory;
  * <p>BookKeeper would carry on in the same log, having lost count of its length. It would then
  * index each later entry at the wrong place, and delete the journal that holds the good copy. A new
  * process replays the journal into a new log.
+ *
+ * <p>It also frees an entry log only once no reader would look there: see {@link EntryLogContents}.
  */
 abstract class FailStopStorage extends DbLedgerStorage {
   private static final Logger LOG = LoggerFactory.getLogger(FailStopStorage.class);
 
+  /** No ledger has this id, so what is counted under it is garbage. */
+  private static final long NO_LEDGER = Long.MAX_VALUE;
+
   private volatile long compactThrough = -1;
+  private EntryLogContents contents;
 
   @Override
   protected SingleDirectoryDbLedgerStorage newSingleDirectoryDbLedgerStorage(
@@ -43,6 +51,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
       int readAheadEntries,
       long readAheadBytes)
       throws IOException {
+    contents = new EntryLogContents(this, ledgerDirs.getAllLedgerDirs().get(0).toPath());
     return super.newSingleDirectoryDbLedgerStorage(
         settings,
         ledgers,
@@ -66,6 +75,28 @@ abstract class FailStopStorage extends DbLedgerStorage {
 
   /** Makes durable whatever else the entries need, before their journal may be deleted. */
   abstract void beforeFlush() throws IOException;
+
+  /** Has the ledger checked and repaired soon. */
+  abstract void suspect(long ledger);
+
+  /**
+   * Enters into the index whatever the files hold and it lacks. Call it before the journal is
+   * replayed, which skips unknown ledgers. Those that were deleted are then deleted once more.
+   */
+  public void recoverIndex() throws IOException {
+    contents.recover(RawEntryReader.masterKey());
+  }
+
+  /** An index that cannot be read fails the next start, and is then made again. */
+  @Override
+  public boolean entryExists(long ledger, long entry) throws IOException, BookieException {
+    try {
+      return super.entryExists(ledger, entry);
+    } catch (IOException e) {
+      halt(e);
+      throw e;
+    }
+  }
 
   /** Also writes the index. */
   @Override
@@ -101,7 +132,10 @@ abstract class FailStopStorage extends DbLedgerStorage {
     @Override
     public synchronized long addEntry(long ledger, ByteBuf entry) throws IOException {
       try {
-        return logs.addEntry(ledger, entry);
+        int length = entry.readableBytes();
+        long location = logs.addEntry(ledger, entry);
+        contents.added(ledger, location, length);
+        return location;
       } catch (IOException e) {
         halt(e);
         throw e;
@@ -125,6 +159,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
 
     @Override
     public ByteBuf readEntry(long ledger, long entry, long location) throws IOException {
+      contents.requireSaneLength(location);
       return logs.readEntry(ledger, entry, location);
     }
 
@@ -143,9 +178,26 @@ abstract class FailStopStorage extends DbLedgerStorage {
       return logs.getFlushedLogIds();
     }
 
+    /**
+     * For compaction. It goes by the index, so it passes damage, and never brings back an entry
+     * that has been replaced. One that cannot be read keeps the log until it is repaired.
+     */
     @Override
     public void scanEntryLog(long log, EntryLogScanner scanner) throws IOException {
-      logs.scanEntryLog(log, scanner);
+      for (EntryLocation live : contents.liveEntriesIn(log)) {
+        ByteBuf entry;
+        try {
+          entry = readEntry(live.ledger, live.entry, live.location);
+        } catch (IOException damaged) {
+          suspect(live.ledger);
+          continue;
+        }
+        try {
+          scanner.process(live.ledger, (live.location & 0xffffffffL) - Integer.BYTES, entry);
+        } finally {
+          entry.release();
+        }
+      }
     }
 
     @Override
@@ -158,7 +210,9 @@ abstract class FailStopStorage extends DbLedgerStorage {
               return log <= compactThrough ? 0 : super.getUsage();
             }
           };
-      logs.getEntryLogMetadata(log, throttler).getLedgersMap().forEach(metadata::addLedgerSize);
+      contents.ledgersIn(log).forEach(metadata::addLedgerSize);
+      metadata.addLedgerSize(
+          NO_LEDGER, Math.max(1, contents.sizeOf(log) - metadata.getTotalSize()));
       return metadata;
     }
 
@@ -169,7 +223,16 @@ abstract class FailStopStorage extends DbLedgerStorage {
 
     @Override
     public boolean removeEntryLog(long log) {
-      return logs.removeEntryLog(log);
+      try {
+        if (!contents.liveEntriesIn(log).isEmpty() || !logs.removeEntryLog(log)) {
+          return false;
+        }
+        contents.removed(log);
+        return true;
+      } catch (IOException e) {
+        halt(e);
+        return false;
+      }
     }
 
     @Override
@@ -180,7 +243,7 @@ abstract class FailStopStorage extends DbLedgerStorage {
 
   private static void halt(IOException failure) {
     try {
-      LOG.error("Could not store entries: check the disk. Restarting from the journal", failure);
+      LOG.error("Could not store or find entries: check the disk. Restarting from the journal", failure);
     } finally {
       Runtime.getRuntime().halt(1);
     }

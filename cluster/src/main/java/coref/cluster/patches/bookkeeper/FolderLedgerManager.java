@@ -1,26 +1,24 @@
 package coref.cluster.patches.bookkeeper;
 
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
-import coref.cluster.zookeeper.ZooKeeperClients;
-import java.io.IOException;
-import java.util.HashSet;
-import java.util.List;
-import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
+import org.apache.bookkeeper.client.BKException;
+import org.apache.bookkeeper.client.api.LedgerMetadata;
 import org.apache.bookkeeper.conf.AbstractConfiguration;
 import org.apache.bookkeeper.meta.AbstractZkLedgerManager;
 import org.apache.bookkeeper.meta.FlatLedgerManagerFactory;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.LedgerMetadataListener;
 import org.apache.bookkeeper.proto.BookkeeperInternalCallbacks.Processor;
+import org.apache.bookkeeper.versioning.Version;
+import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.zookeeper.AsyncCallback.VoidCallback;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
  * Has BookKeeper keep ledgers' metadata in the folders of {@link LedgerZnodes}.
  *
- * <p>Every few seconds a bookie lists ledgers, to find which of its own are deleted. In
- * BookKeeper's layouts it lists all of the cluster's, and may ask a deposed leader. Here it lists
- * only the folders that it has ledgers of, after a round of ZooKeeper's quorum.
+ * <p>Only clients have one. A bookie is given none, so that BookKeeper deletes no ledger by itself.
  */
 public final class FolderLedgerManager extends AbstractZkLedgerManager {
   /** BookKeeper's clients make their manager with this, by way of {@code LedgerFolders.Factory}. */
@@ -30,17 +28,24 @@ public final class FolderLedgerManager extends AbstractZkLedgerManager {
 
     @Override
     public LedgerManager newLedgerManager() {
-      return new FolderLedgerManager(settings(), zk, () -> LedgerZnodes.listAll(zk));
+      return new FolderLedgerManager(settings(), zk);
     }
   }
 
-  private final Callable<List<Long>> ofInterest;
-
-  /** Lists, for BookKeeper, the folders of the ledgers that are of interest at the time. */
-  public FolderLedgerManager(
-      AbstractConfiguration<?> settings, ZooKeeper zooKeeper, Callable<List<Long>> ofInterest) {
+  FolderLedgerManager(AbstractConfiguration<?> settings, ZooKeeper zooKeeper) {
     super(settings, zooKeeper);
-    this.ofInterest = ofInterest;
+  }
+
+  /**
+   * BookKeeper applies its choice of a new bookie to whatever the metadata has become meanwhile,
+   * which may name that bookie already.
+   */
+  @Override
+  public CompletableFuture<Versioned<LedgerMetadata>> writeLedgerMetadata(
+      long id, LedgerMetadata ledger, Version replaced) {
+    return LedgerZnodes.namesABookieTwice(ledger)
+        ? CompletableFuture.failedFuture(new BKException.BKIllegalOpException())
+        : super.writeLedgerMetadata(id, ledger, replaced);
   }
 
   /** A reader wants only entries that were written before it began, and so needs no watch. */
@@ -65,27 +70,9 @@ public final class FolderLedgerManager extends AbstractZkLedgerManager {
     return LedgerZnodes.FOLDER + "\\d+";
   }
 
-  /** All in one range, since the folders' ids are interleaved. */
   @Override
   public LedgerRangeIterator getLedgerRanges(long timeoutMillis) {
-    return new LedgerRangeIterator() {
-      private List<Long> left;
-
-      @Override
-      public boolean hasNext() throws IOException {
-        if (left == null) {
-          left = LedgerZnodes.listSameFolders(zk, ZooKeeperClients.call(ofInterest));
-        }
-        return !left.isEmpty();
-      }
-
-      @Override
-      public LedgerRange next() {
-        LedgerRange range = new LedgerRange(new HashSet<>(left));
-        left = List.of();
-        return range;
-      }
-    };
+    throw new UnsupportedOperationException("Only BookKeeper's collector needs this");
   }
 
   @Override

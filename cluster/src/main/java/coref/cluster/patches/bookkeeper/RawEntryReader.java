@@ -7,9 +7,11 @@ import io.netty.buffer.UnpooledByteBufAllocator;
 import java.io.IOException;
 import java.security.GeneralSecurityException;
 import java.util.Arrays;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Collectors;
 import org.apache.bookkeeper.client.BKException;
 import org.apache.bookkeeper.client.BKException.Code;
 import org.apache.bookkeeper.client.BookKeeper;
@@ -49,9 +51,13 @@ public final class RawEntryReader {
     }
   }
 
-  /** What a bookie wants before it stores an entry of the ledger. */
-  public byte[] masterKey() throws GeneralSecurityException {
-    return DigestManager.generateMasterKey(ledger.getPassword());
+  /** What a bookie wants before it stores an entry. No ledger has a password. */
+  public static byte[] masterKey() {
+    try {
+      return DigestManager.generateMasterKey(new byte[0]);
+    } catch (GeneralSecurityException e) {
+      throw new IllegalStateException("An empty password needs no digest", e);
+    }
   }
 
   /** What its writer gave. */
@@ -71,6 +77,12 @@ public final class RawEntryReader {
   /** Whether a failure of {@link #read} is the bookie's answer that its disk gave an error. */
   public static boolean isDiskError(IOException failure) {
     return failure.getCause() instanceof BKException cause && cause.getCode() == Code.ReadException;
+  }
+
+  /** Asks them all at once, as {@link #read} does. */
+  public Map<BookieId, CompletableFuture<Optional<byte[]>>> readEach(
+      Set<BookieId> bookies, long entry) {
+    return bookies.stream().collect(Collectors.toMap(it -> it, it -> read(it, entry)));
   }
 
   /** Empty if the bookie answers that it has no intact copy. Fails if it cannot tell. */

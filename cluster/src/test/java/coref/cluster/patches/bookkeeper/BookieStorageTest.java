@@ -2,9 +2,12 @@ package coref.cluster.patches.bookkeeper;
 
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.store.DurableFiles;
 import io.netty.buffer.Unpooled;
 import io.netty.buffer.UnpooledByteBufAllocator;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.BlockingQueue;
@@ -19,10 +22,13 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * After a checkpoint BookKeeper deletes the journal, which until then holds the only durable copy
- * of a blob's entry. So each way to a checkpoint has to sync the blob's file.
+ * of a blob's entry. So each way to a checkpoint has to sync the blob's file. And nothing may be
+ * deleted because an index or an entry log is damaged.
  */
 class BookieStorageTest {
   private static final long BLOB = 7;
@@ -33,16 +39,25 @@ class BookieStorageTest {
 
   private BookieStorage storage;
 
+  @TempDir Path dir;
+
   @BeforeEach
-  void storeAnEntryOfABlob(@TempDir Path dir) throws Exception {
+  void storeAnEntryOfABlob() throws Exception {
+    open();
+    add(BLOB, 0, 1_000);
+    assertThat(storage.blobs().isSynced(BLOB)).isFalse();
+  }
+
+  private void open() throws Exception {
     Files.createDirectories(dir.resolve("current"));
     ServerConfiguration settings = new ServerConfiguration();
     settings.setAllowLoopback(true).setLedgerDirNames(new String[] {dir.toString()});
+    settings.setEntryLogFilePreAllocationEnabled(false);
     settings.setProperty("dbStorage_writeCacheMaxSizeMb", 2);
     settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 1);
     LedgerDirsManager dirs =
         new LedgerDirsManager(settings, settings.getLedgerDirs(), new DiskChecker(.999f, .999f));
-    storage = new BookieStorage(new BlobFiles(Files.createDirectory(dir.resolve("blobs"))));
+    storage = new BookieStorage(new BlobFiles(Files.createDirectories(dir.resolve("blobs"))));
     storage.initialize(
         settings, null, dirs, dirs, NullStatsLogger.INSTANCE, UnpooledByteBufAllocator.DEFAULT);
     storage.setCheckpointSource(
@@ -57,8 +72,7 @@ class BookieStorageTest {
             releases.add(storage.blobs().isSynced(BLOB));
           }
         });
-    add(BLOB, 0, 1_000);
-    assertThat(storage.blobs().isSynced(BLOB)).isFalse();
+    storage.recoverIndex();
   }
 
   @AfterEach
@@ -85,6 +99,88 @@ class BookieStorageTest {
       add(STREAM, entry, 200_000);
     }
     assertThat(releases.poll(2, MINUTES)).isTrue();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"ledgers", "locations"})
+  void whatAnIndexHasForgottenIsKeptAndFoundAgain(String index) throws Exception {
+    add(STREAM, 0, 100);
+    storage.shutdown();
+    DurableFiles.deleteTree(dir.resolve("current").resolve(index));
+    Files.write(dir.resolve("blobs/8"), new byte[1]);
+
+    open();
+    compactTheFirstLog();
+
+    assertThat(storage.getActiveLedgersInRange(0, Long.MAX_VALUE))
+        .containsExactlyInAnyOrder(BLOB, 8L, STREAM);
+    assertThat(lengthOf(BLOB, 0)).isEqualTo(1_016);
+    assertThat(lengthOf(STREAM, 0)).isEqualTo(116);
+  }
+
+  @Test
+  void aDamagedLogIsFreedAndTheEntriesAfterTheDamageAreKept() throws Exception {
+    add(STREAM, 0, 100);
+    damageTheFirstLength();
+    storage.deleteLedger(BLOB);
+
+    compactTheFirstLog();
+
+    assertThat(firstLog()).doesNotExist();
+    assertThat(lengthOf(STREAM, 0)).isEqualTo(116);
+  }
+
+  @Test
+  void anEntryThatCannotBeReadKeepsItsLogUntilItIsRepaired() throws Exception {
+    damageTheFirstLength();
+
+    compactTheFirstLog();
+    assertThat(firstLog()).exists();
+    assertThat(storage.takeSuspects()).containsExactly(BLOB);
+    assertThatThrownBy(() -> storage.getEntry(BLOB, 0)).isInstanceOf(IOException.class);
+    assertThat(storage.takeSuspects()).containsExactly(BLOB);
+
+    add(BLOB, 0, 1_000);
+    compactTheFirstLog();
+    assertThat(firstLog()).doesNotExist();
+    assertThat(lengthOf(BLOB, 0)).isEqualTo(1_016);
+  }
+
+  @Test
+  void compactionDoesNotBringBackAnEntryThatWasReplaced() throws Exception {
+    add(STREAM, 0, 100);
+    storage.shutdown();
+    open();
+    add(STREAM, 0, 200);
+
+    compactTheFirstLog();
+
+    assertThat(lengthOf(STREAM, 0)).isEqualTo(216);
+  }
+
+  private void damageTheFirstLength() throws Exception {
+    storage.shutdown();
+    byte[] log = Files.readAllBytes(firstLog());
+    log[1024] ^= 0x40;
+    Files.write(firstLog(), log);
+    open();
+  }
+
+  private void compactTheFirstLog() throws Exception {
+    storage.flush();
+    storage.compactEntryLogsThrough(0);
+    storage.forceGC(/* forceMajor= */ true, /* forceMinor= */ false);
+    while (storage.isInForceGC()) {
+      Thread.sleep(10);
+    }
+  }
+
+  private Path firstLog() {
+    return dir.resolve("current/0.log");
+  }
+
+  private int lengthOf(long ledger, long entry) throws Exception {
+    return storage.getEntry(ledger, entry).readableBytes();
   }
 
   private void add(long ledger, long entry, int bytes) throws Exception {

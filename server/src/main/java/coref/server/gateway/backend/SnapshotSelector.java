@@ -17,9 +17,9 @@ import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.util.List;
 import java.util.Optional;
-import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Function;
+import java.util.function.LongPredicate;
 
 /** Chooses the one snapshot that a request is answered from, and names it in the reply. */
 public final class SnapshotSelector implements AutoCloseable {
@@ -101,11 +101,11 @@ public final class SnapshotSelector implements AutoCloseable {
   }
 
   private boolean isWhole(Manifest snapshot) throws IOException {
-    Set<Long> stored = blobs.list().stream().map(BlobStore.ListedBlob::id).collect(toSet());
+    LongPredicate stored = BlobStore.isAmong(blobs.list().stream());
     return snapshot.segments().stream()
         .flatMap(List::stream)
-        .map(Segment::blob)
-        .allMatch(stored::contains);
+        .mapToLong(Segment::blob)
+        .allMatch(stored);
   }
 
   private CompletableFuture<Manifest> older(long epoch) {

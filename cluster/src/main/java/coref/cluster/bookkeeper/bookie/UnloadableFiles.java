@@ -1,0 +1,103 @@
+package coref.cluster.bookkeeper.bookie;
+
+import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.config.NodeConfig;
+import coref.store.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Gets a bookie going whose files keep it from starting. Starts are counted on the disk, since a
+ * damaged file can end the process without an exception.
+ *
+ * <p>What a start has to load is the journal and the two indexes. The indexes are made again from
+ * the entry logs, and what only the journal had is refilled. The cause may be another, though, and
+ * the journal sound. So this waits until other bookies have everything, and keeps the files until
+ * this one has too.
+ */
+final class UnloadableFiles {
+  private static final Logger LOG = LoggerFactory.getLogger(UnloadableFiles.class);
+  private static final int MAX_FAILED_STARTS = 3;
+
+  /** In this order, so that a crash leaves no mark of a journal that is gone. */
+  private static final List<String> LOADED =
+      List.of(
+          "ledgers/current/lastMark",
+          "journal",
+          "ledgers/current/ledgers",
+          "ledgers/current/locations");
+
+  private final NodeConfig node;
+  private final Path starts;
+  private final Path aside;
+
+  UnloadableFiles(NodeConfig node) {
+    this.node = node;
+    this.starts = Bookies.folder(node).resolve("failed-starts");
+    this.aside = Bookies.folder(node).resolve("unloadable");
+  }
+
+  /** Counts the start as failed, until {@link #afterStart}. */
+  void beforeStart(LedgerClient ledgers, HistoryMark mark) throws IOException {
+    int failed = DurableFiles.readChecked(starts).map(n -> Integer.parseInt(n.strip())).orElse(0);
+    try {
+      if (failed >= MAX_FAILED_STARTS && clearIfSafe(new LedgerInventory(ledgers), mark)) {
+        failed = 0;
+      }
+    } catch (IOException e) {
+      LOG.warn("Could not tell whether this bookie's files are needed: {}", e.toString());
+    }
+    DurableFiles.replaceChecked(starts, (failed + 1) + "\n");
+  }
+
+  void afterStart() throws IOException {
+    Files.deleteIfExists(starts);
+  }
+
+  private boolean clearIfSafe(LedgerInventory inventory, HistoryMark mark) throws IOException {
+    mark.check();
+    if (!inventory.othersHaveAllOf(node.address())) {
+      LOG.error("The bookie cannot start, and keeps its files: they may hold the only copies");
+      return false;
+    }
+    if (areKept() && inventory.countOn(node.address()) == 0) {
+      mark.check();
+      LOG.error("The bookie still cannot start, and no ledger needs its files. Deleting them");
+      for (String name : List.of("ledgers", "journal", "blobs")) {
+        DurableFiles.deleteTree(Bookies.folder(node).resolve(name));
+      }
+      return true;
+    }
+    LOG.error("The bookie cannot start: check the disk. Its journal and indexes go to {}", aside);
+    DurableFiles.createFolder(aside);
+    for (String name : LOADED) {
+      Path path = Bookies.folder(node).resolve(name);
+      Path target = aside.resolve(path.getFileName());
+      if (Files.exists(target)) {
+        DurableFiles.deleteTree(path);
+      } else if (Files.exists(path)) {
+        Files.move(path, target);
+      }
+    }
+    DurableFiles.sync(aside);
+    return true;
+  }
+
+  boolean areKept() {
+    return Files.exists(aside);
+  }
+
+  /** For when the bookie has every entry that it should. */
+  void discard() throws IOException {
+    if (areKept()) {
+      DurableFiles.deleteTree(aside);
+      DurableFiles.sync(Bookies.folder(node));
+    }
+  }
+}
