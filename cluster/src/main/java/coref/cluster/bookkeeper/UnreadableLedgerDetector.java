@@ -275,17 +275,20 @@ public final class UnreadableLedgerDetector {
     void scanOtherLedgers() throws IOException {
       List<Long> ids = new ArrayList<>(needed.keySet());
       ids.removeAll(found.keySet());
-      new LedgerInventory(ledgers).forEach(ids, ledger -> {
-        if (ledger.getAllEnsembles().values().stream().anyMatch(this::areFailing)) {
-          EntryRange range = rangeOf(ledger);
-          for (long entry : Stream.of(range.first, range.end - 1).distinct().toList()) {
-            if (lacks(ledger, entry, 1)) {
-              report(ledgers.zooKeeper(), ledger.getLedgerId(), entry);
-              break;
-            }
-          }
-        }
-      });
+      new LedgerInventory(ledgers)
+          .forEach(
+              ids,
+              ledger -> {
+                if (ledger.getAllEnsembles().values().stream().anyMatch(this::areFailing)) {
+                  EntryRange range = rangeOf(ledger);
+                  for (long entry : Stream.of(range.first, range.end - 1).distinct().toList()) {
+                    if (lacks(ledger, entry, 1)) {
+                      report(ledgers.zooKeeper(), ledger.getLedgerId(), entry);
+                      break;
+                    }
+                  }
+                }
+              });
     }
 
     private boolean areFailing(List<BookieId> ensemble) {

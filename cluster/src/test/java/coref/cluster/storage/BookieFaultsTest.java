@@ -88,7 +88,9 @@ class BookieFaultsTest {
         });
   }
 
-  /** The tree is an older one to one bookie, a foreign one to the next, and has a gap for the last. */
+  /**
+   * The tree is an older one to one bookie, a foreign one to the next, and has a gap for the last.
+   */
   @Test
   void nothingIsDeletedOnTheWordOfATreeWithAnotherHistory() throws Exception {
     List<String> marks = new ArrayList<>();
@@ -130,7 +132,11 @@ class BookieFaultsTest {
     List<Long> bookies = pause(holders.subList(0, 2));
     Files.write(
         Bookies.folder(holders.get(0)).resolve("journal/current/7ffffffffffffff.txn"),
-        ByteBuffer.allocate(1024).put(new byte[] {'B', 'K', 'L', 'G'}).putInt(6).putInt(512, 1 << 30).array());
+        ByteBuffer.allocate(1024)
+            .put(new byte[] {'B', 'K', 'L', 'G'})
+            .putInt(6)
+            .putInt(512, 1 << 30)
+            .array());
     Files.writeString(
         Bookies.folder(holders.get(1)).resolve("ledgers/current/locations/CURRENT"), "damaged");
     kill(bookies);
@@ -174,7 +180,8 @@ class BookieFaultsTest {
   @Test
   void noLedgerComesToNameABookieTwiceAndOneThatDoesIsRebuilt() throws Exception {
     LedgerMetadata ledger = metadata();
-    List<BookieId> doubled = Stream.of(0, 1, 0).<BookieId>map(ledger.getEnsembleAt(0)::get).toList();
+    List<BookieId> doubled =
+        Stream.of(0, 1, 0).<BookieId>map(ledger.getEnsembleAt(0)::get).toList();
     assertThatThrownBy(() -> ledgers.changeEnsembles(blob, (first, ensemble) -> doubled))
         .isInstanceOf(IOException.class);
 

@@ -241,6 +241,9 @@ class StorageFaultsTest {
       assertAllThere(storage);
       StorageTestCluster.await(
           "three copies in two zones", () -> storage.health().fullyReplicated());
+      StorageTestCluster.await(
+          "the lost nodes' sessions to end, which the copies need not wait for",
+          () -> members.get().available().size() == 3);
       assertThat(StorageTestCluster.retry(warnings)).contains("Only the zones [b, c] are up");
 
       DurableFiles.deleteTree(Path.of(fixture.node(0).dir()));

@@ -219,7 +219,8 @@ class VoterFaultsTest {
       for (int follower : voters.others(leader)) {
         voters.pause(follower);
       }
-      assertThatThrownBy(() -> LedgerZnodes.listSameFolders(session, List.of(1L))).isInstanceOf(IOException.class);
+      assertThatThrownBy(() -> LedgerZnodes.listSameFolders(session, List.of(1L)))
+          .isInstanceOf(IOException.class);
     }
   }
 

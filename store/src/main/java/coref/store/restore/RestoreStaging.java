@@ -1,7 +1,5 @@
 package coref.store.restore;
 
-import static java.util.stream.Collectors.toSet;
-
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.BadInputException;

@@ -70,7 +70,9 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
           storage.recoverIndex();
           storage.setCheckpointSource(CheckpointSource.DEFAULT);
           var registration = new TakeoverRegistrationManager(settings, ledgers.zooKeeper());
-          var bookie = new BlobBookie(settings, registration, storage, disk, dirs, allocator, ledgers.zooKeeper());
+          var bookie =
+              new BlobBookie(
+                  settings, registration, storage, disk, dirs, allocator, ledgers.zooKeeper());
           bookie.refuseWhatWasPurged(
               new ZooKeeperPurgeTracker(() -> ledgers).lastCollected().epoch());
           BookieServer server =

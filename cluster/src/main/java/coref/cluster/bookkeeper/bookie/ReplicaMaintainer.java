@@ -53,7 +53,11 @@ final class ReplicaMaintainer implements Runnable {
   private boolean draining;
 
   ReplicaMaintainer(
-      NodeConfig node, LedgerClient ledgers, LocalBookie bookie, MembershipCache membership, HistoryMark mark) {
+      NodeConfig node,
+      LedgerClient ledgers,
+      LocalBookie bookie,
+      MembershipCache membership,
+      HistoryMark mark) {
     this.mark = mark;
     this.node = node;
     this.inventory = new LedgerInventory(ledgers);

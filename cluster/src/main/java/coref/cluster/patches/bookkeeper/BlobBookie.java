@@ -59,7 +59,7 @@ public final class BlobBookie extends BookieImpl {
       DiskChecker disk,
       LedgerDirsManager dirs,
       ByteBufAllocator allocator,
- ZooKeeper zooKeeper)
+      ZooKeeper zooKeeper)
       throws IOException, InterruptedException, BookieException {
     super(
         settings,
@@ -109,7 +109,9 @@ public final class BlobBookie extends BookieImpl {
         entry, callback, context, it -> super.recoveryAddEntry(it, callback, context, key));
   }
 
-  /** A stream's id does not tell its age, so after a purge ZooKeeper is asked about each new one. */
+  /**
+   * A stream's id does not tell its age, so after a purge ZooKeeper is asked about each new one.
+   */
   private void storeUnlessDeleted(
       ByteBuf entry, WriteCallback callback, Object context, Write write)
       throws IOException, BookieException, InterruptedException {

@@ -243,7 +243,8 @@ abstract class FailStopStorage extends DbLedgerStorage {
 
   private static void halt(IOException failure) {
     try {
-      LOG.error("Could not store or find entries: check the disk. Restarting from the journal", failure);
+      LOG.error(
+          "Could not store or find entries: check the disk. Restarting from the journal", failure);
     } finally {
       Runtime.getRuntime().halt(1);
     }

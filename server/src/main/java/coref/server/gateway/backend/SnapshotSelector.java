@@ -3,7 +3,6 @@ package coref.server.gateway.backend;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toSet;
 
 import coref.query.results.MentionErasedException;
 import coref.server.BoundedThreadPool;
