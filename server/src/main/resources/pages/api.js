@@ -54,7 +54,8 @@ export function mayDecide() {
 
 /** A template tag for paths, which encodes what is put in. */
 export function path(strings, ...values) {
-  return String.raw(strings, ...values.map(encodeURIComponent));
+  const kept = values.map((value) => (value === "." || value === ".." ? `${value}\t` : value)); // A browser would drop them.
+  return String.raw(strings, ...kept.map(encodeURIComponent));
 }
 
 export function get(resource, query) {

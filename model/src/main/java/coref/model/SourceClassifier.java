@@ -63,7 +63,7 @@ public final class SourceClassifier {
     for (Mention mention : sample) {
       mention
           .attrs()
-          .forEach((key, value) -> counts.merge(AttributeKeys.canonical(key), 1, Integer::sum));
+          .forEach((key, value) -> counts.merge(AttributeKeys.identity(key), 1, Integer::sum));
     }
     return counts.keySet().stream()
         .sorted(Comparator.<String>comparingInt(key -> -counts.get(key)).thenComparing(key -> key))
@@ -113,7 +113,7 @@ public final class SourceClassifier {
     for (String key : mention.attrs().keySet()) {
       Integer bit = bits.get(key);
       layout |=
-          1L << (bit != null ? bit : bits.getOrDefault(AttributeKeys.canonical(key), OTHER_KEY));
+          1L << (bit != null ? bit : bits.getOrDefault(AttributeKeys.identity(key), OTHER_KEY));
     }
     int length = mention.context() == null ? 0 : mention.context().length();
     for (int i = 0; i < CONTEXT_LENGTHS.length && length >= CONTEXT_LENGTHS[i]; i++) {

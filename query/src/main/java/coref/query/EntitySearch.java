@@ -17,7 +17,9 @@ import coref.query.shard.SimilarNamesQuery;
 import coref.query.shard.SimilarNamesQuery.NameMatch;
 import java.util.ArrayList;
 import java.util.EnumSet;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
@@ -44,33 +46,40 @@ final class EntitySearch {
 
   private final ShardClient client;
   private final SearchRequest query;
-  private final SearchName name;
-  private final Set<Mention.Type> types;
+
+  /** The name as each type reads it, which is nearly always the same. */
+  private final Map<List<String>, Set<Mention.Type>> readings = new LinkedHashMap<>();
+
   private final long[] terms;
   private final boolean filtered;
 
   // One step runs at a time, and each future orders its step before the next.
   private final SearchCandidates candidates = new SearchCandidates();
-  private boolean usedTermIndex;
 
   EntitySearch(ShardClient client, SearchRequest query) {
     this.client = client;
     this.query = query;
-    this.name = SearchName.of(NameSpelling.shorten(query.name()));
-    this.types =
-        query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type());
+    for (Mention.Type type :
+        query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type())) {
+      List<String> words = SearchName.of(NameSpelling.shorten(query.name()), type).words();
+      readings.computeIfAbsent(words, key -> EnumSet.noneOf(Mention.Type.class)).add(type);
+    }
     this.terms = AttributeTerms.required(query.attrs());
     this.filtered = terms.length > 0;
   }
 
   CompletableFuture<List<SearchHit>> run() {
-    List<ListCursor> exact =
-        types.stream()
-            .map(
-                type ->
-                    new ListCursor(
-                        NamePostingList.keyOf(name, type), SearchName.EXACT, NamePostingList.START))
-            .toList();
+    List<ListCursor> exact = new ArrayList<>();
+    readings.forEach(
+        (words, types) -> {
+          for (Mention.Type type : types) {
+            exact.add(
+                new ListCursor(
+                    NamePostingList.keyOf(new SearchName(words), type),
+                    SearchName.EXACT,
+                    NamePostingList.START));
+          }
+        });
     return read(exact)
         .thenCompose(done -> needsSimilarNames() ? readSimilarNames() : completedFuture(null))
         .thenCompose(done -> describe(filtered ? 0 : query.limit()))
@@ -80,20 +89,20 @@ final class EntitySearch {
                     candidates.hits(query.limit()).stream().map(this::withName).toList()));
   }
 
-  /**
-   * A {@link coref.query.index.TermIndex} lacks the values that an entity has only under a variant
-   * of the name.
-   */
   private boolean needsSimilarNames() {
-    int enough = query.similar() || usedTermIndex ? query.limit() : 1;
+    int enough = query.similar() ? query.limit() : 1;
     return candidates.countFrom(SearchName.EXACT) < enough;
   }
 
   private CompletableFuture<Void> readSimilarNames() {
-    List<SimilarNamesQuery> questions =
-        NameIndexKey.keysToSearch(name, client.sharding()).stream()
-            .map(indexKey -> new SimilarNamesQuery(indexKey, name, types))
-            .toList();
+    List<SimilarNamesQuery> questions = new ArrayList<>();
+    readings.forEach(
+        (words, types) -> {
+          SearchName name = new SearchName(words);
+          for (NameIndexKey indexKey : NameIndexKey.keysToSearch(name, client.sharding())) {
+            questions.add(new SimilarNamesQuery(indexKey, name, types));
+          }
+        });
     return client
         .queryAll(questions)
         .thenCompose(
@@ -145,7 +154,7 @@ final class EntitySearch {
     for (int i = 0; i < sources.size(); i++) {
       ListCursor source = sources.get(i);
       candidates.add(stretches.get(i).postings(), source.score);
-      usedTermIndex |= stretches.get(i).indexed();
+
       if (stretches.get(i).next() != NamePostingList.END) {
         rest.add(new ListCursor(source.list, source.score, stretches.get(i).next()));
       }

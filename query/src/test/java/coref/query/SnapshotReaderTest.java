@@ -17,7 +17,6 @@ import coref.query.index.EntityChange;
 import coref.query.index.EntityChange.Destination;
 import coref.query.index.EntityChange.Kind;
 import coref.query.index.EntityPreview;
-import coref.query.index.NamePostingList;
 import coref.query.index.PassPosition;
 import coref.query.index.SearchName;
 import coref.query.results.Conflict;
@@ -163,7 +162,10 @@ class SnapshotReaderTest {
         (id, members) -> {
           int score =
               members.stream()
-                  .mapToInt(m -> SearchName.of(query.name()).score(SearchName.of(m.name())))
+                  .mapToInt(
+                      m ->
+                          SearchName.of(query.name(), m.type())
+                              .score(SearchName.of(m.name(), m.type())))
                   .max()
                   .orElseThrow();
           if (score != SearchName.NO_MATCH
@@ -179,11 +181,6 @@ class SnapshotReaderTest {
           .isEqualTo(reader.entity(hit.entity().id(), 1, null).join().orElseThrow().entity());
     }
     assertThat(hits.stream().map(hit -> hit.entity().id())).doesNotHaveDuplicates();
-    if (!query.attrs().isEmpty()
-        && NAMES.stream().anyMatch(name -> isIndexed(name, query.type()))) {
-      checkNarrowedByIndex(hits, scores, entities, query);
-      return;
-    }
     hits.forEach(
         hit -> assertThat(scores).as("%s", query).containsEntry(hit.entity().id(), hit.score()));
     assertThat(hits.stream().map(SearchHit::score))
@@ -193,35 +190,6 @@ class SnapshotReaderTest {
                 .sorted(Comparator.reverseOrder())
                 .limit(query.limit())
                 .toList());
-  }
-
-  private boolean isIndexed(String name, Mention.Type type) {
-    long list = NamePostingList.keyOf(SearchName.of(name), type);
-    return new NamePostingList(corpus.workers.rows(corpus.workers.sharding().shardOf(list)), list)
-        .candidates(NamePostingList.START, new long[1], 1)
-        .indexed();
-  }
-
-  /** No hit is wrong, and each mention that matches by itself brings its entity. */
-  private static void checkNarrowedByIndex(
-      List<SearchHit> hits,
-      Map<String, Integer> best,
-      Map<Long, List<Mention>> entities,
-      SearchRequest query) {
-    Map<String, Integer> found = new HashMap<>();
-    hits.forEach(hit -> found.put(hit.entity().id(), hit.score()));
-    found.forEach((id, score) -> assertThat(best.get(id)).isGreaterThanOrEqualTo(score));
-    entities.forEach(
-        (id, members) -> {
-          for (Mention member : members) {
-            if (member.type() == query.type()
-                && member.attrs().entrySet().containsAll(query.attrs().entrySet())) {
-              assertThat(found.getOrDefault(EntityIds.format(id), SearchName.NO_MATCH))
-                  .isGreaterThanOrEqualTo(
-                      SearchName.of(query.name()).score(SearchName.of(member.name())));
-            }
-          }
-        });
   }
 
   @Test

@@ -26,6 +26,9 @@ public final class IndexTables {
   /** Attribute term to the positions in a very long list whose entities have it. */
   public static final Table TERM_INDEX = new Table(37, "term index", Kind.GROUPED);
 
+  /** The entities of a long list that have several mentions of its name, the largest first. */
+  public static final Table POSTING_RANKS = new Table(38, "ranked namesakes", Kind.GROUPED);
+
   /** The feed of changes to entities. Unlike the other tables here, it cannot be made again. */
   public static final Table HISTORY = new Table(40, "history", Kind.PACKED);
 

@@ -50,6 +50,7 @@ public final class MessageChannels {
   public static final int POSTING_DELTAS = 33;
   public static final int INDEXED_NAMES = 34;
   public static final int MENTION_FLOWS = 35;
+  public static final int SHARED_TERMS = 49;
 
   // Restoring an export.
   public static final int IMPORTED_ASSIGNMENTS = 36;

@@ -8,7 +8,7 @@ import java.util.regex.Pattern;
 
 /**
  * What an attribute's key means. Mentions are stored and returned with their keys as they were
- * sent, so whatever compares two keys has to compare their {@linkplain #canonical canonical} forms.
+ * sent, so whatever compares two keys has to compare their {@linkplain #identity identities}.
  */
 public final class AttributeKeys {
   private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{M}\\p{N}]+");
@@ -42,6 +42,17 @@ public final class AttributeKeys {
     return snakeCase.isEmpty()
         ? key
         : WELL_KNOWN.getOrDefault(snakeCase.replace("_", ""), snakeCase);
+  }
+
+  /** Equal for keys that mean the same: "ShareClass" and "share_class" both give shareclass. */
+  public static String identity(String key) {
+    String canonical = canonical(key);
+    if (WELL_KNOWN.containsKey(canonical)
+        || canonical.indexOf('_') < 0
+        || snakeCase(key).isEmpty()) {
+      return canonical;
+    }
+    return canonical.replace("_", "");
   }
 
   /** The key's words in lower case, joined by underscores. Empty if it has no letter or digit. */

@@ -5,11 +5,10 @@ public final class AttributeValues {
   private AttributeValues() {}
 
   /**
-   * The value as yyyy, yyyymm or yyyymmdd. Null if it is no date, or if the key, which has to be
-   * {@linkplain AttributeKeys#canonical canonical}, does not have the word "date".
+   * The value as yyyy, yyyymm or yyyymmdd. Null if it is no date, or if the key, which has to be an
+   * {@link AttributeKeys#identity}, does not have "date" in it.
    */
   public static String date(String key, String value) {
-    boolean holdsDates = key.contains("date") && ("_" + key + "_").contains("_date_");
-    return holdsDates ? DateParser.digits(value) : null;
+    return key.contains("date") ? DateParser.digits(value) : null;
   }
 }

@@ -11,21 +11,22 @@ import java.util.regex.Pattern;
 final class DeclaredNames {
   private static final int MAX_NAMES = 4;
 
+  /** By their {@link AttributeKeys#identity}. */
   private static final Set<String> KEYS =
       Set.of(
           "alias",
           "aliases",
           "aka",
-          "also_known_as",
-          "other_name",
-          "other_names",
-          "former_name",
-          "former_names",
-          "previous_name",
-          "previous_names",
-          "trading_name",
+          "alsoknownas",
+          "othername",
+          "othernames",
+          "formername",
+          "formernames",
+          "previousname",
+          "previousnames",
+          "tradingname",
           "dba",
-          "maiden_name");
+          "maidenname");
 
   private static final Pattern MARKER =
       Pattern.compile(
@@ -55,10 +56,10 @@ final class DeclaredNames {
         .attrs()
         .forEach(
             (key, value) -> {
-              String canonical = AttributeKeys.canonical(key);
+              String canonical = AttributeKeys.identity(key);
               if (KEYS.contains(canonical) && !Features.isBlank(value)) {
                 for (String name : value.split(";", MAX_NAMES + 1)) {
-                  add(name, canonical.equals("maiden_name"), mention.type(), main, names);
+                  add(name, canonical.equals("maidenname"), mention.type(), main, names);
                 }
               }
             });

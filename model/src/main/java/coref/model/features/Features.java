@@ -49,7 +49,7 @@ public record Features(
     List<TokenizedField> fields = new ArrayList<>(Math.min(MAX_FIELDS, mention.attrs().size()) + 1);
     FieldTokenizer reader = new FieldTokenizer();
     for (Map.Entry<String, String> attribute : mention.attrs().entrySet()) {
-      String key = AttributeKeys.canonical(attribute.getKey());
+      String key = AttributeKeys.identity(attribute.getKey());
       String value = attribute.getValue();
       if (isBlank(value)) {
         continue;

@@ -42,7 +42,7 @@ public final class NameVariantSample {
         .attrs()
         .forEach(
             (key, value) -> {
-              String canonical = value.length() < MIN_CODE ? "" : AttributeKeys.canonical(key);
+              String canonical = value.length() < MIN_CODE ? "" : AttributeKeys.identity(key);
               boolean born = canonical.equals("birth_date");
               if (born || canonical.equals("identifier")) {
                 long person =

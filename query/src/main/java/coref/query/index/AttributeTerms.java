@@ -15,8 +15,10 @@ import java.util.Map;
  * model's format changes.
  */
 public final class AttributeTerms {
-  /** A term has so many. */
-  static final int BYTES = 5;
+  /** Enough that no two values of one entity and a query ever share a term in practice. */
+  static final int BITS = 55;
+
+  static final int BYTES = 7;
 
   /** A longer value has to match as it is written: transliteration is slow on long texts. */
   private static final int MAX_FOLDED = 500;
@@ -39,7 +41,7 @@ public final class AttributeTerms {
     LongList terms = new LongArrayList();
     attrs.forEach(
         (sent, value) -> {
-          String key = AttributeKeys.canonical(sent);
+          String key = AttributeKeys.identity(sent);
           for (String part : value.split(";", 0)) {
             String date = AttributeValues.date(key, part);
             if (date != null) {
@@ -55,8 +57,9 @@ public final class AttributeTerms {
     return terms.toLongArray();
   }
 
-  /** The term of one value under a canonical key. */
-  static long of(String key, String value) {
+  /** The term of one value. */
+  static long of(String sent, String value) {
+    String key = AttributeKeys.identity(sent);
     String date = AttributeValues.date(key, value);
     return hash(key, date == null ? folded(value) : date);
   }
@@ -76,6 +79,6 @@ public final class AttributeTerms {
   }
 
   private static long shorten(long hash) {
-    return hash >>> (Long.SIZE - BYTES * Byte.SIZE);
+    return hash >>> (Long.SIZE - BITS);
   }
 }

@@ -11,18 +11,15 @@ import coref.inference.schema.MentionChange;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
-import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
-import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
 /**
  * The query index's first stage. Each changed mention is reported to the entity that it left and
- * the one that it joined, and to the shard of its name. A new text is also sent to the {@link
- * FuzzyNameIndex}.
+ * the one that it joined, and to the shard of its name. A text that comes or goes is also sent to
+ * the {@link FuzzyNameIndex}.
  */
 record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) implements Stage {
 
@@ -51,7 +48,7 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
       DeltaCombiner combiner) {
     Assignment now = lookup.assignment(handle);
     if (now == null) { // It was erased.
-      combiner.add(change.before().entity(), ProfileDelta.removing(change.replaced()), false);
+      combiner.add(change.before().entity(), ProfileDelta.removing(change.replaced()), true);
       return;
     }
     long entity = now.entity();
@@ -62,7 +59,7 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
     Mention mention = lookup.effectiveMention(handle);
     if (change.before() != null) {
       Mention before = sameText ? mention : change.replaced();
-      combiner.add(change.before().entity(), ProfileDelta.removing(before), false);
+      combiner.add(change.before().entity(), ProfileDelta.removing(before), !sameText);
       flows.add(change.before().entity(), entity);
     }
     combiner.add(entity, ProfileDelta.adding(mention), !sameText);
@@ -74,13 +71,14 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
    */
   static final class DeltaCombiner {
     private static final int MAX_SENT_SINGLY = 8;
+    private static final int MAX_SPELLINGS = 1 << 12;
 
     private record Key(long entity, NameSpelling spelling) {}
 
     private final Exchange exchange;
     private final Sharding sharding;
     private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
-    private final LongSet sentToFuzzyIndex = new LongOpenHashSet();
+    private final Map<NameSpelling, Integer> spellings = new LinkedHashMap<>();
     private final Map<Key, ProfileDelta.Accumulator> sums = new LinkedHashMap<>();
 
     DeltaCombiner(Exchange exchange, Sharding sharding) {
@@ -88,16 +86,16 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
       this.sharding = sharding;
     }
 
-    void add(long entity, ProfileDelta mention, boolean isNewText) {
+    void add(long entity, ProfileDelta mention, boolean textChanged) {
       NameSpelling spelling = mention.spelling();
-      SearchName name = null;
-      if (isNewText
-          && sentToFuzzyIndex.add(Hashes.of(spelling.text()) ^ TypeBit.of(spelling.type()))) {
-        name = SearchName.of(spelling.text());
-        FuzzyNameIndex.send(name, spelling.type(), sharding, exchange);
+      if (textChanged) {
+        spellings.merge(spelling, mention.mentions(), Integer::sum);
+        if (spellings.size() == MAX_SPELLINGS) {
+          sendSpellings();
+        }
       }
       if (seen.addTo(entity, 1) < MAX_SENT_SINGLY) {
-        send(entity, mention, name == null ? SearchName.of(spelling.text()) : name);
+        send(entity, mention);
       } else {
         sums.computeIfAbsent(
                 new Key(entity, spelling), key -> new ProfileDelta.Accumulator(exchange.budget()))
@@ -106,14 +104,21 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
     }
 
     void close() {
-      sums.forEach(
-          (key, sum) ->
-              send(key.entity, sum.total(key.spelling), SearchName.of(key.spelling.text())));
+      sendSpellings();
+      sums.forEach((key, sum) -> send(key.entity, sum.total(key.spelling)));
     }
 
-    private void send(long entity, ProfileDelta mentions, SearchName name) {
+    private void sendSpellings() {
+      spellings.values().removeIf(mentions -> mentions == 0);
+      spellings.forEach(
+          (spelling, mentions) -> FuzzyNameIndex.send(spelling, mentions, sharding, exchange));
+      spellings.clear();
+    }
+
+    private void send(long entity, ProfileDelta mentions) {
       mentions.writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
-      long list = NamePostingList.keyOf(name, mentions.spelling().type());
+      long list =
+          NamePostingList.keyOf(SearchName.of(mentions.spelling()), mentions.spelling().type());
       NamePostingDelta.of(entity, mentions)
           .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, list));
     }

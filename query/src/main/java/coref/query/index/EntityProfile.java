@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.schema.EntityIds;
@@ -8,6 +9,8 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -28,6 +31,7 @@ public final class EntityProfile {
 
   private final long entity;
   private final TermCounts terms;
+  private final EntityNames names = new EntityNames();
   private List<PreviewAttribute> previewAttributes;
   private long size;
 
@@ -52,6 +56,7 @@ public final class EntityProfile {
     shown = new NameSpelling(TypeBit.in(header), in.string());
     shownHolders = in.varint();
     previewAttributes = PreviewAttribute.read(in);
+    names.readFrom(in);
     terms.readFrom(in, (header & OVERFLOWED) != 0);
   }
 
@@ -77,17 +82,21 @@ public final class EntityProfile {
   }
 
   /** Applies the contributions, and writes the profile. */
-  void update(Shard shard, List<ProfileDelta> contributions) {
+  void update(Shard shard, List<ProfileDelta> contributions, Exchange exchange) {
+    LongList newTerms = new LongArrayList();
     for (ProfileDelta mentions : contributions) {
       size += mentions.mentions();
       terms.add(mentions.spelling().term(), mentions.mentions());
       for (int i = 0; i < mentions.terms().length; i++) {
-        terms.add(mentions.terms()[i], mentions.count(i));
+        if (terms.add(mentions.terms()[i], mentions.count(i))) {
+          newTerms.add(mentions.terms()[i]);
+        }
       }
     }
     if (size > 0) {
       dropUnheld(contributions);
       chooseShown(contributions);
+      names.update(entity, contributions, terms, newTerms, exchange);
     }
     save(shard);
   }
@@ -144,6 +153,7 @@ public final class EntityProfile {
     if (size > 0) {
       row.varint(size << 2 | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
       PreviewAttribute.write(previewAttributes, row.string(shown.text()).varint(shownHolders));
+      names.writeTo(row);
     }
     terms.save(shard, row);
     if (size > 0) {

@@ -8,20 +8,21 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.StringJoiner;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
- * Every name that a mention has had, under each of its {@link NameIndexKey}s, for finding similar
- * names. A row is the name's other words.
- *
- * <p>It is append-only, with blind writes: writing a known name again costs less than looking for
- * it, and compaction drops the repeats. A name that no mention has any more leads to an empty
- * {@link NamePostingList}.
+ * Every name that a mention has, under each of its {@link NameIndexKey}s, for finding similar
+ * names. A row has a line for each name under its key: the name's other words, and after a tab how
+ * many mentions have it, if more than one. A name goes with its last mention.
  */
 public final class FuzzyNameIndex {
 
@@ -30,13 +31,19 @@ public final class FuzzyNameIndex {
 
   private FuzzyNameIndex() {}
 
-  static void send(SearchName name, Mention.Type type, Sharding sharding, Exchange exchange) {
+  /** A name's other words, and a number of mentions. */
+  private record Entry(String rest, long mentions) {}
+
+  /** Reports that so many more mentions have a spelling, or fewer. */
+  static void send(NameSpelling spelling, int mentions, Sharding sharding, Exchange exchange) {
+    SearchName name = SearchName.of(spelling);
     for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
-      byte[] rest = indexKey.rest(name).getBytes(UTF_8);
+      String rest = indexKey.rest(name);
       for (int place : indexKey.prefixes(name)) {
         exchange
-            .send(MessageChannels.INDEXED_NAMES, indexKey.key(place, name.key(type)))
-            .bytes(rest);
+            .send(MessageChannels.INDEXED_NAMES, indexKey.key(place, name.key(spelling.type())))
+            .string(rest)
+            .signed(mentions);
       }
     }
   }
@@ -44,8 +51,37 @@ public final class FuzzyNameIndex {
   static void receive(Shard shard, Exchange exchange) {
     exchange.forEachKey(
         MessageChannels.INDEXED_NAMES,
-        ByteReader::bytes,
-        (key, rests) -> shard.put(IndexTables.FUZZY_NAMES, key, rests.get(0)));
+        in -> new Entry(in.string(), in.signed()),
+        (key, changes) -> {
+          Map<String, Long> counts = new TreeMap<>();
+          byte[] row = shard.get(IndexTables.FUZZY_NAMES, key);
+          Stream.concat(row == null ? Stream.empty() : decode(row).stream(), changes.stream())
+              .forEach(entry -> counts.merge(entry.rest, entry.mentions, Long::sum));
+          counts.values().removeIf(mentions -> mentions <= 0);
+          if (counts.isEmpty()) {
+            shard.delete(IndexTables.FUZZY_NAMES, key);
+          } else {
+            shard.put(IndexTables.FUZZY_NAMES, key, encode(counts));
+          }
+        });
+  }
+
+  private static byte[] encode(Map<String, Long> counts) {
+    StringJoiner lines = new StringJoiner("\n");
+    counts.forEach((rest, mentions) -> lines.add(mentions == 1 ? rest : rest + '\t' + mentions));
+    return lines.toString().getBytes(UTF_8);
+  }
+
+  private static List<Entry> decode(byte[] row) {
+    List<Entry> entries = new ArrayList<>(1);
+    for (String line : new String(row, UTF_8).split("\n", -1)) {
+      int tab = line.indexOf('\t');
+      entries.add(
+          tab < 0
+              ? new Entry(line, 1)
+              : new Entry(line.substring(0, tab), Long.parseLong(line.substring(tab + 1))));
+    }
+    return entries;
   }
 
   /** The names under the anchor that are like this one: the keys of their lists, with scores. */
@@ -77,7 +113,7 @@ public final class FuzzyNameIndex {
           indexKey.key(range.last(), -1),
           (key, row) -> {
             if (types.contains(TypeBit.in(key))) {
-              score(key, new String(row, UTF_8), range);
+              decode(row).forEach(entry -> score(key, entry.rest, range));
             }
             return ++seen[0] < MAX_SCANNED;
           });

@@ -19,7 +19,7 @@ import java.util.TreeSet;
  * of its ends, of which a typo changes only one, and its partners are its initials.
  *
  * <p>A key is, from the top: 25 bits of the anchor; 20 for the place; and 18 bits of the name, with
- * its type. Of two names with the same key, one replaces the other.
+ * its type. Names with the same key share its row.
  *
  * <p>One name in a hundred may have a word such as "services", which is more than one shard of a
  * large cluster can hold. There an anchor is salted into several parts, and a search asks them all.

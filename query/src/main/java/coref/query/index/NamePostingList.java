@@ -19,7 +19,8 @@ import java.util.List;
  * <p>The <i>head</i> is one row, with the entities that have the most mentions of the name. For
  * nearly every name that is all. The others are the <i>tail</i>, with a row for each
  * <i>position</i>, which is 20 bits of a hash of the entity. So a change costs the same however
- * long the list. A very long list also has a {@link TermIndex}.
+ * long the list. {@link PostingRanks} finds the largest in the tail. A very long list also has a
+ * {@link TermIndex}.
  */
 public final class NamePostingList {
 
@@ -35,15 +36,11 @@ public final class NamePostingList {
 
   public static final long END = 1L << POSITION_BITS;
 
-  /** The most rows of a tail that are read to find its largest entities. */
+  /** So many of the largest entities of a tail are read, which is more than any page holds. */
   private static final int MAX_RANKED = 1024;
 
-  /**
-   * Some of the list, and where it goes on.
-   *
-   * @param indexed whether it was chosen by the terms of the mentions with this name alone
-   */
-  public record PostingRange(List<NamePosting> postings, long next, boolean indexed) {}
+  /** Some of the list, and where it goes on. */
+  public record PostingRange(List<NamePosting> postings, long next) {}
 
   /** The tails of two names may share their keys, and are then told apart by {@code tag}. */
   private record TailEntry(int tag, NamePosting posting) {}
@@ -73,6 +70,10 @@ public final class NamePostingList {
     return Sharding.key(name.key(type));
   }
 
+  boolean isIndexed() {
+    return indexed;
+  }
+
   static long position(long entity) {
     return Hashes.of(entity, 0) >>> (Long.SIZE - POSITION_BITS);
   }
@@ -81,7 +82,7 @@ public final class NamePostingList {
   public List<NamePosting> largest(int most) {
     List<NamePosting> found = new ArrayList<>(head);
     if (most > head.size()) {
-      found.addAll(startOfTail());
+      found.addAll(largestOfTail());
     }
     found.sort(NamePosting.MOST_MENTIONS_FIRST);
     return found.subList(0, Math.min(most, found.size()));
@@ -90,17 +91,26 @@ public final class NamePostingList {
   /** About {@code most} entities that may have all the terms, after a bounded amount of work. */
   public PostingRange candidates(long from, long[] terms, int most) {
     if (!indexed) {
-      return new PostingRange(largest(Integer.MAX_VALUE), END, false);
+      return new PostingRange(largest(Integer.MAX_VALUE), END);
     }
     List<NamePosting> found = new ArrayList<>(from == START ? head : List.of());
     TermIndex.PostingPositions positions = TermIndex.find(rows, key, terms, from);
+    if (from == START
+        && (positions.next() != END || head.size() + positions.sorted().size() > most)) {
+      // The page may be full before the list ends, and should have the largest.
+      new PostingRanks(rows, key)
+          .largest(MAX_RANKED).stream()
+              .filter(posting -> TermIndex.mayHave(rows, key, terms, position(posting.entity())))
+              .forEach(found::add);
+    }
+    int before = from == START ? found.size() - head.size() : 0;
     for (long position : positions.sorted()) {
-      if (found.size() >= most && position > from) {
-        return new PostingRange(found, position, true);
+      if (found.size() - before >= most && position > from) {
+        return new PostingRange(found, position);
       }
       addOwn(rows.get(IndexTables.POSTING_TAILS, tailKey(position)), found);
     }
-    return new PostingRange(found, positions.next(), true);
+    return new PostingRange(found, positions.next());
   }
 
   /** Applies the postings, and writes the list. */
@@ -118,7 +128,7 @@ public final class NamePostingList {
       headShrank |= apply(shard, change.entity(), change.mentions());
     }
     if (headShrank) {
-      startOfTail().stream()
+      largestOfTail().stream()
           .sorted(NamePosting.MOST_MENTIONS_FIRST)
           .limit(HEAD_SIZE)
           .forEach(posting -> apply(shard, posting.entity(), 0));
@@ -160,6 +170,7 @@ public final class NamePostingList {
     NamePosting left = now.mentions() == 0 ? null : offerToHead(now);
     boolean staysInTail = now.equals(left);
     if (staysInTail ? change != 0 : before > 0) {
+      new PostingRanks(rows, key).remove(shard, new NamePosting(entity, before));
       putTailRow(shard, entity, row, staysInTail ? now : null);
     }
     if (left != null && !staysInTail) {
@@ -198,15 +209,20 @@ public final class NamePostingList {
     shard.put(IndexTables.POSTING_HEADS, key, row.toBytes());
   }
 
-  private List<NamePosting> startOfTail() {
-    List<NamePosting> found = new ArrayList<>();
-    if (tailSize > 0) {
+  private List<NamePosting> largestOfTail() {
+    if (tailSize == 0) {
+      return List.of();
+    }
+    List<NamePosting> found = new PostingRanks(rows, key).largest(MAX_RANKED);
+    if (found.size() < Math.min(MAX_RANKED, tailSize)) {
       rows.scan(
           IndexTables.POSTING_TAILS,
           tailKey(START),
           tailKey(END - 1),
           (position, row) -> {
-            addOwn(row, found);
+            List<NamePosting> own = new ArrayList<>(2);
+            addOwn(row, own);
+            own.stream().filter(posting -> posting.mentions() == 1).forEach(found::add);
             return found.size() < MAX_RANKED;
           });
     }
@@ -255,6 +271,7 @@ public final class NamePostingList {
   private void putTailRow(Shard shard, long entity, List<TailEntry> entries, NamePosting added) {
     if (added != null) {
       entries.add(new TailEntry(tag(), added));
+      new PostingRanks(rows, key).add(shard, added);
     }
     ByteWriter row = new ByteWriter(32);
     entries.forEach(entry -> entry.posting.writeTo(row.fixed(entry.tag, Short.BYTES)));

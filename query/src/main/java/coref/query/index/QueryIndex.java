@@ -9,7 +9,8 @@ import coref.store.snapshot.FormatVersions;
 /**
  * Keeps what queries need in step with the assignment: each entity's {@link EntityProfile}, each
  * name's {@link NamePostingList}, and the {@link FuzzyNameIndex}. All three are updated from the
- * changed mentions alone and not from each other, so the update takes one exchange.
+ * changed mentions alone and not from each other, so the update takes one exchange. A second one
+ * brings crowded names the terms that their entities have under other names.
  */
 public final class QueryIndex {
   private QueryIndex() {}
@@ -27,15 +28,17 @@ public final class QueryIndex {
       workers.defer(new MultiPassChanges.SendMentionFlowsStage(resolution));
     }
     workers.run(new EmitIndexDeltasStage(resolution, pass));
-    workers.defer(new UpdateQueryIndexStage(epoch, pass));
-    if (pass == PassPosition.LAST) {
-      workers.defer(new MultiPassChanges.WriteHistoryStage(epoch));
-    }
+    Stage update = new UpdateQueryIndexStage(epoch, pass);
+    workers.run(
+        pass == PassPosition.LAST
+            ? update.then(new MultiPassChanges.WriteHistoryStage(epoch))
+            : update);
+    workers.defer(new IndexSharedTermsStage());
   }
 
   /** Reads the mention as {@link #update} would, to find out whether that throws. */
   public static void read(Mention mention) {
-    var unused = SearchName.of(ProfileDelta.adding(mention).spelling().text());
+    var unused = SearchName.of(ProfileDelta.adding(mention).spelling());
   }
 
   /**

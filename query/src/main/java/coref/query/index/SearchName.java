@@ -1,11 +1,14 @@
 package coref.query.index;
 
+import static java.util.stream.Collectors.toUnmodifiableSet;
+
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.function.BiPredicate;
+import java.util.stream.Stream;
 
 /**
  * A name as search sees it. Spellings that differ in case, accents, script, punctuation or the
@@ -24,16 +27,20 @@ public final class SearchName {
   private static final int TYPO_COST = 12;
   private static final int INITIAL_COST = 20;
 
-  /** Legal forms, titles and joining words, which people often leave out. */
-  private static final Set<String> MINOR =
+  private static final Set<String> LEGAL_FORMS =
       Set.of(
           """
           ab ag aps as asa bhd bv bvba cie co company corp corporation cv gmbh inc incorporated jsc
           kft kg kgaa kk lda limited llc llp lp ltd ltda mbh nv oao ojsc ooo oy oyj pao pjsc plc pte
-          pty pvt sa sarl sas sdn se sl spa sprl srl sro ug zao
-          dr jr miss mr mrs ms prof sir sr
-          and of the"""
+          pty pvt sa sarl sas sdn se sl spa sprl srl sro ug zao"""
               .split("\\s+"));
+
+  /** Legal forms, titles and joining words, which people often leave out. */
+  private static final Set<String> MINOR =
+      Stream.concat(
+              LEGAL_FORMS.stream(),
+              Stream.of("dr jr miss mr mrs ms prof sir sr and of the".split(" ", -1)))
+          .collect(toUnmodifiableSet());
 
   private final List<String> words;
 
@@ -51,29 +58,33 @@ public final class SearchName {
     return words;
   }
 
-  public static SearchName of(String spelling) {
+  static SearchName of(NameSpelling spelling) {
+    return of(spelling.text(), spelling.type());
+  }
+
+  public static SearchName of(String spelling, Mention.Type type) {
     List<String> words = SearchTokenizer.of(spelling);
     if (words.isEmpty()) {
       return new SearchName(List.of(spelling.replaceAll("\\s", "")));
     }
-    return new SearchName(joinLegalForms(words.subList(0, Math.min(words.size(), MAX_WORDS))));
+    words = words.subList(0, Math.min(words.size(), MAX_WORDS));
+    return new SearchName(type == Mention.Type.COMPANY ? joinLegalForms(words) : words);
   }
 
-  /** "N.V." is "nv", while "J.R." before a surname stays two initials. */
+  /** In a company's name "N.V." is "nv", wherever it stands. A person's initials stay apart. */
   private static List<String> joinLegalForms(List<String> words) {
-    int from = words.size();
-    while (from > 0 && words.get(from - 1).length() == 1) {
-      from--;
-    }
-    for (; from < words.size() - 1; from++) {
-      String form = String.join("", words.subList(from, words.size()));
-      if (MINOR.contains(form)) {
-        List<String> joined = new ArrayList<>(words.subList(0, from));
-        joined.add(form);
-        return joined;
+    List<String> joined = new ArrayList<>(words.size());
+    for (int from = 0, to; from < words.size(); from = to) {
+      to = from;
+      while (to < words.size() && words.get(to).length() == 1) {
+        to++;
       }
+      if (to - from < 2 || !LEGAL_FORMS.contains(String.join("", words.subList(from, to)))) {
+        to = from + 1;
+      }
+      joined.add(String.join("", words.subList(from, to)));
     }
-    return words;
+    return joined;
   }
 
   /** The words, the longest first: equal for equal names. */

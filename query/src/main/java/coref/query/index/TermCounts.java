@@ -9,26 +9,27 @@ import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Arrays;
 
 /**
  * How many of an entity's mentions have each of their {@link AttributeTerms}. With counts a mention
  * leaves at the cost of joining, and no other mention is read.
  *
- * <p>The first terms lie in the entity's profile, as 23-bit fingerprints in the order in which they
- * came, so that a changed row is a short patch. Each further term has a row of its own under all of
- * its bits. So neither a row nor the chance of a false match grows with the entity.
+ * <p>The first terms lie in the entity's profile, in the order in which they came, so that a
+ * changed row is a short patch. Each further term has a row of its own, so no row grows with the
+ * entity.
  */
 final class TermCounts {
-  static final int MAX_INLINE = 256;
+  static final int MAX_INLINE = 192;
 
-  private static final int FINGERPRINT = (1 << 23) - 1;
-  private static final int HAS_COUNT = 1 << 23;
+  private static final long HAS_COUNT = 1L << AttributeTerms.BITS;
   private static final byte[] ONCE = {};
 
   private final RowReader rows;
   private final long entity;
-  private int[] fingerprints = new int[32];
+  private long[] terms = new long[32];
   private int[] counts = new int[32];
   private int size;
   private boolean overflowed;
@@ -45,8 +46,8 @@ final class TermCounts {
   void readFrom(ByteReader in, boolean overflowed) {
     this.overflowed = overflowed;
     while (in.hasMore()) {
-      int entry = in.fixed24();
-      append(entry & FINGERPRINT, (entry & HAS_COUNT) == 0 ? 1 : in.count());
+      long entry = Integer.toUnsignedLong(in.fixed32()) | (long) in.fixed24() << Integer.SIZE;
+      append(entry & ~HAS_COUNT, (entry & HAS_COUNT) == 0 ? 1 : in.count());
     }
   }
 
@@ -54,28 +55,44 @@ final class TermCounts {
     return overflowed;
   }
 
+  /** All the terms, unless it has overflowed. */
+  LongList inline() {
+    LongList held = new LongArrayList(size);
+    for (int i = 0; i < size; i++) {
+      if (counts[i] > 0) {
+        held.add(terms[i]);
+      }
+    }
+    return held;
+  }
+
   long count(long term) {
     int at = indexOf(term);
     return (at < 0 ? 0 : counts[at]) + (overflowed ? overflowCount(keyOf(term)) : 0);
   }
 
-  void add(long term, int amount) {
-    if (amount < 0) {
+  /** Returns whether the term may be new to the entity. */
+  boolean add(long term, int amount) {
+    if (amount <= 0) {
       remove(term, -amount);
-    } else if (amount > 0) {
-      int at = indexOf(term);
-      if (at >= 0) {
-        counts[at] = Math.addExact(counts[at], amount);
-      } else if (size < MAX_INLINE) {
-        append((int) term & FINGERPRINT, amount);
-      } else {
-        long key = keyOf(term);
-        setOverflowCount(key, overflowCount(key) + amount);
-      }
+      return false;
     }
+    int at = indexOf(term);
+    if (at >= 0) {
+      counts[at] = Math.addExact(counts[at], amount);
+      return counts[at] == amount;
+    }
+    if (size < MAX_INLINE) {
+      append(term, amount);
+      return true;
+    }
+    long key = keyOf(term);
+    long before = overflowCount(key);
+    setOverflowCount(key, before + amount);
+    return before == 0;
   }
 
-  /** The overflow row goes first, since the fingerprint may also count another term. */
+  /** A term may be counted in both places, if the profile has had room again. */
   private void remove(long term, int amount) {
     long key = keyOf(term);
     long held = overflowed ? overflowCount(key) : 0;
@@ -97,9 +114,9 @@ final class TermCounts {
   void save(Shard shard, ByteWriter profile) {
     for (int i = 0; i < size; i++) {
       if (counts[i] == 1) {
-        profile.fixed(fingerprints[i], 3);
+        profile.fixed(terms[i], AttributeTerms.BYTES);
       } else if (counts[i] > 1) {
-        profile.fixed(fingerprints[i] | HAS_COUNT, 3).varint(counts[i]);
+        profile.fixed(terms[i] | HAS_COUNT, AttributeTerms.BYTES).varint(counts[i]);
       }
     }
     if (changed == null) {
@@ -121,21 +138,21 @@ final class TermCounts {
   }
 
   private int indexOf(long term) {
-    int fingerprint = (int) term & FINGERPRINT;
+
     for (int i = 0; i < size; i++) {
-      if (fingerprints[i] == fingerprint) {
+      if (terms[i] == term) {
         return i;
       }
     }
     return -1;
   }
 
-  private void append(int fingerprint, int count) {
+  private void append(long term, int count) {
     if (size == counts.length) {
-      fingerprints = Arrays.copyOf(fingerprints, MAX_INLINE);
+      terms = Arrays.copyOf(terms, MAX_INLINE);
       counts = Arrays.copyOf(counts, MAX_INLINE);
     }
-    fingerprints[size] = fingerprint;
+    terms[size] = term;
     counts[size++] = count;
   }
 

@@ -13,21 +13,24 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.Arrays;
+import java.util.function.IntPredicate;
 
 /**
- * An inverted index for each very long {@link NamePostingList}: from a term of a mention with that
- * name to the position of the mention's entity. A row is only a key: 27 bits of a hash of the list
- * and the term, and then the position.
+ * An inverted index for each very long {@link NamePostingList}: from each term of an entity with
+ * that name to its position. A row is only a key: 27 bits of a hash of the list and the term, and
+ * then the position.
  *
  * <p>It is append-only, and written without being read. A stale entry costs a search one look at
  * the list or at a profile, which have the truth. The entities that were on the list before it was
- * indexed are under a code of their own, and are candidates in every search.
+ * indexed are under a code of their own, and are candidates in every search. So are those that
+ * {@link EntityNames} gives up on.
  */
 final class TermIndex {
 
-  private static final int UNKNOWN_TERMS = 0;
+  static final int UNKNOWN_TERMS = 0;
   private static final int MAX_SCANNED = 1024;
-  private static final int RARE = 32;
+
   private static final byte[] EMPTY = {};
 
   /** All the positions before {@code next} that may hold an entity with the terms. */
@@ -35,17 +38,13 @@ final class TermIndex {
 
   private TermIndex() {}
 
-  /**
-   * Mostly other bits than a profile's fingerprint, so that their false matches are independent.
-   */
   static int code(long term) {
     return (int) (term >>> Byte.SIZE);
   }
 
   /**
    * The positions that have all the terms, found by scanning the rarest: the one whose first
-   * positions reach furthest. Those that have any one rare term are added, since the entity may
-   * have the other terms under another name.
+   * positions reach furthest.
    */
   static PostingPositions find(RowReader rows, long list, long[] terms, long from) {
     PostingPositions unknown = scan(rows, list, UNKNOWN_TERMS, from);
@@ -53,9 +52,7 @@ final class TermIndex {
     PostingPositions rarest = null;
     for (long term : terms) {
       PostingPositions some = scan(rows, list, code(term), from);
-      if (some.sorted.size() <= RARE) {
-        found.addAll(some.sorted);
-      }
+
       rarest = rarest == null || some.next > rarest.next ? some : rarest;
     }
     for (int i = 0; terms.length > 1 && i < terms.length; i++) {
@@ -66,6 +63,12 @@ final class TermIndex {
     found.addAll(rarest.sorted);
     long next = Math.min(rarest.next, unknown.next);
     return new PostingPositions(found.headSet(next), next);
+  }
+
+  static boolean mayHave(RowReader rows, long list, long[] terms, long position) {
+    IntPredicate has =
+        code -> rows.get(IndexTables.TERM_INDEX, firstKey(list, code) | position) != null;
+    return Arrays.stream(terms).mapToInt(TermIndex::code).allMatch(has) || has.test(UNKNOWN_TERMS);
   }
 
   private static PostingPositions scan(RowReader rows, long list, int code, long from) {

@@ -6,9 +6,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 
-/**
- * The query index's second stage: applies what {@link EmitIndexDeltasStage} sent. It sends nothing.
- */
+/** The query index's second stage: applies what {@link EmitIndexDeltasStage} sent. */
 record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -30,7 +28,7 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
         (entity, contributions) -> {
           EntityProfile profile = new EntityProfile(shard, entity);
           long oldSize = profile.size();
-          profile.update(shard, contributions);
+          profile.update(shard, contributions, exchange);
           if (pass == PassPosition.ONLY) {
             history.record(entity, oldSize, profile.size());
           } else if (pass != PassPosition.REBUILD) {

@@ -31,11 +31,11 @@ public record EntitiesByNameQuery(long key, long from, long[] terms, int limit)
     NamePostingList list = new NamePostingList(shard.rows(), key);
     PostingRange range =
         terms.length == 0
-            ? new PostingRange(list.largest(limit), NamePostingList.END, false)
+            ? new PostingRange(list.largest(limit), NamePostingList.END)
             : list.candidates(from, terms, limit);
     out.varint(range.postings().size());
     range.postings().forEach(posting -> posting.writeTo(out));
-    out.varint(range.next()).varint(range.indexed() ? 1 : 0);
+    out.varint(range.next());
   }
 
   @Override
@@ -44,6 +44,6 @@ public record EntitiesByNameQuery(long key, long from, long[] terms, int limit)
     for (int left = in.count(); left > 0; left--) {
       namesakes.add(NamePosting.readFrom(in));
     }
-    return new PostingRange(namesakes, in.varint(), in.count() == 1);
+    return new PostingRange(namesakes, in.varint());
   }
 }

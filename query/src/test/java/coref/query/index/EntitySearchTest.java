@@ -3,6 +3,7 @@ package coref.query.index;
 import static coref.model.mentions.Mention.Type.COMPANY;
 import static coref.model.mentions.Mention.Type.PERSON;
 import static coref.query.ScriptedCorpus.entity;
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.dataflow.Table;
@@ -51,6 +52,9 @@ class EntitySearchTest {
           Νίκος Παππάς                         | nikos pappas           | true
           Philips N.V.                         | philips nv             | true
           ???                                  | ???                    | true
+          SMITH, J. R.                         | J. R. Smith            | true
+          S. A. Smith                          | Smith, A. S.           | true
+          Philips N.V.                         | N.V. Philips           | true
           Maria Okafor                         | Maria Ada Okafor       | false
           Maria Ada Okafor                     | Okafor Maria           | false
           Okafor Maria Ada                     | Maria Okafor           | false
@@ -71,7 +75,9 @@ class EntitySearchTest {
           Koninklijke Philips Electronics N.V. | Philips Electronics    | false
           """)
   void findsANameHoweverItIsWritten(String stored, String asked, boolean exact) {
-    add(1, stored, Map.of());
+    corpus.put(
+        new Mention("m", null, stored.endsWith("N.V.") ? COMPANY : PERSON, stored, Map.of(), null),
+        entity(1));
     add(2, "Somebody Else", Map.of());
     List<SearchHit> hits =
         corpus.publish().search(new SearchRequest(asked, null, Map.of(), 10)).join();
@@ -110,6 +116,8 @@ class EntitySearchTest {
     "birth_date, 1971-04-19, 2",
     "dateOfBirth, 19/04/1971, 2",
     "share_class, B, 2",
+    "ShareClass, B, 2",
+    "appointmentDate, 2020, 2",
     "appointment_date, 2020-01-31, 2",
     "birth_date, about 50 years ago, 3",
     "birth_date, 1953-10-25, 0",
@@ -154,10 +162,10 @@ class EntitySearchTest {
 
   @Test
   void everyDifferenceLowersAScore() {
-    SearchName asked = SearchName.of("Maria Ada Okafor");
+    SearchName asked = SearchName.of("Maria Ada Okafor", PERSON);
     List<Integer> scores =
         Stream.of("Maria Ada Okafor", "Maria A Okafor", "Maria A Okafro", "Dr Maria A Okafro")
-            .map(name -> asked.score(SearchName.of(name)))
+            .map(name -> asked.score(SearchName.of(name, PERSON)))
             .toList();
     assertThat(scores).doesNotHaveDuplicates().isSortedAccordingTo(Comparator.reverseOrder());
   }
@@ -389,7 +397,7 @@ class EntitySearchTest {
     assertThat(
             reader.search(new SearchRequest("Wei Wang", null, Map.of("city", "York"), 10)).join())
         .map(hit -> EntityIds.parse(hit.entity().id()))
-        .containsExactly(entity(0), entity(1001));
+        .containsExactly(entity(1001), entity(0));
   }
 
   /** The list is short, then long, then indexed, and at last gone. */
@@ -400,9 +408,10 @@ class EntitySearchTest {
     Random random = new Random(seed);
     for (int entities : new int[] {5, 300, 6000, 4000, 40}) {
       for (int i = 0; i < entities; i++) {
-        // Entities 0 and 1 outgrow their profiles, and entity 1 has values under other names.
+        // Entities 0 and 1 outgrow their profiles. Entity 1 has many other names, and some a few.
         int entity = i % 3 == 0 ? random.nextInt(2) : random.nextInt(entities);
-        String name = entity == 1 && i % 2 == 0 ? "Alias " + i : "Wei Wang";
+        String name =
+            entity == 1 && i % 2 == 0 ? "Alias " + i : i % 5 == 1 ? "Other " + i % 3 : "Wei Wang";
         Map<String, String> attrs =
             Map.of("city", "c" + random.nextInt(200), "phone", "p" + random.nextInt(50_000));
         String id = "m" + random.nextInt(4 * entities);
@@ -481,6 +490,92 @@ class EntitySearchTest {
             .containsExactly(entity(i));
       }
     }
+  }
+
+  @Test
+  void aCrowdedNameGivesItsLargestEntitiesAlsoWhenNarrowedAndWhenTheLargestHaveLeft() {
+    for (int entity = 1; entity <= 5000; entity++) {
+      for (int i = entity > 40 ? 1 : 50 - entity; i > 0; i--) {
+        add(entity, "Wei Wang", Map.of("city", "Leeds"));
+      }
+    }
+    SnapshotReader reader = corpus.publish();
+    for (Map<String, String> attrs : List.of(Map.<String, String>of(), Map.of("city", "Leeds"))) {
+      assertThat(reader.search(new SearchRequest("Wei Wang", PERSON, attrs, 40)).join())
+          .map(hit -> EntityIds.parse(hit.entity().id()))
+          .isEqualTo(entities(1, 40));
+    }
+    Map.copyOf(corpus.entityOf)
+        .forEach(
+            (id, entity) -> {
+              if (entities(1, 20).contains(entity)) {
+                corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity);
+              }
+            });
+    assertThat(ids(corpus.publish(), "Wei Wang", PERSON, Map.of())).isEqualTo(entities(21, 30));
+  }
+
+  @Test
+  void aCrowdedNameIsNarrowedByAValueUnderAnUnlikeNameWhicheverCameFirst() {
+    for (int i = 0; i < 4 * NamePostingList.MAX_UNINDEXED; i++) {
+      add(i, "Wei Wang", Map.of());
+    }
+    add(1000, "David Wong", Map.of("city", "York"));
+    corpus.publish();
+    add(1000, "Wei Wang", Map.of());
+    add(1001, "Wei Wang", Map.of());
+    corpus.publish();
+    add(1001, "Vera Long", Map.of("city", "York"));
+    assertThat(ids(corpus.publish(), "Wei Wang", PERSON, Map.of("city", "York")))
+        .containsExactlyInAnyOrder(entity(1000), entity(1001));
+  }
+
+  @Test
+  void noEntityPassesForAValueThatItLacks() {
+    add(
+        1,
+        "Acme",
+        Map.of("tag", IntStream.range(0, 150).mapToObj(i -> "t" + i).collect(joining(";"))));
+    corpus.publish();
+    EntityProfile profile =
+        new EntityProfile(
+            corpus.workers.rows(corpus.workers.sharding().shardOf(entity(1))), entity(1));
+    assertThat(profile.hasAll(AttributeTerms.required(Map.of("tag", "t7")))).isTrue();
+    assertThat(
+            IntStream.range(0, 500_000)
+                .filter(i -> profile.hasAll(AttributeTerms.required(Map.of("identifier", "" + i)))))
+        .isEmpty();
+  }
+
+  @Test
+  void namesThatNoMentionHasAnyMoreHideNone() {
+    for (int i = 0; i < 200; i++) {
+      add(i, "Maria Okafor x" + i, Map.of());
+    }
+    corpus.publish();
+    Map.copyOf(corpus.entityOf)
+        .forEach(
+            (id, entity) ->
+                corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity));
+    add(1000, "Maria Okafro", Map.of());
+    assertThat(ids(corpus.publish(), "Maria Okafor", PERSON, Map.of()))
+        .containsExactly(entity(1000));
+  }
+
+  @Test
+  void twoNamesWithOneKeyAreBothFound() {
+    Map<Long, String> byKey = new HashMap<>();
+    String name = null;
+    String twin = null;
+    for (int i = 0; twin == null; i++) {
+      name = "Maria x" + i + " Okafor";
+      twin =
+          byKey.put(
+              new NameIndexKey("okafor", 0).key(0, SearchName.of(name, PERSON).key(PERSON)), name);
+    }
+    add(1, name, Map.of());
+    add(2, twin, Map.of());
+    assertThat(ids(corpus.publish(), "Maria Okafor", PERSON, Map.of())).hasSize(2);
   }
 
   private static List<Long> entities(int first, int last) {

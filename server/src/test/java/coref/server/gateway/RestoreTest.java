@@ -208,6 +208,9 @@ class RestoreTest {
     JsonNode restored = client().restoreSome(slices.subList(0, 1), verifier, 500).orElseThrow();
 
     assertThat(restored.path("epoch").asLong()).isEqualTo(501);
+    assertThat(fixture.get("/v1/changes?from=500").status())
+        .as("the lost service's")
+        .isEqualTo(410);
     assertRestored();
   }
 

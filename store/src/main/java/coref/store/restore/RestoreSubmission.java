@@ -31,7 +31,7 @@ public record RestoreSubmission(
     }
   }
 
-  /** Names the export. All of its slices have the same name. */
+  /** Names the export, by its epoch first. All of its slices have the same name. */
   public String export() {
 
     return "epoch %d, %d mentions in %d entities, score %d, %s"

@@ -59,9 +59,14 @@ public record Provenance(
     return restore == null ? 0 : restore.lastTicket;
   }
 
-  /** The earliest epoch after which the history has every change. */
-  public long historyFrom() {
-    return restore == null ? 0 : restore.epoch - 1;
+  /**
+   * Whether the history leads from what a client had at this epoch to the present. After a restore,
+   * the epochs between the export's and the restored one were the lost service's.
+   */
+  public boolean hasHistoryFrom(long epoch) {
+    return restore == null
+        || epoch >= restore.epoch
+        || restore.export.startsWith("epoch " + epoch + ",");
   }
 
   /** The same, once this build has written the derived tables. */

@@ -16,6 +16,7 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
@@ -33,11 +34,12 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
           if (last > snapshot.epoch()) {
             return SnapshotSelector.unpublished(last).apply(snapshot);
           }
-          long known = snapshot.provenance().historyFrom();
-          if (feed.from() < known) {
+          if (!snapshot.provenance().hasHistoryFrom(feed.from())) {
+            Provenance.RestoreInfo restore = snapshot.provenance().restore();
             String detail =
-                "This service was restored from an export, and has the changes after epoch %d only.";
-            return completedFuture(new ProblemException(410, detail.formatted(known)).toReply());
+                "This service was restored from an export (%s) as epoch %d. It has the changes after those two and after later epochs only; begin again from a snapshot."
+                    .formatted(restore.export(), restore.epoch());
+            return completedFuture(new ProblemException(410, detail).toReply());
           }
           return queries
               .reading(

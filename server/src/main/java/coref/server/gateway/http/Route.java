@@ -64,7 +64,9 @@ public record Route(
   public String argument(List<String> asked) {
     for (int i = 0; i < segments.size(); i++) {
       if (isArgument(i)) {
-        return asked.get(i);
+        // Browsers drop "." and ".." from a path, so the pages add a tab, which no id can have.
+        String argument = asked.get(i);
+        return argument.equals(".\t") || argument.equals("..\t") ? argument.strip() : argument;
       }
     }
     return null;

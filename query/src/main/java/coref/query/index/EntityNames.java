@@ -1,0 +1,97 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Exchange;
+import coref.inference.schema.MessageChannels;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
+import it.unimi.dsi.fastutil.longs.LongCollection;
+import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * The names of one entity, by the keys of their lists. They are kept so that the {@link TermIndex}
+ * of each has all the entity's terms, and not only those of the mentions with that name.
+ *
+ * <p>An entity with too many names or terms to pair off is instead made a candidate in every
+ * narrowed search for the name.
+ */
+final class EntityNames {
+  static final int MAX_NAMES = 16;
+
+  private static final int[] UNKNOWN = {TermIndex.UNKNOWN_TERMS};
+
+  /** How many mentions have each name. Empty for a new entity, and once there were too many. */
+  private final Long2LongMap counts = new Long2LongArrayMap();
+
+  private boolean tooMany;
+
+  void readFrom(ByteReader in) {
+    int size = in.count();
+    tooMany = size == 0;
+    for (int i = 0; i < size; i++) {
+      counts.put(in.fixed64(), in.varint());
+    }
+  }
+
+  void writeTo(ByteWriter out) {
+    out.varint(counts.size());
+    counts.forEach((list, mentions) -> out.fixed64(list).varint(mentions));
+  }
+
+  /** Counts the changed mentions, whose terms are counted already, and tells the names' lists. */
+  void update(
+      long entity,
+      List<ProfileDelta> contributions,
+      TermCounts terms,
+      LongCollection newTerms,
+      Exchange exchange) {
+    Map<NameSpelling, Long> bySpelling = new LinkedHashMap<>();
+    contributions.forEach(
+        more -> bySpelling.merge(more.spelling(), (long) more.mentions(), Long::sum));
+    Map<Long, Long> after = new LinkedHashMap<>(counts);
+    LongSet joined = new LongLinkedOpenHashSet();
+    bySpelling.forEach(
+        (spelling, mentions) -> {
+          long list = NamePostingList.keyOf(SearchName.of(spelling), spelling.type());
+          after.merge(list, mentions, Long::sum);
+          if (mentions > 0 && !counts.containsKey(list)) {
+            joined.add(list);
+          }
+        });
+    after.values().removeIf(mentions -> mentions <= 0);
+    counts.clear();
+    if (tooMany || after.size() > MAX_NAMES) {
+      (tooMany ? joined : after.keySet()).forEach(list -> send(list, entity, UNKNOWN, exchange));
+      tooMany = true;
+      return;
+    }
+    counts.putAll(after);
+    if (counts.size() > 1) {
+      for (long list : after.keySet()) {
+        if (!joined.contains(list)) {
+          send(list, entity, codes(newTerms), exchange);
+        } else {
+          send(list, entity, terms.hasOverflowed() ? UNKNOWN : codes(terms.inline()), exchange);
+        }
+      }
+    }
+  }
+
+  private static int[] codes(LongCollection terms) {
+    return terms.size() > TermCounts.MAX_INLINE
+        ? UNKNOWN
+        : terms.longStream().mapToInt(TermIndex::code).toArray();
+  }
+
+  private static void send(long list, long entity, int[] codes, Exchange exchange) {
+    if (codes.length > 0) {
+      new NamePostingDelta(entity, 0, codes)
+          .writeTo(exchange.send(MessageChannels.SHARED_TERMS, list));
+    }
+  }
+}
