@@ -16,6 +16,7 @@ import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.RefitDiskSpace;
+import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.FusingWorkers;
@@ -32,6 +33,7 @@ import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.MentionInput.NamePass;
 import coref.inference.stages.erasure.ErasedBodies;
 import coref.inference.stages.idle.IdleSearch;
+import coref.inference.stages.ids.SettleIds;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.compaction.Compactor;
@@ -116,7 +118,13 @@ final class EpochBuilder {
   static EpochStages inference(ModelStore models, InferenceSettings search) {
     EpochResolver resolver = new EpochResolver(models, search, null);
     return (workers, epoch, pass, previous, input, refit) -> {
-      Result outcome = resolver.runEpoch(workers, previous, input, refit);
+      Result outcome =
+          resolver.runEpoch(
+              workers,
+              previous,
+              input,
+              refit,
+              pass == PassPosition.EARLIER ? null : QueryIndex::publishedSize);
       QueryIndex.update(workers, outcome.resolution(), epoch, pass);
       return outcome;
     };
@@ -261,6 +269,8 @@ final class EpochBuilder {
         if (outcome.resolution().score() - before.score() < progress.minGain()) {
           return Optional.empty();
         }
+        RoundContext context = RoundContext.after(before, search, models);
+        SettleIds.run(pipeline, context, QueryIndex::publishedSize);
         QueryIndex.update(
             pipeline, outcome.resolution(), base.epoch() + 1, PassPosition.of(true, true));
         // A cancelled task could still be storing blobs under the next epoch's number.

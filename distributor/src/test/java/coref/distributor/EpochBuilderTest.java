@@ -36,6 +36,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** Cuts that would put too much on one shard. */
 @Tag("slow")
@@ -82,6 +84,29 @@ final class EpochBuilderTest {
   }
 
   @Test
+  void aRepeatInAnotherLayoutChangesNothingWhetherItsBodyWonOrLost() throws IOException {
+    List<String> layouts =
+        List.of(
+            "{\"b\":[1.0,{\"y\":%d,\"x\":0}],\"a\":\"\"}",
+            "{\"a\":\"\",\"b\":[1,{\"x\":0,\"y\":%d}]}");
+    IntFunction<Mention> body =
+        i -> {
+          Map<String, String> extra = Map.of("source", layouts.get(i / 4).formatted(i % 2));
+          return new Mention(
+              "m", null, Mention.Type.PERSON, "Ada", Map.of(), null, i / 2 % 2, extra);
+        };
+    build(4, body);
+    List<Mention> before = resolved();
+    for (int i = 4; i < 8; i++) {
+      int one = i;
+      build(1, unused -> body.apply(one));
+    }
+    build(8, body);
+    assertThat(resolved()).isEqualTo(before);
+    assertThat(snapshot.resolution().conflicts()).isEqualTo(2);
+  }
+
+  @Test
   void aCutOfTwoFullEpochsIsTakenInTwoPasses() throws IOException {
     build(1600, i -> mention("m" + i, "Maria " + i / 4, null, 0));
     assertThat(passes).isEqualTo(2);
@@ -110,6 +135,36 @@ final class EpochBuilderTest {
 
     assertThat(passes).isEqualTo(2);
     assertThat(entitiesOf(alone)).isEqualTo(before);
+  }
+
+  /** Most of a firm leaves one by one, each for a name of its own, and decisions reunite them. */
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 2})
+  void anIdGoesToItsLargestPartWhenThatComesTogetherLate(int fullMentions) throws IOException {
+    build(100, i -> i < 36 ? filing(i, 0, 0) : company("m" + i, i, 0));
+    for (int i = 1; i < 30; i++) {
+      decide(Decision.Kind.SAME, "m0", "m" + i, i);
+    }
+    build(0, i -> null);
+    String id = entitiesOf(1).get(0);
+    assertThat(entitiesOf(36)).containsOnly(id);
+
+    InferenceSettings search = InferenceSettings.STANDARD.withFullMentions(fullMentions);
+    builder =
+        new EpochBuilder(
+            local.environment,
+            local.workers,
+            search,
+            models -> EpochBuilder.inference(models, search));
+    build(30, i -> company("m" + i, 1000 + i, 1));
+
+    List<String> after = entitiesOf(36);
+    assertThat(after.subList(0, 30)).containsOnly(id);
+    assertThat(after.subList(30, 36)).containsOnly(after.get(30)).doesNotContain(id);
+    assertThat(local.reader(snapshot).entity(id, 1, null).join().orElseThrow().entity().size())
+        .isEqualTo(30);
+    build(1, i -> filing(100, 0, 0));
+    assertThat(entitiesOf(101).get(100)).as("found by its keys").isEqualTo(after.get(30));
   }
 
   @Test

@@ -26,6 +26,7 @@ import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.erasure.RemoveErasedMentionsStage;
 import coref.inference.stages.erasure.ResampleAfterErasureStage;
 import coref.inference.stages.fitting.NewSourceDetector;
+import coref.inference.stages.ids.SettleIds;
 import coref.inference.stages.refit.ClearGenerationStage;
 import coref.inference.stages.refit.RefitController;
 import coref.inference.stages.refit.RefitController.CorpusSize;
@@ -72,6 +73,20 @@ public final class EpochResolver {
    */
   public Result runEpoch(
       FusingWorkers workers, ResolutionState previous, MentionInput input, boolean refit) {
+    return runEpoch(workers, previous, input, refit, null);
+  }
+
+  /**
+   * The same, and then {@linkplain SettleIds settles the ids}.
+   *
+   * @param published null unless a snapshot is going to show the outcome of this pass
+   */
+  public Result runEpoch(
+      FusingWorkers workers,
+      ResolutionState previous,
+      MentionInput input,
+      boolean refit,
+      SettleIds.PublishedSizes published) {
     ModelRef known = previous.model();
     RecoveryPass recovery = input.recovery();
     ModelToCheck modelToCheck =
@@ -168,6 +183,9 @@ public final class EpochResolver {
     }
     if (size.mentions() == 0) {
       return new Result(startAfresh(workers), totals, rounds);
+    }
+    if (published != null && previous.mentions() > 0) {
+      totals.add(SettleIds.RENAMED, SettleIds.run(workers, context(epoch, state), published));
     }
     long score = state.score() + totals.get(CounterNames.GAIN);
     ModelRef model = state.model();

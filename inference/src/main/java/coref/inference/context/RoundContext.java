@@ -3,6 +3,7 @@ package coref.inference.context;
 import coref.inference.dataflow.RowReader;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.codec.Hashes;
 import java.io.Serializable;
@@ -29,6 +30,19 @@ public record RoundContext(
      * reads yet.
      */
     RESCORING
+  }
+
+  /** For the epoch after this resolution, under its model. */
+  public static RoundContext after(
+      ResolutionState previous, InferenceSettings settings, ModelStore models) {
+    return new RoundContext(
+        previous.epoch() + 1,
+        0,
+        settings,
+        models,
+        previous.model().address(),
+        previous.generation(),
+        BlockingMode.INDEXING);
   }
 
   public RoundContext with(BlockingMode mode) {

@@ -71,5 +71,10 @@ public final class MessageChannels {
   public static final int SAMPLED_HANDLES = 47;
   public static final int SAMPLED_BODIES = 48;
 
+  // Settling the ids.
+  public static final int DEPARTURES = 60;
+  public static final int ID_CLAIMS = 61;
+  public static final int RENAMED_ENTITIES = 62;
+
   private MessageChannels() {}
 }

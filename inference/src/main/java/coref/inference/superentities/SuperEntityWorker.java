@@ -129,8 +129,7 @@ public final class SuperEntityWorker {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
       EntityUpdates.retire(entity.id(), redirects ? retired.successor() : EntityIds.NONE, exchange);
-      keyUpdates(entity.id(), group.center(), EntitySignature.UNKNOWN)
-          .update(entity.units(), List.of(), NO_KEYS, ProbeScope.NONE);
+      removeKeys(entity, group.center());
     }
     for (int successor = 0; successor < after.size(); successor++) {
       record(group, inheritance, successor, after.get(successor));
@@ -223,6 +222,12 @@ public final class SuperEntityWorker {
     return attached && context.round() == 0 ? ProbeScope.NONE : ProbeScope.NEW;
   }
 
+  /** Takes an entity whose id it no longer has out of the blocking index. */
+  public void removeKeys(StoredEntity entity, long center) {
+    keyUpdates(entity.id(), center, EntitySignature.UNKNOWN)
+        .update(entity.units(), List.of(), NO_KEYS, ProbeScope.NONE);
+  }
+
   public BlockingKeyUpdates keyUpdates(long entity, long center, int signature) {
     return new BlockingKeyUpdates(context, exchange, entity, center, signature);
   }
@@ -256,7 +261,7 @@ public final class SuperEntityWorker {
     }
   }
 
-  private void assign(MoveUnit unit, long entity) {
+  public void assign(MoveUnit unit, long entity) {
     if (unit.isCollapsed()) {
       unit.pages().forEach(page -> EntityUpdates.movePage(page.id(), entity, exchange));
       pagesMoved += unit.pages().size();
@@ -279,7 +284,7 @@ public final class SuperEntityWorker {
   }
 
   /** An id on this shard that is not in use and was never retired. */
-  private long allocateId(long center, MoveUnit first) {
+  public long allocateId(long center, MoveUnit first) {
     long name = first.isCollapsed() ? first.pages().get(0).id() : first.handle();
     return EntityIds.allocate(
         center,

@@ -9,14 +9,19 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.core.JsonToken;
 import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.core.StreamReadFeature;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.StringWriter;
 import java.io.UncheckedIOException;
+import java.math.BigDecimal;
 import java.nio.ByteBuffer;
 import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
+import java.util.ArrayList;
+import java.util.Collections;
+import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
 
@@ -150,6 +155,58 @@ public final class MentionJson {
       } while (depth > 0 && json.nextToken() != null);
     }
     return text.toString();
+  }
+
+  /**
+   * The mention with one layout for its unknown fields: keys in order, and one way to write each
+   * number. It is for comparing, and is never shown.
+   */
+  public static Mention withoutLayout(Mention mention) {
+    Map<String, String> extra = new TreeMap<>(mention.extra());
+    extra.replaceAll(
+        (field, value) -> {
+          try (JsonParser json = JSON.createParser(value)) {
+            json.nextToken();
+            return withoutLayout(json);
+          } catch (IOException e) {
+            return value;
+          }
+        });
+    return new Mention(
+        mention.id(),
+        mention.doc(),
+        mention.type(),
+        mention.name(),
+        mention.attrs(),
+        mention.context(),
+        mention.revision(),
+        extra);
+  }
+
+  private static String withoutLayout(JsonParser json) throws IOException {
+    List<String> items = new ArrayList<>();
+    if (json.isExpectedStartObjectToken()) {
+      for (String key; (key = json.nextFieldName()) != null; ) {
+        json.nextToken();
+        String quoted = new String(JsonStringEncoder.getInstance().quoteAsString(key));
+        items.add('"' + quoted + "\":" + withoutLayout(json));
+      }
+      Collections.sort(items);
+      return '{' + String.join(",", items) + '}';
+    }
+    if (json.isExpectedStartArrayToken()) {
+      while (json.nextToken() != JsonToken.END_ARRAY) {
+        items.add(withoutLayout(json));
+      }
+      return '[' + String.join(",", items) + ']';
+    }
+    try {
+      return json.currentToken().isNumeric()
+          ? new BigDecimal(json.getText()).stripTrailingZeros().toString()
+          : copy(json);
+    } catch (NumberFormatException | ArithmeticException e) {
+      return json.getText(); // Its exponent has over 31 bits.
+    }
   }
 
   private static String required(String value, String field) {

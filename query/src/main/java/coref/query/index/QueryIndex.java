@@ -1,8 +1,11 @@
 package coref.query.index;
 
 import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
+import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import coref.store.snapshot.FormatVersions;
 
@@ -34,6 +37,14 @@ public final class QueryIndex {
             ? update.then(new MultiPassChanges.WriteHistoryStage(epoch))
             : update);
     workers.defer(new IndexSharedTermsStage());
+  }
+
+  /**
+   * How many mentions the last snapshot had under the id. Ask before the pass's {@link #update}.
+   */
+  public static long publishedSize(RowReader home, long entity) {
+    byte[] noted = home.get(IndexTables.PREVIOUS_SIZES, entity);
+    return noted == null ? new EntityProfile(home, entity).size() : new ByteReader(noted).varint();
   }
 
   /** Reads the mention as {@link #update} would, to find out whether that throws. */

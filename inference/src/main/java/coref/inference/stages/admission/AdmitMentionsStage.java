@@ -26,7 +26,8 @@ import java.util.function.Predicate;
  *
  * <p>The highest revision of an id is the one resolved. Among different bodies of one revision, the
  * one whose JSON sorts first, byte by byte, wins. Every other body is kept too, as superseded or as
- * a conflict. What is stored depends only on the set of bodies ever sent, not on their order.
+ * a conflict. What is stored depends only on the set of bodies ever sent, not on their order. A
+ * body that differs from a stored one only in the layout of its JSON is a repeat.
  *
  * <p>A {@linkplain Mention#tombstone tombstone} marks its id as erased, and no later body of that
  * id is stored. The mention itself is removed after the search of the same pass.
@@ -96,19 +97,39 @@ public record AdmitMentionsStage(int generation) implements Stage {
     }
     long handle = key;
     RankedBody better = null;
+    byte[] winner = null;
     for (RankedBody sent :
         bodies.stream().map(RankedBody::of).sorted(RankedBody.WINNER_FIRST).toList()) {
       if (better == null || !sent.id.equals(better.id)) {
         handle = admit(key, sent.body, shard, lookup, counters);
-      } else if (lookup.isErased(handle)) {
+        winner =
+            lookup.isErased(handle)
+                ? null
+                : withoutLayout(shard.get(InferenceTables.MENTIONS, handle));
+        better = sent;
+      } else if (winner == null || Arrays.equals(withoutLayout(sent.body), winner)) {
         continue;
       } else if (sent.revision != better.revision) {
         keepSuperseded(handle, sent.body, shard, counters);
-      } else if (!Arrays.equals(sent.body, better.body)) {
+        better = sent;
+      } else if (!isRepeat(sent.body, better.body)) {
         keepConflict(handle, sent.body, shard, counters);
       }
-      better = sent;
     }
+  }
+
+  private static boolean isRepeat(byte[] body, byte[] other) {
+    return Arrays.equals(body, other) || Arrays.equals(withoutLayout(body), withoutLayout(other));
+  }
+
+  private static byte[] withoutLayout(byte[] body) {
+    Mention mention = ShardLookup.mentionOf(body);
+    if (mention.extra().isEmpty()) {
+      return body;
+    }
+    ByteWriter out = new ByteWriter(body.length);
+    MentionJson.withoutLayout(mention).writeTo(out);
+    return out.toBytes();
   }
 
   /** Returns the handle. */
@@ -131,10 +152,13 @@ public record AdmitMentionsStage(int generation) implements Stage {
       shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
       counters.add(CounterNames.ADDED, 1);
       counters.add(CounterNames.COMPANIES, companies(body));
-    } else if (!Arrays.equals(stored, body)) {
+    } else if (!isRepeat(stored, body)) {
       Mention held = ShardLookup.mentionOf(stored);
       Mention sent = ShardLookup.mentionOf(body);
-      boolean replaces = wins(body, stored);
+      // In another layout, a body that has lost before might sort first.
+      boolean replaces =
+          wins(body, stored)
+              && (sent.revision() > held.revision() || !isConflict(handle, body, shard));
       if (replaces) {
         shard.put(InferenceTables.MENTIONS, handle, body);
         counters.add(CounterNames.COMPANIES, companies(body) - companies(stored));
@@ -174,22 +198,36 @@ public record AdmitMentionsStage(int generation) implements Stage {
                 ShardLookup.idOf(row).equals(mention.id())
                     && ShardLookup.mentionOf(row).revision() == mention.revision());
     byte[] rival = shard.get(InferenceTables.SUPERSEDED, key);
-    boolean replaces = rival == null || wins(body, rival);
+    if (rival != null && isRepeat(rival, body)) {
+      return;
+    }
+    boolean replaces = rival == null || (wins(body, rival) && !isConflict(handle, body, shard));
     if (replaces) {
       shard.put(InferenceTables.SUPERSEDED, key, body);
     }
-    if (rival != null && !Arrays.equals(rival, body)) {
+    if (rival != null) {
       keepConflict(handle, replaces ? rival : body, shard, counters);
     }
   }
 
   public static void keepConflict(long handle, byte[] body, Shard shard, Counters counters) {
-    long first = Sharding.colocatedKey(handle, Hashes.of(body));
-    long key = find(shard, InferenceTables.CONFLICTS, first, row -> Arrays.equals(row, body));
-    if (shard.get(InferenceTables.CONFLICTS, key) == null) {
-      shard.put(InferenceTables.CONFLICTS, key, body);
+    if (!isConflict(handle, body, shard)) {
+      shard.put(InferenceTables.CONFLICTS, conflictKey(handle, withoutLayout(body), shard), body);
       counters.add(CounterNames.CONFLICTS, 1);
     }
+  }
+
+  /** The record's format 4 has a conflict under the hash of its body as it was laid out. */
+  private static boolean isConflict(long handle, byte[] body, Shard shard) {
+    byte[] plain = withoutLayout(body);
+    return shard.get(InferenceTables.CONFLICTS, conflictKey(handle, plain, shard)) != null
+        || (!Arrays.equals(plain, body)
+            && shard.get(InferenceTables.CONFLICTS, conflictKey(handle, body, shard)) != null);
+  }
+
+  private static long conflictKey(long handle, byte[] body, Shard shard) {
+    long first = Sharding.colocatedKey(handle, Hashes.of(body));
+    return find(shard, InferenceTables.CONFLICTS, first, row -> isRepeat(row, body));
   }
 
   /** The first key from this one on whose row is the one sought, or is free. */

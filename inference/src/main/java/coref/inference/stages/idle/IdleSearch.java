@@ -39,16 +39,12 @@ public final class IdleSearch {
       long pass,
       Slice slice) {
     RoundContext context =
-        new RoundContext(
-            previous.epoch() + 1,
-            0,
+        RoundContext.after(
+            previous,
             settings
                 .withSeed(Hashes.of(settings.seed(), pass))
                 .withSamplerSettings(settings.samplerSettings().forIdleSearch()),
-            models,
-            previous.model().address(),
-            previous.generation(),
-            RoundContext.BlockingMode.INDEXING);
+            models);
     Stage scan =
         new ScanBlockingKeysStage(context, slice).then(new ResampleEntitiesStage(context, slice));
     List<Counters> rounds =
