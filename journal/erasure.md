@@ -82,4 +82,4 @@ those by itself. Keeping each erased id on a second shard would mend both.
 A bookie refuses a late blob by the epoch in its id. A stream's id is random, so it cannot refuse a late append to a stream that a purge has deleted ([the limit](../docs/erasure.md#what-remains)).
 Fencing would not last, since a bookie forgets a deleted ledger's fence. Putting the number of the last purge into a stream's id would mend it.
 
-On a service that is never idle, a mistyped id gets a 503 for ever and not a 404, since each request waits anew for the mentions before it.
+On a service that is never idle, a mistyped id gets a 503 for ever and not a 404, since each request waits anew for the mentions before it. (Since [mended](bug-erasing-a-waiting-mention.md).)

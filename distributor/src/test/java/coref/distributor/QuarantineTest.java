@@ -333,6 +333,7 @@ final class QuarantineTest {
     send(60, 200, id -> false);
     pointer.requestRefit();
     assertThat(publish().refit()).isNull();
+    assertThat(pointer.latest().resolution().model().refitGivenUp()).contains("memory");
     assertThat(pointer.latest().report().totals().get("passes")).isLessThan(10);
     assertThat(pointer.attempts().failures()).isZero();
   }

@@ -46,9 +46,6 @@ public final class EpochResolver {
    */
   public record Result(ResolutionState resolution, Counters totals, List<Counters> rounds) {}
 
-  /** A share of an epoch's mentions. */
-  private static final double NOTABLE_SHARE = 0.02;
-
   private final ModelStore models;
   private final InferenceSettings settings;
   private final Model given;
@@ -205,8 +202,7 @@ public final class EpochResolver {
     }
 
     long unsettled =
-        totals.get(CounterNames.UNSETTLED)
-            + (isWorthExpandingNow(totals, previous, review) ? 1 : 0);
+        totals.get(CounterNames.UNSETTLED) + (hasMarksToExpand(totals, review) ? 1 : 0);
     ResolutionState resolution =
         new ResolutionState(
             epoch,
@@ -243,19 +239,13 @@ public final class EpochResolver {
   }
 
   /**
-   * Whether enough mentions are marked for {@link coref.inference.updates.SubEntityExpander} to
-   * justify an epoch of their own. A large day always marks a few, which can wait for the next
-   * mentions. Marks made by an idle epoch wait too: otherwise an entity that is expanded and merges
-   * again would keep the service busy for ever.
+   * Whether mentions are marked for {@link coref.inference.updates.SubEntityExpander}. Marks made
+   * by an epoch without mentions do not count: an entity that is expanded and merges again would
+   * keep the service busy for ever.
    */
-  private static boolean isWorthExpandingNow(
-      Counters totals, ResolutionState previous, Slice review) {
-    long marked = totals.get(CounterNames.EXPANDED);
-    long read = totals.get(ReadMentionsStage.READ);
-    return marked > 0
-        && (review != null
-            || read > previous.mentions()
-            || (read > 0 && marked >= NOTABLE_SHARE * read));
+  private static boolean hasMarksToExpand(Counters totals, Slice review) {
+    return totals.get(CounterNames.EXPANDED) > 0
+        && (review != null || totals.get(ReadMentionsStage.READ) > 0);
   }
 
   /**

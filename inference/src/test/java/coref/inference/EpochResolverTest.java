@@ -113,7 +113,8 @@ final class EpochResolverTest {
       List<Mention> base = people.mentions("base", 11_000, 2500);
       ResolutionState first = advance(resolver, workers, ResolutionState.EMPTY, base, false);
       ResolutionState next = advance(resolver, workers, first, List.of(), true);
-      assertThat(next.model()).isEqualTo(first.model());
+      assertThat(next.model().withRefitGivenUp(null)).isEqualTo(first.model());
+      assertThat(next.model().refitGivenUp()).contains("no room");
       assertThat(next.settled()).isTrue();
 
       // A model that is outgrown counts as tried, so that its refit is not begun every day.

@@ -69,6 +69,9 @@ public final class StatusCommand implements Callable<Integer> {
     row(out, "published", snapshot.path("published_at").asText());
     row(out, "score", snapshot.path("score").asText());
     String refit = snapshot.path("refitting").asBoolean() ? ", being refitted" : "";
+    if (snapshot.hasNonNull("refit_given_up")) {
+      refit = "; its refit was given up: " + snapshot.path("refit_given_up").asText();
+    }
     row(out, "model", snapshot.path("model").asText("none yet") + refit);
     row(out, "idle search", describeIdleSearch(status.path("idle_search")));
     row(out, "conflicts", snapshot.path("conflicts").asText());

@@ -55,6 +55,10 @@ public final class CounterNames {
   public static final String LARGE_WAITING = "large_waiting";
 
   public static final String UNSETTLED = "restless";
+
+  /** Entities that a round has changed, and that have yet to look for candidates. */
+  public static final String PROBING = "probing";
+
   public static final String PAGES_MOVED = "pages_moved";
 
   private CounterNames() {}

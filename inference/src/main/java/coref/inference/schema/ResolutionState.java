@@ -108,6 +108,7 @@ public record ResolutionState(
    * @param madeFor the size of the corpus that its weights assume
    * @param arrived since it was fitted or last tried: about how many mentions of each {@linkplain
    *     coref.model.Model#kindOf kind} but the main one, as {@code NewSourceDetector} counts them
+   * @param refitGivenUp why the last refit that was to replace it was given up, or null
    */
   public record ModelRef(
       String version,
@@ -115,7 +116,8 @@ public record ResolutionState(
       long corpusSize,
       long companies,
       long madeFor,
-      Map<Integer, Long> arrived)
+      Map<Integer, Long> arrived,
+      String refitGivenUp)
       implements Serializable {
     /** The counts are null in a snapshot of an older version. */
     public ModelRef {
@@ -123,11 +125,15 @@ public record ResolutionState(
     }
 
     public ModelRef(String version, String address, long corpusSize, long companies, long madeFor) {
-      this(version, address, corpusSize, companies, madeFor, Map.of());
+      this(version, address, corpusSize, companies, madeFor, Map.of(), null);
     }
 
     public ModelRef withArrived(Map<Integer, Long> arrived) {
-      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived);
+      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived, refitGivenUp);
+    }
+
+    public ModelRef withRefitGivenUp(String reason) {
+      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived, reason);
     }
   }
 

@@ -49,6 +49,7 @@ public final class SuperEntityWorker {
   private long entitiesMade;
   private long pagesMoved;
   private long expanded;
+  private long probesScheduled;
 
   public SuperEntityWorker(RoundContext context, Shard shard, Exchange exchange) {
     this.context = context;
@@ -113,6 +114,7 @@ public final class SuperEntityWorker {
     counters.add(CounterNames.ENTITIES, entitiesMade);
     counters.add(CounterNames.PAGES_MOVED, pagesMoved);
     counters.add(CounterNames.EXPANDED, expanded);
+    counters.add(CounterNames.PROBING, probesScheduled);
     CounterNames.add(work, counters);
   }
 
@@ -194,6 +196,7 @@ public final class SuperEntityWorker {
   private void scheduleProbe(long entity, long[] probing) {
     if (context.round() > 0 && probing.length > 0) {
       EntityUpdates.scheduleProbe(entity, probing, exchange);
+      probesScheduled++;
     }
   }
 

@@ -5,7 +5,6 @@ import static coref.server.gateway.GatewayFixture.await;
 import static coref.server.gateway.GatewayFixture.mention;
 import static coref.server.gateway.GatewayFixture.mentions;
 import static coref.server.gateway.GatewayFixture.send;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -17,8 +16,6 @@ import coref.server.gateway.http.TokenRole;
 import coref.store.export.ExportFile;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.concurrent.FutureTask;
-import java.util.concurrent.TimeoutException;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -150,18 +147,12 @@ final class ErasureTest {
   void aMentionThatIsAcknowledgedAndInNoSnapshotYetIsErasedAndNotCalledUnknown() throws Exception {
     service.epochsHeld = true;
     service.post(mention("late", "Wilhelmina Latecomer"));
-    FutureTask<Void> erasing =
-        new FutureTask<>(
-            () -> {
-              eraseAndWait("late");
-              return null;
-            });
-    new Thread(erasing).start();
-    assertThatThrownBy(() -> erasing.get(700, MILLISECONDS)).isInstanceOf(TimeoutException.class);
+
+    assertThat(delete("mistyped", TokenRole.ADMIN).status()).isEqualTo(404);
+    assertThat(delete("late", TokenRole.ADMIN).status()).isEqualTo(200);
 
     service.epochsHeld = false;
-
-    erasing.get();
+    await(() -> service.client().isErased("late"));
   }
 
   @Test

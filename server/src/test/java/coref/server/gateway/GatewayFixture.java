@@ -381,8 +381,9 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     }
 
     @Override
-    public void read(long stream, long first, long end, Consumer<LogEntry> consumer) {
-      throw new AssertionError("a gateway only appends");
+    public void read(long stream, long first, long end, Consumer<LogEntry> consumer)
+        throws IOException {
+      files.log().read(stream, first, end, consumer);
     }
 
     @Override

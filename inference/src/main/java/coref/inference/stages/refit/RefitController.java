@@ -192,7 +192,8 @@ public final class RefitController {
                 old.corpusSize(),
                 old.companies(),
                 old.madeFor(),
-                old.arrived());
+                old.arrived(),
+                old.refitGivenUp());
     return new ModelState(amended, state.generation, state.score, refit);
   }
 
@@ -222,7 +223,7 @@ public final class RefitController {
     }
     RefitDiskSpace room = models.diskSpaceForRefit();
     if (room == RefitDiskSpace.NONE && state.refit != null && state.refit.needsDiskSpace()) {
-      return abandon(workers, state);
+      return giveUp(workers, state, "the disks had no room for it, or its epochs kept failing");
     }
     boolean advancing = room == RefitDiskSpace.ENOUGH;
     if (state.is(RefitPhase.TRYING) && hasFitted(workers, state, size, added)) {
@@ -260,7 +261,10 @@ public final class RefitController {
               size.mentions,
               size.companies,
               Math.min(old.madeFor(), size.mentions));
-      return abandon(workers, new ModelState(tried, state.generation, state.score, state.refit));
+      return giveUp(
+          workers,
+          new ModelState(tried, state.generation, state.score, state.refit),
+          "its epoch failed, or needed more memory than a task has");
     }
     return standStill(workers, state, epoch);
   }
@@ -268,6 +272,12 @@ public final class RefitController {
   /** Takes the place of {@link #afterSearch}: no refit begins or advances. */
   public ModelState standStill(Workers workers, ModelState state, long epoch) {
     return state.is(RefitPhase.RESCORING) ? rescore(workers, state, epoch, true, false) : state;
+  }
+
+  /** The snapshots say so for as long as the model stays. */
+  private ModelState giveUp(Workers workers, ModelState state, String reason) {
+    ModelRef kept = state.model.withRefitGivenUp(reason);
+    return abandon(workers, new ModelState(kept, state.generation, state.score, state.refit));
   }
 
   private ModelState abandon(Workers workers, ModelState state) {

@@ -16,6 +16,8 @@ import java.util.List;
 
 /** The search of one epoch: attaching, a first sampling, then rounds until they stop paying. */
 public final class Rounds {
+  private static final int FUTILE_ROUNDS = 2;
+
   private final FusingWorkers workers;
   private final List<Counters> rounds = new ArrayList<>();
   private RoundContext context;
@@ -58,8 +60,8 @@ public final class Rounds {
   }
 
   /**
-   * One round on the {@link coref.inference.blocking.CandidatePairs}s that two stages find. The
-   * first may sample entities too.
+   * One round on the {@link coref.inference.blocking.CandidatePairs}s that two stages find, and
+   * those that it leads to. The first may sample entities too.
    */
   public static List<Counters> runOneRound(
       FusingWorkers workers, RoundContext context, Stage first, Stage second) {
@@ -68,7 +70,7 @@ public final class Rounds {
     search.run(first);
     search.run(new BlockingStage(context, true).then(second));
     if (search.round()) {
-      search.end();
+      search.followEdges(StoppingRule.UNTIL_SETTLED);
     }
     return search.rounds;
   }
@@ -85,7 +87,9 @@ public final class Rounds {
 
   private void followEdges(StoppingRule rule) {
     while (true) {
-      if (!rule.shouldContinue(rounds)) {
+      long probing = isFutile() ? 0 : current().get(CounterNames.PROBING);
+      if (!rule.shouldContinue(rounds) && (probing == 0 || probing > rule.fewProbing())) {
+        current().add(CounterNames.UNSETTLED, probing);
         end();
         return;
       }
@@ -101,6 +105,13 @@ public final class Rounds {
         return;
       }
     }
+  }
+
+  /** Edges whose moves the sampler refuses would have their entities probe for ever. */
+  private boolean isFutile() {
+    return rounds.size() > FUTILE_ROUNDS
+        && rounds.subList(rounds.size() - FUTILE_ROUNDS, rounds.size()).stream()
+            .allMatch(round -> round.get(CounterNames.GAIN) <= 0);
   }
 
   /** Scores the pairs, and samples along those that pay. Returns whether there were any. */

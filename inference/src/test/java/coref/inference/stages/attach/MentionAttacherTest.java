@@ -105,18 +105,15 @@ final class MentionAttacherTest {
   }
 
   @Test
-  void aDayTakesOneRoundAndTheNextEpochProbesForWhatItLeft() {
+  void aSettledDayLeavesTheNextEpochNothingToProbe() {
     resolver.resolve(send(people.mentions("m", 12_000, 4000)));
-    resolver.observe(stage -> stages.add(stage.name()));
-    assertThat(resolver.advance(send(people.mentions("day", 1500, 4000)), false).settled())
-        .isTrue();
-    assertThat(stages).hasSizeLessThanOrEqualTo(14).containsOnlyOnce("SampleSuperEntitiesStage");
+    resolver.resolve(send(people.mentions("day", 1500, 4000)));
     InvariantChecker.of(resolver, corpus);
 
     long offers = resolver.totals().get(CounterNames.SCORED_PAIRS);
-    resolver.advance();
-    assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isGreaterThan(offers);
-    InvariantChecker.of(resolver, corpus);
+    long score = resolver.resolution().score();
+    assertThat(resolver.advance().score()).isEqualTo(score);
+    assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isEqualTo(offers);
   }
 
   @Test

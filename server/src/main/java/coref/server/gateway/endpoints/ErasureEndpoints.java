@@ -2,7 +2,6 @@ package coref.server.gateway.endpoints;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.model.mentions.Mention;
@@ -23,7 +22,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Executor;
+import java.util.function.Function;
 
 /**
  * Takes requests to erase a mention, and to purge the disks of those erased. See docs/erasure.md.
@@ -31,14 +30,10 @@ import java.util.concurrent.Executor;
 public final class ErasureEndpoints implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 10;
 
-  /**
-   * How long a request waits for its mention to be published, before the client has to ask again.
-   */
-  private static final Duration MAX_WAIT = Duration.ofSeconds(5);
+  /** How long a request searches the log, before the client has to ask again. */
+  private static final Duration MAX_SEARCH = Duration.ofSeconds(5);
 
-  private static final Executor AFTER_A_PAUSE =
-      CompletableFuture.delayedExecutor(200, MILLISECONDS);
-
+  private final WaitingMentions waiting = new WaitingMentions();
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final IngestEndpoint ingest;
@@ -59,22 +54,21 @@ public final class ErasureEndpoints implements AutoCloseable {
     this.queries = queries;
   }
 
+  /**
+   * A mistyped id has to be refused, or the mention that was meant would stay. So an id that the
+   * newest snapshot lacks is looked for in the log. That needs no epoch, since the mention may be
+   * what holds them up.
+   */
   public CompletableFuture<ApiResponse> erase(ApiRequest request) {
     MentionJson.checkId(request.argument());
-    long giveUpAt = System.nanoTime() + MAX_WAIT.toNanos();
-    // By promise 5, that epoch holds every mention that was acknowledged before this request.
-    return epochs
-        .latest()
-        .thenCompose(newest -> eraseOncePublished(request, newest.epoch() + 2, giveUpAt))
+    long giveUpAt = System.nanoTime() + MAX_SEARCH.toNanos();
+    return eraseOr(request, snapshot -> eraseWaiting(request, snapshot, giveUpAt))
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
-  /**
-   * A mistyped id has to be refused, or the mention that was meant would stay. So an id that the
-   * newest snapshot lacks is looked for again, until a snapshot holds all that was acknowledged.
-   */
-  private CompletableFuture<ApiResponse> eraseOncePublished(
-      ApiRequest request, long completeEpoch, long giveUpAt) {
+  /** Erases a mention that the newest snapshot has, or had. */
+  private CompletableFuture<ApiResponse> eraseOr(
+      ApiRequest request, Function<Manifest, CompletableFuture<ApiResponse>> otherwise) {
     String id = request.argument();
     return epochs
         .latest()
@@ -84,38 +78,50 @@ public final class ErasureEndpoints implements AutoCloseable {
                     .reader(snapshot)
                     .mention(id)
                     .thenCompose(
-                        found -> {
-                          if (found.isPresent()) {
-                            return audit
-                                .record(request, "erase", Map.of("mention", id))
-                                .thenCompose(recorded -> store(id));
-                          }
-                          return snapshot.epoch() >= completeEpoch
-                              ? completedFuture(unknown(id, snapshot.epoch()))
-                              : lookAgain(request, snapshot, completeEpoch, giveUpAt);
-                        })
+                        found ->
+                            found.isPresent()
+                                ? record(request).thenCompose(recorded -> store(id))
+                                : otherwise.apply(snapshot))
                     .exceptionallyCompose(
                         failure ->
                             failure.getCause() instanceof MentionErasedException
-                                ? audit
-                                    .record(request, "erase", Map.of("mention", id))
-                                    .thenApply(recorded -> reply(id, "erased"))
+                                ? record(request).thenApply(recorded -> reply(id, "erased"))
                                 : failedFuture(failure)));
   }
 
-  private CompletableFuture<ApiResponse> lookAgain(
-      ApiRequest request, Manifest snapshot, long completeEpoch, long giveUpAt) {
-    if (System.nanoTime() - giveUpAt > 0) {
-      throw ProblemException.unavailable(
-          "No snapshot has the mention \"%s\" yet, but it may be among those that wait for one. Send this again shortly. Nothing was changed."
-              .formatted(request.argument()));
-    }
-    // The log may have been trimmed since, so even with nothing waiting the newest is read again.
+  private CompletableFuture<ApiResponse> eraseWaiting(
+      ApiRequest request, Manifest snapshot, long giveUpAt) {
+    String id = request.argument();
     return blocking
-        .call(() -> deployment.storage().log().cut(snapshot.cut()).mentionsSince(snapshot.cut()))
-        .thenComposeAsync(
-            waiting -> eraseOncePublished(request, waiting == 0 ? 0 : completeEpoch, giveUpAt),
-            AFTER_A_PAUSE);
+        .call(() -> waiting.search(id, deployment.storage().log(), snapshot.cut(), giveUpAt))
+        .handle(
+            (outcome, failure) -> {
+              if (outcome == WaitingMentions.Outcome.FOUND) {
+                return record(request).thenCompose(recorded -> store(id));
+              }
+              // What was trimmed from the log meanwhile is in a newer snapshot.
+              return eraseOr(
+                  request,
+                  newest -> {
+                    if (outcome == WaitingMentions.Outcome.ABSENT) {
+                      return completedFuture(unknown(id, newest.epoch()));
+                    }
+                    return newest.epoch() > snapshot.epoch() && System.nanoTime() - giveUpAt < 0
+                        ? eraseWaiting(request, newest, giveUpAt)
+                        : failedFuture(failure == null ? stillSearching(id) : failure);
+                  });
+            })
+        .thenCompose(reply -> reply);
+  }
+
+  private static ProblemException stillSearching(String id) {
+    return ProblemException.unavailable(
+        "No snapshot has the mention \"%s\" yet, and many wait for one. Send this again, to go on searching those. Nothing was changed."
+            .formatted(id));
+  }
+
+  private CompletableFuture<Void> record(ApiRequest request) {
+    return audit.record(request, "erase", Map.of("mention", request.argument()));
   }
 
   private CompletableFuture<ApiResponse> store(String id) {

@@ -74,6 +74,11 @@ public final class SnapshotEndpoints {
     json.writeNumberField("contradicted", resolution.contradicted());
     json.writeNumberField("quarantined", resolution.quarantine().mentions());
     json.writeBooleanField("refitting", resolution.refit() != null);
+    json.writeStringField(
+        "refit_given_up",
+        resolution.model() == null || resolution.refit() != null
+            ? null
+            : resolution.model().refitGivenUp());
     json.writeNumberField("shards", snapshot.sharding().shards());
   }
 
