@@ -87,6 +87,7 @@ def test_nodes_that_run_the_command_of_the_systemd_unit_form_a_cluster(
             node = subprocess.Popen(shlex.split(command.replace("$COREF_NODE_OPTIONS", options)), env=bare)
             nodes.enter_context(node)
             nodes.callback(node.terminate)
+        run(home / "coref", "cluster", "found", "--dir", tmp_path / hosts[0], folder=tmp_path, environment=bare)
         token = run(home / "coref", "cluster", "token", "--secret-file", secret, folder=tmp_path, environment=bare)
         client = bare | {"COREF_URL": f"http://{hosts[0]}:7700", "COREF_TOKEN": token.strip()}
         eventually(lambda: is_ready(hosts[0]))

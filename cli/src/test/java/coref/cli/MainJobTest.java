@@ -13,6 +13,7 @@ import com.google.common.collect.Lists;
 import coref.cli.LoopbackCapture.Payload;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.node.FreePorts;
 import coref.cluster.node.LocalCluster;
@@ -298,7 +299,8 @@ class MainJobTest {
       cluster.token(),
       secret.derive("spark"),
       secret.derive("spark/pages"),
-      secret.derive("sasl")
+      secret.derive(
+          "sasl/" + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0)))
     };
     for (ProcessHandle process : cluster.processes()) {
       assertThat(process.info().commandLine().orElse("")).doesNotContain(secrets);

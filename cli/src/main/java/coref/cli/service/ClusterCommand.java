@@ -8,6 +8,7 @@ import picocli.CommandLine.Command;
     subcommands = {
       ClusterUpCommand.class,
       ClusterDownCommand.class,
+      ClusterFoundCommand.class,
       ClusterDrainCommand.class,
       ClusterTokenCommand.class
     })

@@ -16,6 +16,7 @@ import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -68,7 +69,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig node = config == null ? fromFlags() : NodeConfig.read(config);
-    NodeSupervisor.run(node, NodeCommand::roles);
+    NodeSupervisor.run(node, Optional.ofNullable(config), NodeCommand::roles);
     return 0;
   }
 

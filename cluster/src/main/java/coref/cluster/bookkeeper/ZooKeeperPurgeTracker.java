@@ -1,5 +1,9 @@
 package coref.cluster.bookkeeper;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
@@ -34,6 +38,9 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
 
   /** Unlike a member's, a node's znode stays while it is away, however long that is. */
   private static final String NODES = ROOT + "/nodes";
+
+  /** Where each id was last used. */
+  private static final String ADDRESSES = ROOT + "/addresses";
 
   static final List<String> ZNODES =
       List.of(ROOT, ERASURE_REQUESTS, PURGE_REQUESTS, COLLECTED, NODES);
@@ -109,6 +116,36 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
       }
     }
     return purged;
+  }
+
+  /**
+   * Call it before a node confirms anything. If its id was last used at another address, the disk
+   * there is another: purges go on waiting for that, as {@code ID@ADDRESS}.
+   */
+  public void claim(String node, NodeAddress address) throws IOException {
+    String znode = ADDRESSES + "/" + node;
+    byte[] own = address.toString().getBytes(UTF_8);
+    ZooKeeperClients.call(
+        () -> {
+          LedgerClient.createIfAbsent(session(), ADDRESSES, EMPTY);
+          LedgerClient.createIfAbsent(session(), znode, own);
+          byte[] last = session().getData(znode, false, null);
+          if (!Arrays.equals(last, own)) {
+            SortedMap<String, Long> purged = purgedByNode();
+            if (!MembershipCache.isLive(session(), node, address)) {
+              throw new IOException("The id " + node + " is another node's");
+            }
+            if (purged.containsKey(node)) {
+              confirm(node + "@" + new String(last, UTF_8), purged.get(node));
+            }
+            confirm(node, 0);
+            if (purged.containsKey(node + "@" + address)) {
+              forgetNode(node + "@" + address);
+            }
+            session().setData(znode, own, -1);
+          }
+          return null;
+        });
   }
 
   /** Records how many erasures have left a node's disk. An old disk may lower that. */

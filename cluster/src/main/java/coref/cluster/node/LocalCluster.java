@@ -6,10 +6,12 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.tls.NodeTls;
+import coref.cluster.zookeeper.Founding;
 import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.model.mentions.BadInputException;
@@ -35,6 +37,10 @@ import java.util.function.UnaryOperator;
 public final class LocalCluster {
   private static final long POLL_MILLIS = 200;
   private static final long STOP_SECONDS = 15;
+  private static final Duration FOUNDING_TIMEOUT = Duration.ofMinutes(2);
+
+  /** There once the cluster has served. From then on, empty folders are lost ones. */
+  private static final String FOUNDED = "founded";
 
   /**
    * What a new cluster is like. An existing one keeps its ports and shards.
@@ -165,12 +171,23 @@ public final class LocalCluster {
   }
 
   /**
-   * Starts the nodes that are not running, and writes {@code cluster.json}.
+   * Starts the nodes that are not running, founds the cluster if it is new, and writes {@code
+   * cluster.json}.
    *
    * @param main the main class and its first arguments. The file of a node's settings is the last
    */
-  public ClusterFile start(List<String> main) throws IOException {
+  public ClusterFile start(List<String> main) throws IOException, InterruptedException {
     Path listingFile = dir.resolve("cluster.json");
+    boolean isNew = nodes().stream().noneMatch(NodeIdentity::hasJoined);
+    if (isNew && Files.exists(dir.resolve(FOUNDED))) {
+      throw new BadInputException(
+          "The cluster in %s has lost the folders of all its nodes. Put them back. Or, to found a new one there, delete %s."
+              .formatted(dir, dir.resolve(FOUNDED)));
+    }
+    boolean startedByHand = nodes().stream().anyMatch(node -> supervisor(node).isPresent());
+    if (isNew && !startedByHand) {
+      found();
+    }
 
     List<NodeEntry> entries = new ArrayList<>();
     for (NodeConfig node : nodes()) {
@@ -187,7 +204,23 @@ public final class LocalCluster {
     DurableFiles.replace(
         listingFile,
         new ObjectMapper().writerWithDefaultPrettyPrinter().writeValueAsBytes(listing));
+    if (isNew && startedByHand) {
+      Founding.found(nodes().get(0), FOUNDING_TIMEOUT);
+    }
     return listing;
+  }
+
+  /** Makes the seeds' folders those of a new cluster. None of the nodes may be running. */
+  public void found() throws IOException {
+    String id = Founding.newClusterId();
+    for (NodeConfig node : nodes()) {
+      // An earlier attempt may have come as far as an election.
+      String earlier = NodeIdentity.clusterOf(node);
+      id = earlier.isEmpty() ? id : earlier;
+    }
+    for (NodeConfig node : nodes()) {
+      NodeIdentity.found(node, id);
+    }
   }
 
   public Process start(NodeConfig node, List<String> main) throws IOException {
@@ -230,6 +263,7 @@ public final class LocalCluster {
         Thread.sleep(POLL_MILLIS);
       }
     }
+    DurableFiles.replace(dir.resolve(FOUNDED), new byte[0]);
   }
 
   private void failIfExited(NodeConfig node) throws IOException {

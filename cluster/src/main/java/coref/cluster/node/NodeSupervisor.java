@@ -12,6 +12,7 @@ import com.sun.jna.NativeLibrary;
 import com.sun.jna.Platform;
 import coref.cluster.bookkeeper.bookie.BookieMain;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.ChildProcess;
 import coref.cluster.process.ChildSpec;
@@ -23,6 +24,7 @@ import coref.cluster.rpc.StatusServer;
 import coref.cluster.spark.SparkPages;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.voter.VoterMain;
+import coref.cluster.zookeeper.ClusterDiscovery;
 import coref.cluster.zookeeper.NodeRegistration;
 import coref.cluster.zookeeper.NodeStatus;
 import coref.model.mentions.BadInputException;
@@ -65,25 +67,35 @@ public final class NodeSupervisor {
   private static final Duration PING_PAUSE = Duration.ofSeconds(1);
 
   private final NodeConfig config;
+  private final ClusterDiscovery discovery;
   private final NodeRegistration registration;
   private final List<ChildProcess> children = new ArrayList<>();
   private final CountDownLatch stopping = new CountDownLatch(1);
   private final CountDownLatch stopped = new CountDownLatch(1);
 
-  private NodeSupervisor(NodeConfig config, List<ChildSpec> roles) throws IOException {
+  private NodeSupervisor(NodeConfig config, ClusterDiscovery discovery, List<ChildSpec> roles) {
     this.config = config;
-    this.registration = new NodeRegistration(config);
-    children.add(new ChildProcess(config, VoterMain.child(config, registration::isVoter)));
-    children.add(new ChildProcess(config, BookieMain.child()));
-    roles.forEach(role -> children.add(new ChildProcess(config, role)));
+    this.discovery = discovery;
+    this.registration = new NodeRegistration(config, discovery);
+    children.add(new ChildProcess(config, VoterMain.child(config, discovery::isVoter)));
+    children.add(new ChildProcess(config, BookieMain.child().onlyIf(registration::isAdmitted)));
+    roles.forEach(
+        role -> children.add(new ChildProcess(config, role.onlyIf(registration::mayAnswer))));
+  }
+
+  public static void run(NodeConfig config, Function<NodeConfig, List<ChildSpec>> roles)
+      throws IOException, InterruptedException {
+    run(config, Optional.empty(), roles);
   }
 
   /**
    * Runs a voter if need be, a bookie and the given roles, until this JVM is told to end.
    *
+   * @param settingsFile where the settings came from. A second list of the voters is kept beside it
    * @param roles called once logging is set up: their classes have loggers
    */
-  public static void run(NodeConfig config, Function<NodeConfig, List<ChildSpec>> roles)
+  public static void run(
+      NodeConfig config, Optional<Path> settingsFile, Function<NodeConfig, List<ChildSpec>> roles)
       throws IOException, InterruptedException {
     var unusedSecret = config.secret(); // A bad one is refused before anything is written.
     Optional<NodeTls> tls = NodeTls.check(config);
@@ -94,20 +106,31 @@ public final class NodeSupervisor {
             "Another node is running in %s. Stop it, or give this one its own --dir."
                 .formatted(config.dir()));
       }
+      NodeIdentity.requireOwnFolder(config);
       JvmOptions.logLikeChild(config, "node");
       claimFormat(config.path("format"));
       leadProcessGroup();
-      config.save();
       if (tls.isPresent()) {
         tls.get().save();
         warnHourlyOfExpiry(tls.get());
       }
-      NodeSupervisor node = new NodeSupervisor(config, roles.apply(config));
+      ClusterDiscovery discovery =
+          new ClusterDiscovery(config, settingsFile.map(NodeSupervisor::secondListBeside));
+      config.save();
+      NodeSupervisor node = new NodeSupervisor(config, discovery, roles.apply(config));
       try (StatusServer unused =
-          new StatusServer(config, NodePort.SUPERVISOR, node::status, SparkPages.relay(config))) {
+          new StatusServer(
+              config,
+              NodePort.SUPERVISOR,
+              node::status,
+              discovery.before(SparkPages.relay(config)))) {
         node.supervise();
       }
     }
+  }
+
+  private static Path secondListBeside(Path settings) {
+    return settings.resolveSibling(settings.getFileName() + ".voters");
   }
 
   /** Keeps an older build off the node's data, before its voter or bookie can touch any of it. */
@@ -159,7 +182,14 @@ public final class NodeSupervisor {
       watchServer();
       Watchdog watchdog = Watchdog.start("watchdog", () -> registration.setWithdrawn(true));
       long probedNanos = System.nanoTime();
+      String cluster = discovery.cluster();
       do {
+        registration.requireOwnId();
+        if (!cluster.equals(discovery.cluster())) {
+          // Their logins were made without the cluster's id.
+          cluster = discovery.cluster();
+          stopChildren();
+        }
         if (System.nanoTime() - probedNanos >= DiskProbe.INTERVAL.toNanos()) {
           DiskProbe.write(Path.of(config.dir()));
           probedNanos = System.nanoTime();
@@ -173,10 +203,7 @@ public final class NodeSupervisor {
       } while (!stopping.await(SUPERVISE_INTERVAL_MILLIS, MILLISECONDS));
     } finally {
       registration.close();
-      children.forEach(ChildProcess::requestStop);
-      for (ChildProcess child : children) {
-        child.awaitStop();
-      }
+      stopChildren();
       stopped.countDown();
     }
   }
@@ -201,6 +228,13 @@ public final class NodeSupervisor {
     }
   }
 
+  private void stopChildren() throws InterruptedException {
+    children.forEach(ChildProcess::requestStop);
+    for (ChildProcess child : children) {
+      child.awaitStop();
+    }
+  }
+
   private void stop() {
     stopping.countDown();
     try {
@@ -214,6 +248,10 @@ public final class NodeSupervisor {
     Map<String, Long> pids = new TreeMap<>();
     children.forEach(child -> child.pid().ifPresent(pid -> pids.put(child.name(), pid)));
     return new NodeStatus(
-        ProcessHandle.current().pid(), registration.ensemble(), registration.joined(), pids);
+        ProcessHandle.current().pid(),
+        discovery.cluster(),
+        discovery.ensemble(),
+        registration.joined(),
+        pids);
   }
 }

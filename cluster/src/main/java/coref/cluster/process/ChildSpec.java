@@ -3,6 +3,7 @@ package coref.cluster.process;
 import coref.cluster.zookeeper.ClusterMembers;
 import java.util.List;
 import java.util.Map;
+import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
 /**
@@ -26,5 +27,10 @@ public record ChildSpec(
   /** A child that every node runs, whether or not the cluster is within reach. */
   public static ChildSpec everywhere(String name, Class<?> main, int heapMb, String... jvmOptions) {
     return new ChildSpec(name, main, heapMb, List.of(jvmOptions), Map.of(), members -> true);
+  }
+
+  public ChildSpec onlyIf(BooleanSupplier allowed) {
+    return new ChildSpec(
+        name, main, heapMb, jvmOptions, environment, wanted.and(any -> allowed.getAsBoolean()));
   }
 }

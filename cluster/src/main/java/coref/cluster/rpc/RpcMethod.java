@@ -12,7 +12,11 @@ public enum RpcMethod {
   /** To a supervisor, for a web page of the Spark master beside it. */
   SPARK_PAGE(5),
   /** To a voter, for how far its disk has come. */
-  VOTER_DISK(9);
+  VOTER_DISK(9),
+  /** To a supervisor, with the address of another that knows more of the cluster. */
+  INTRODUCE(20),
+  /** To a seed's supervisor, with the id of a new cluster. */
+  FOUND(21);
 
   /** What stands for it on the wire. */
   final int code;

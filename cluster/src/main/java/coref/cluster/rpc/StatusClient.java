@@ -1,9 +1,12 @@
 package coref.cluster.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.rpc.RpcClient.PeerAddress;
 import java.io.IOException;
@@ -25,9 +28,12 @@ public final class StatusClient {
   private static final EventLoop LOOP = new EventLoop();
   private static final Map<NodeConfig, StatusClient> BY_NODE = new HashMap<>();
 
+  private final NodeConfig self;
   private final RpcClient client;
+  private volatile String cluster = "";
 
   private StatusClient(NodeConfig node) throws IOException {
+    self = node;
     client = new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE);
   }
 
@@ -71,10 +77,27 @@ public final class StatusClient {
   public <T> CompletableFuture<Optional<T>> askAsync(
       NodeAddress node, NodePort port, RpcMethod call, Class<T> type) {
     ObjectReader reader = JSON.readerFor(type);
-    return client
-        .call(new PeerAddress(node.host(), node.port(port)), call, new byte[0])
+    return call(node, port, call, cluster().getBytes(UTF_8))
         .<Optional<T>>thenApply(json -> parse(reader, json))
         .exceptionally(failure -> Optional.empty());
+  }
+
+  /** Another call than for the status. */
+  public CompletableFuture<byte[]> call(
+      NodeAddress node, NodePort port, RpcMethod method, byte[] payload) {
+    return client.call(new PeerAddress(node.host(), node.port(port)), method, payload);
+  }
+
+  /** A folder gets its cluster once. */
+  private String cluster() {
+    try {
+      if (cluster.isEmpty()) {
+        cluster = NodeIdentity.clusterOf(self);
+      }
+      return cluster;
+    } catch (IOException unreadable) {
+      return "";
+    }
   }
 
   private static <T> Optional<T> parse(ObjectReader reader, byte[] json) {

@@ -1,14 +1,18 @@
 package coref.cluster.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Tells a process's status, as JSON, for what nodes must learn while ZooKeeper is down. */
@@ -30,12 +34,19 @@ public final class StatusServer implements AutoCloseable {
   public StatusServer(
       NodeConfig node, NodePort port, Supplier<?> status, RpcServer.RpcHandler others)
       throws IOException {
+    // To a node of another cluster a voter has no status, and so counts for nothing there.
+    byte[] cluster = NodeIdentity.clusterOf(node).getBytes(UTF_8);
+    Predicate<byte[]> mayAsk = of -> port != NodePort.VOTER_STATUS || Arrays.equals(of, cluster);
     try {
       new RpcServer(
               loop,
               node,
               (call, payload) ->
-                  call == RpcMethod.STATUS ? toJson(status.get()) : others.answer(call, payload))
+                  !mayAsk.test(payload)
+                      ? toJson(null)
+                      : call == RpcMethod.STATUS
+                          ? toJson(status.get())
+                          : others.answer(call, payload))
           .listen(node.address().socket(port));
     } catch (IOException e) {
       loop.close();

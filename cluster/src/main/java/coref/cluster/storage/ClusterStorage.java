@@ -7,8 +7,13 @@ import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
+import coref.cluster.config.NodePort;
+import coref.cluster.patches.zookeeper.RecoveryQuorum;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.LostVoters;
+import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
@@ -157,14 +162,38 @@ public final class ClusterStorage implements Storage {
     return pointer().dataLoss().ledgers().stream().filter(it -> it.downNodes().isEmpty()).count();
   }
 
-  /** Says which voters the others wait for, if that is why ZooKeeper does not serve. May block. */
+  /** Says why the newest epoch cannot be learned, if that is known. May block. */
   public Optional<String> outage() throws IOException {
+    if (latest.refusal().isPresent()) {
+      return latest.refusal();
+    }
+    if (NodeIdentity.clusterOf(node).isEmpty()) {
+      return Optional.of(
+          "This node's folder is empty, and it has found no cluster to join. Start the other nodes,"
+              + " or mend the network. Only if the cluster is new, run `coref cluster found`.");
+    }
     VoterEnsemble ensemble = VoterEnsemble.known(node);
-    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(ensemble, StatusClient.of(node));
-    List<NodeAddress> silent =
-        ensemble.voters().stream().filter(it -> !heard.containsKey(it)).toList();
-    if (silent.isEmpty() || heard.values().stream().anyMatch(VoterStatus::serving)) {
+    StatusClient statuses = StatusClient.of(node);
+    var supervisors =
+        CompletableFuture.supplyAsync(
+            () -> statuses.askAll(ensemble.voters(), NodePort.SUPERVISOR, NodeStatus.class));
+    Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(ensemble, statuses);
+    if (heard.values().stream().anyMatch(VoterStatus::serving)) {
       return Optional.empty();
+    }
+    // A node on an empty folder starts its voter only once the others are up.
+    Map<NodeAddress, NodeStatus> up = supervisors.join();
+    List<NodeAddress> silent =
+        ensemble.voters().stream()
+            .filter(it -> !heard.containsKey(it))
+            .filter(it -> !up.containsKey(it) || !up.get(it).cluster().isEmpty())
+            .toList();
+    if (silent.isEmpty()) {
+      return heard.size() < ensemble.size()
+          ? Optional.empty()
+          : RecoveryQuorum.of(
+                  ensemble, VoterStatus.NOBODY, heard.values(), LostVoters.inForce(node))
+              .tooManyEmpty(List.of());
     }
     return Optional.of(
         ("ZooKeeper is waiting for its voters on %s, which may hold the only copy of acknowledged"

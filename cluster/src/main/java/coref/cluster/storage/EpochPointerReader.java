@@ -60,6 +60,7 @@ final class EpochPointerReader implements AutoCloseable {
   private final AtomicBoolean warnedOfShards = new AtomicBoolean();
   private final NodeConfig node;
   private final Duration leaseDuration;
+  private final EpochFloor floor;
 
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(ThreadUtils.newGenericThreadFactory("latest-epoch"));
@@ -88,6 +89,7 @@ final class EpochPointerReader implements AutoCloseable {
   EpochPointerReader(NodeConfig node, HedgedSessions sessions) {
     this.sessions = sessions;
     this.node = node;
+    this.floor = new EpochFloor(node);
     this.leaseDuration = ReadLeases.durationOf(node);
   }
 
@@ -121,6 +123,11 @@ final class EpochPointerReader implements AutoCloseable {
   Manifest manifest(long epoch) throws IOException {
     Manifest cached = manifests.getIfPresent(epoch);
     return cached != null ? cached : sessions().call(session -> manifest(session, epoch));
+  }
+
+  /** Why the last epoch that ZooKeeper named was refused, if it was. */
+  Optional<String> refusal() {
+    return floor.refusal();
   }
 
   /** Spares the distributor reading back what it has written. */
@@ -157,6 +164,7 @@ final class EpochPointerReader implements AutoCloseable {
       StagedEpoch.complete(sessions().call(CompletableFuture::completedFuture), disks());
       pointerRead = sessions().call(session -> round(session, znode, epoch));
     }
+    floor.admit(pointerRead.pointer().epoch());
     if (pointerRead.leased()) {
       lease = pointerRead;
     } else if (znode != null || pointerRead.pointer().moving()) {

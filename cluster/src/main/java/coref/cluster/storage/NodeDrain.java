@@ -18,6 +18,7 @@ import org.apache.curator.framework.CuratorFramework;
 
 /** Takes a node out of service while every copy stays in place. The cluster does the moving. */
 public final class NodeDrain implements AutoCloseable {
+  private final NodeConfig via;
   private final String id;
   private final LedgerClient ledgers;
   private final CuratorFramework curator;
@@ -27,6 +28,7 @@ public final class NodeDrain implements AutoCloseable {
 
   /** Reaches the cluster as {@code via} does, which may be the node to drain or any other. */
   public NodeDrain(NodeConfig via, String id) throws IOException {
+    this.via = via;
     this.id = id;
     this.ledgers = LedgerClient.connect(via);
     this.curator = ZooKeeperClients.connect(via);
@@ -45,6 +47,11 @@ public final class NodeDrain implements AutoCloseable {
                 () ->
                     new BadInputException("No node is called %s; there are %s.".formatted(id, ids)))
             .address();
+    if (id.equals(via.id()) && !address.equals(via.address())) {
+      throw new BadInputException(
+          "The member called %s is at %s. The node in %s is another, and no member. Nothing was changed."
+              .formatted(id, address, via.dir()));
+    }
     long others = membership.get().available().stream().filter(m -> !m.id().equals(id)).count();
     if (others < NodeConfig.REPLICATION_FACTOR) {
       throw new BadInputException(

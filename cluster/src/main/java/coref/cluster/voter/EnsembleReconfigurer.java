@@ -192,11 +192,8 @@ final class EnsembleReconfigurer {
         .count();
   }
 
-  /** Only those that vote already can confirm a change, so they must be a quorum after it too. */
   private static VoterEnsemble ifSafe(
       VoterEnsemble now, VoterEnsemble next, Set<NodeAddress> serving) {
-    long staying =
-        next.voters().stream().filter(now.voters()::contains).filter(serving::contains).count();
-    return staying >= next.quorum() ? next : now;
+    return now.mayBecome(next, serving) ? next : now;
   }
 }

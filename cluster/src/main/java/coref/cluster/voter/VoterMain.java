@@ -2,6 +2,7 @@ package coref.cluster.voter;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.zookeeper.FourLetterWords;
@@ -13,6 +14,7 @@ import coref.cluster.process.JvmOptions;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.rpc.StatusServer;
+import coref.cluster.zookeeper.LostVoters;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperSecurity;
@@ -40,6 +42,9 @@ import org.slf4j.LoggerFactory;
 public final class VoterMain {
   /** It grows on demand, for ledgers' metadata and ten minutes of manifests. */
   private static final int HEAP_MB = 384;
+
+  /** A follower hears of a change of the voters a moment after others do. */
+  private static final int MAX_OUTDATED_CHECKS = 3;
 
   private static final Map<String, String> PROPERTIES =
       Map.ofEntries(
@@ -70,6 +75,7 @@ public final class VoterMain {
   private final long id;
   private final VoterFolder folder;
   private final RecoveringQuorumPeer peer;
+  private int outdatedChecks;
 
   private VoterMain(NodeConfig node, long id) throws IOException {
     this.node = node;
@@ -107,7 +113,8 @@ public final class VoterMain {
     repeat(chores, new EnsembleReconfigurer(node, peer)::step, Duration.ofSeconds(2));
     repeat(chores, new LeaderConnectivityCheck(node, peer)::step, LeaderConnectivityCheck.INTERVAL);
     repeat(chores, new TreeDivergenceCheck(node, peer, folder)::step, Duration.ofSeconds(2));
-    repeat(chores, this::exitIfRenumbered, Duration.ofSeconds(2));
+    repeat(chores, this::exitIfOutdated, Duration.ofSeconds(2));
+    repeat(chores, this::spendLostVoters, Duration.ofSeconds(2));
     repeat(chores, this::logLoad, Duration.ofSeconds(10));
     repeat(chores, this::purge, Duration.ofMinutes(1));
     try (StatusServer unused =
@@ -162,14 +169,42 @@ public final class VoterMain {
     return failure.getCause() instanceof IOException cause && !(cause instanceof SocketException);
   }
 
-  /** The node was replaced as a voter and chosen again, before its supervisor noticed. */
-  private void exitIfRenumbered() {
+  /**
+   * The node was replaced as a voter and chosen again, before its supervisor noticed. Or it serves
+   * in a quorum of old disks, whose list of voters has long been replaced. Or lost voters have been
+   * dropped, which ZooKeeper learns only at a start.
+   */
+  private void exitIfOutdated() {
     try {
-      if (VoterEnsemble.known(node).idOf(node.address()).filter(now -> now != id).isPresent()) {
+      VoterEnsemble known = VoterEnsemble.known(node);
+      boolean outdated =
+          peer.status()
+              .filter(it -> it.ensemble().version() < known.version())
+              .filter(it -> it.level() || known.wasForcedFrom(it.ensemble().version()))
+              .isPresent();
+      outdatedChecks = outdated ? outdatedChecks + 1 : 0;
+      if (outdatedChecks >= MAX_OUTDATED_CHECKS
+          || known.idOf(node.address()).filter(now -> now != id).isPresent()) {
+        log.warn("The voters are now {}. Starting again", known.all());
         Runtime.getRuntime().halt(0);
       }
     } catch (IOException e) {
       log.warn("Could not read the list of voters: {}", e.toString());
+    }
+  }
+
+  private void spendLostVoters() {
+    try {
+      if (!LostVoters.inForce(node).isEmpty()
+          && peer.status().filter(VoterStatus::serving).isPresent()) {
+        VoterEnsemble now = peer.ensemble();
+        Map<NodeAddress, VoterStatus> heard = VoterStatus.askAll(now, StatusClient.of(node));
+        LostVoters.spend(
+            node,
+            it -> !now.voters().contains(it) || (heard.containsKey(it) && heard.get(it).serving()));
+      }
+    } catch (IOException e) {
+      log.warn("Could not note that lost-voters has done its work: {}", e.toString());
     }
   }
 

@@ -3,6 +3,7 @@ package coref.cluster.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.cluster.config.NodeAddress;
 import java.io.IOException;
 import java.util.HashMap;
 import java.util.List;
@@ -21,6 +22,7 @@ import org.apache.curator.utils.ThreadUtils;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -57,6 +59,14 @@ public final class MembershipCache implements AutoCloseable {
     this.curator = curator;
     curator.getConnectionStateListenable().addListener((client, state) -> refreshSoon());
     refresh();
+  }
+
+  /** Asks ZooKeeper itself whether this id is live at this address. */
+  public static boolean isLive(ZooKeeper session, String id, NodeAddress address)
+      throws IOException {
+    return ZooKeeperClients.call(() -> session.getChildren(LIVE, false)).stream()
+        .map(znode -> ClusterMember.parse(znode, Set.of(), Set.of()))
+        .anyMatch(it -> it.id().equals(id) && it.address().equals(address));
   }
 
   /** Costs nothing. Empty until ZooKeeper has been reached. */

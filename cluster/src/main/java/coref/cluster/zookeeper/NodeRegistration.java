@@ -4,13 +4,8 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.config.NodePort;
-import coref.cluster.rpc.StatusClient;
+import coref.model.mentions.BadInputException;
 import java.io.IOException;
-import java.util.ArrayList;
-import java.util.Collections;
-import java.util.HashSet;
-import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Executors;
@@ -21,46 +16,64 @@ import org.apache.zookeeper.CreateMode;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * Keeps a node a live member, and keeps its list of voters fresh. That list comes from ZooKeeper,
- * or from other supervisors while ZooKeeper is out of reach: the voters may all have changed.
- */
+/** Keeps a node a live member, and has its {@link ClusterDiscovery} keep up with the voters. */
 public final class NodeRegistration implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(NodeRegistration.class);
   private static final long CHECK_INTERVAL_MILLIS = 1_000;
-  private static final int SEEDS_ASKED = 8;
+  private static final int SLOW_CHECKS = 5;
   private static final long DEREGISTER_TIMEOUT_MILLIS = 500;
 
   private final NodeConfig node;
-  private final StatusClient statuses;
+  private final ClusterDiscovery discovery;
   private final ScheduledExecutorService thread =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("register"));
-  private volatile VoterEnsemble ensemble;
   private volatile CuratorFramework curator;
   private volatile MembershipCache membership;
   private volatile boolean joined;
   private volatile boolean withdrawn;
   private long registeredSession;
-  private int disconnectedChecks;
+  private int connectedChecks;
+  private volatile int disconnectedChecks;
 
-  public NodeRegistration(NodeConfig node) throws IOException {
+  /** A live node with this one's id, or null. */
+  private volatile NodeAddress namesake;
+
+  private volatile long namesakeSinceNanos;
+
+  public NodeRegistration(NodeConfig node, ClusterDiscovery discovery) {
     this.node = node;
-    this.statuses = StatusClient.of(node);
-    this.ensemble = VoterEnsemble.known(node);
+    this.discovery = discovery;
   }
 
   /** Returns once peers have been asked for the voters, so that no child starts on stale ones. */
-  public void start() {
-    askPeersForVoters();
+  public void start() throws IOException {
+    discovery.askPeers();
     var unused = thread.scheduleWithFixedDelay(this::check, 0, CHECK_INTERVAL_MILLIS, MILLISECONDS);
   }
 
-  public VoterEnsemble ensemble() {
-    return ensemble;
+  /** Whether the node may keep data: purges and drains know it only by its id. */
+  public boolean isAdmitted() {
+    return discovery.wasAdmitted() && namesake == null;
   }
 
-  public boolean isVoter() {
-    return ensemble.idOf(node.address()).isPresent();
+  /** The same, or else it is out of touch, and its server should say why. */
+  public boolean mayAnswer() {
+    return namesake == null && (discovery.wasAdmitted() || disconnectedChecks > SLOW_CHECKS);
+  }
+
+  /** The live node that has this one's id, if there is one. */
+  public Optional<NodeAddress> namesake() {
+    return Optional.ofNullable(namesake);
+  }
+
+  /** Fails once another node has been live under this one's id for longer than a session lasts. */
+  public void requireOwnId() {
+    NodeAddress other = namesake;
+    long limit = MILLISECONDS.toNanos(2L * ZooKeeperClients.sessionMillis(node));
+    if (other != null && System.nanoTime() - namesakeSinceNanos > limit) {
+      throw new BadInputException(
+          "The node at %s has the id %s too. Choose another --id.".formatted(other, node.id()));
+    }
   }
 
   public boolean joined() {
@@ -94,18 +107,29 @@ public final class NodeRegistration implements AutoCloseable {
   private void check() {
     boolean before = joined;
     try {
-      if (curator == null) {
+      if (curator == null && !discovery.cluster().isEmpty()) {
         curator = ZooKeeperClients.connect(node);
         membership = new MembershipCache(curator);
       }
-      if (curator.getZookeeperClient().isConnected()) {
-        learn(membership.ensemble());
+      if (curator != null && curator.getZookeeperClient().isConnected()) {
+        discovery.learn(membership.ensemble(), /* own= */ true);
         joined = !withdrawn && ZooKeeperClients.call(this::register);
+        if (joined) {
+          discovery.admitted();
+        }
+        // A seed on a new disk may know nobody but seeds on new disks.
+        if (discovery.hasIntroductions()
+            || (discovery.isVoter() && ++connectedChecks % SLOW_CHECKS == 0)) {
+          discovery.askPeers();
+        }
       } else {
         joined = false;
+        namesakeSinceNanos = System.nanoTime();
+        int checks = disconnectedChecks + 1;
+        disconnectedChecks = checks;
         // Seldom in a large cluster: all would ask the voters' nodes, in the middle of an election.
-        if (++disconnectedChecks % (node.timeoutFactor() * node.timeoutFactor()) == 0) {
-          askPeersForVoters();
+        if (checks % (node.timeoutFactor() * node.timeoutFactor()) == 0) {
+          discovery.askPeers();
         }
       }
     } catch (IOException | RuntimeException e) {
@@ -117,46 +141,19 @@ public final class NodeRegistration implements AutoCloseable {
     }
   }
 
-  private void askPeersForVoters() {
-    List<NodeAddress> seeds = new ArrayList<>(node.seeds());
-    Collections.shuffle(seeds);
-    Set<NodeAddress> peers = new HashSet<>(seeds.subList(0, Math.min(seeds.size(), SEEDS_ASKED)));
-    peers.addAll(ensemble.voters());
-    peers.remove(node.address());
-    for (NodeStatus peer : statuses.askAll(peers, NodePort.SUPERVISOR, NodeStatus.class).values()) {
-      learn(peer.ensemble());
-    }
-  }
-
-  /** The children read the file, so what cannot be saved is not yet learned. */
-  private void learn(VoterEnsemble heard) {
-    try {
-      if (heard.version() > ensemble.version()) {
-        heard.save(node);
-        ensemble = heard;
-        LOG.info("The voters are {}, with {} joining", heard.byId(), heard.joining());
-      } else if (ensemble.version() > 0) {
-        ensemble.save(node); // Writes only if the file has been damaged.
-      }
-    } catch (IOException e) {
-      LOG.warn("Could not save the list of voters: {}", e.toString());
-    }
-  }
-
   private boolean register() throws Exception {
     long session = curator.getZookeeperClient().getZooKeeper().getSessionId();
     Optional<ClusterMember> listed = membership.get().get(node.id());
     String znode = znode();
-    if (listed.isPresent() && !znode.equals("/" + listed.get().znode())) {
-      if (listed.get().live() && !listed.get().address().equals(node.address())) {
-        LOG.error("The node at {} has this id too: choose another --id", listed.get().address());
+    if (session != registeredSession
+        || listed.filter(it -> it.live() && znode.equals("/" + it.znode())).isEmpty()) {
+      ZooKeeperClients.ensure(curator, MembershipCache.LIVE);
+      if (findNamesake()) {
         return false;
       }
-      membership.remove(listed.get());
-    }
-    if (session != registeredSession || listed.filter(ClusterMember::live).isEmpty()) {
-
-      ZooKeeperClients.ensure(curator, MembershipCache.LIVE);
+      if (listed.isPresent() && !znode.equals("/" + listed.get().znode())) {
+        membership.remove(listed.get());
+      }
       var live = curator.checkExists().forPath(MembershipCache.LIVE + znode);
       if (live == null || live.getEphemeralOwner() != session) {
         curator.delete().quietly().forPath(MembershipCache.LIVE + znode);
@@ -166,6 +163,23 @@ public final class NodeRegistration implements AutoCloseable {
       registeredSession = session;
     }
     return true;
+  }
+
+  /** In ZooKeeper itself: the cached members may not have been read yet. */
+  private boolean findNamesake() throws Exception {
+    NodeAddress found =
+        curator.getChildren().forPath(MembershipCache.LIVE).stream()
+            .map(live -> ClusterMember.parse(live, Set.of(), Set.of()))
+            .filter(it -> it.id().equals(node.id()) && !it.address().equals(node.address()))
+            .map(ClusterMember::address)
+            .findAny()
+            .orElse(null);
+    if (found != null && namesake == null) {
+      LOG.error("The node at {} has this id too: choose another --id", found);
+      namesakeSinceNanos = System.nanoTime();
+    }
+    namesake = found;
+    return found != null;
   }
 
   /** Ends the session, unless ZooKeeper keeps it waiting: then the session times out. */

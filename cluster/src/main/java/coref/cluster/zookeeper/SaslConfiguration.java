@@ -10,7 +10,8 @@ import org.apache.zookeeper.server.auth.DigestLoginModule;
 
 /**
  * The SASL logins of ZooKeeper and BookKeeper, for clients, voters and bookies. They are made in
- * memory from the secret, so no file or command line holds a password.
+ * memory from the secret, so no file or command line holds a password. The cluster's id goes into
+ * them, so that two clusters with one secret cannot log in to each other.
  */
 public final class SaslConfiguration extends Configuration {
   /** A bookie admits only users with this in their name. */
@@ -20,17 +21,17 @@ public final class SaslConfiguration extends Configuration {
 
   private final String password;
 
-  private SaslConfiguration(ClusterSecret secret) {
-    this.password = secret.derive("sasl");
+  private SaslConfiguration(ClusterSecret secret, String cluster) {
+    this.password = secret.derive("sasl/" + cluster);
   }
 
   /** Sets them for this JVM, with the settings that ZooKeeper reads from system properties. */
-  public static void install(ClusterSecret secret) {
+  public static void install(ClusterSecret secret, String cluster) {
     // DIGEST-MD5 is the one mechanism that needs no Kerberos, and FIPS mode forbids it.
     System.setProperty("zookeeper.fips-mode", "false");
     System.setProperty("zookeeper.sasl.client.canonicalize.hostname", "false");
     System.setProperty("jute.maxbuffer", Integer.toString(MAX_MESSAGE_BYTES));
-    Configuration.setConfiguration(new SaslConfiguration(secret));
+    Configuration.setConfiguration(new SaslConfiguration(secret, cluster));
   }
 
   @Override

@@ -16,12 +16,14 @@ import java.util.List;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.ThreadLocalRandom;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.IntPredicate;
 import java.util.stream.IntStream;
 import org.apache.zookeeper.client.HostProvider;
 
 /**
- * Tells a session which voter to connect to: one that has just said that it serves.
+ * Tells a session which voter to connect to: one that has just said that it serves, and whose list
+ * of voters is not older than this node's.
  *
  * <p>ZooKeeper's client would try them in turn, and lose up to three seconds on each that is silent
  * or still voting. This node's own voter is asked first: it is seldom lost while the node is not.
@@ -36,6 +38,8 @@ final class ServingVoterProvider implements HostProvider {
    * factor.
    */
   private static final long PAUSE_MILLIS = 500;
+
+  private static final InetSocketAddress NOWHERE = new InetSocketAddress("localhost", 1);
 
   private final NodeConfig node;
   private final StatusClient statuses;
@@ -56,6 +60,8 @@ final class ServingVoterProvider implements HostProvider {
   public InetSocketAddress next(long spinDelay) {
     List<NodeAddress> voters = candidates();
     BlockingQueue<NodeAddress> serving = new LinkedBlockingQueue<>();
+    AtomicBoolean ofThePast = new AtomicBoolean();
+    long version = ensemble.version();
     long pause = PAUSE_MILLIS * (node.timeoutFactor() - 1);
     try {
       if (connectedBefore) {
@@ -68,8 +74,17 @@ final class ServingVoterProvider implements HostProvider {
         var unused =
             statuses
                 .askAsync(voter, NodePort.VOTER_STATUS, VoterStatus.class)
-                .thenApply(
-                    status -> status.filter(VoterStatus::serving).map(it -> serving.add(voter)));
+                .thenAccept(
+                    status -> {
+                      if (status.filter(VoterStatus::serving).isEmpty()) {
+                        return;
+                      }
+                      if (status.get().ensemble().version() >= version) {
+                        serving.add(voter);
+                      } else {
+                        ofThePast.set(true);
+                      }
+                    });
         NodeAddress found = serving.poll(Math.max(HEDGE_DELAY_MILLIS[asked], pause), MILLISECONDS);
         if (found != null) {
           return found.socket(NodePort.VOTER_CLIENT);
@@ -78,7 +93,7 @@ final class ServingVoterProvider implements HostProvider {
     } catch (InterruptedException e) {
       Thread.currentThread().interrupt();
     }
-    return voters.get(voters.size() - 1).socket(NodePort.VOTER_CLIENT);
+    return ofThePast.get() ? NOWHERE : voters.get(voters.size() - 1).socket(NodePort.VOTER_CLIENT);
   }
 
   private List<NodeAddress> candidates() {

@@ -11,6 +11,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.regex.Matcher;
@@ -32,6 +33,7 @@ public record VoterEnsemble(
   private static final long MAX_ID = 254;
 
   private static final String FILE = "voters";
+  private static final String HEARSAY = "from=peers\n";
   private static final Pattern SERVER =
       Pattern.compile("server\\.(\\d+)=([^:]+):(\\d+):\\d+:(participant|observer)");
   private static final Pattern VERSION = Pattern.compile("version=(\\p{XDigit}+)");
@@ -58,9 +60,22 @@ public record VoterEnsemble(
         .orElse(initial(node.seeds()));
   }
 
-  void save(NodeConfig node) throws IOException {
-    String text = String.join("\n", servers()) + "\nversion=" + Long.toHexString(version) + "\n";
-    DurableFiles.replaceChecked(node.path(FILE), text);
+  /**
+   * Whether the node has once had the list from ZooKeeper itself, and has kept it since. One that
+   * it only has from peers tells no more than theirs.
+   */
+  public static boolean isKnownFirstHand(NodeConfig node) throws IOException {
+    return DurableFiles.readChecked(node.path(FILE))
+        .filter(it -> !it.contains(HEARSAY))
+        .isPresent();
+  }
+
+  void save(NodeConfig node, boolean firstHand) throws IOException {
+    DurableFiles.replaceChecked(node.path(FILE), firstHand ? text() : text() + HEARSAY);
+  }
+
+  String text() {
+    return String.join("\n", servers()) + "\nversion=" + Long.toHexString(version) + "\n";
   }
 
   /** Reads ZooKeeper's dynamic configuration. */
@@ -132,9 +147,32 @@ public record VoterEnsemble(
     return new VoterEnsemble(version, byId, newcomers);
   }
 
+  /**
+   * Only those that vote already can confirm a change, so they must be a quorum after it too. And
+   * three must be level, or a voter that leaves could take the third copy of a write with it.
+   */
+  public boolean mayBecome(VoterEnsemble next, Set<NodeAddress> serving) {
+    List<NodeAddress> level = next.voters().stream().filter(serving::contains).toList();
+    return level.stream().filter(voters()::contains).count() >= next.quorum()
+        && level.size() >= NodeConfig.REPLICATION_FACTOR;
+  }
+
   /** With a vote for those that were joining. */
   public VoterEnsemble promoted() {
     return new VoterEnsemble(version, all(), new TreeMap<>());
+  }
+
+  /**
+   * What two survivors of four go on with, since they are no quorum that could commit a change.
+   * Each quorum of the three meets each quorum of the four, so the two lists cannot both serve.
+   */
+  VoterEnsemble forcedWithout(NodeAddress lost) {
+    return new VoterEnsemble(version + 1, without(lost).byId, new TreeMap<>());
+  }
+
+  /** A change that is committed has a version of its own, after that of its client's session. */
+  public boolean wasForcedFrom(long earlierVersion) {
+    return version == earlierVersion + 1;
   }
 
   public VoterEnsemble without(NodeAddress node) {

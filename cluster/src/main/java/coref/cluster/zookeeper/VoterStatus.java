@@ -18,7 +18,9 @@ import java.util.SortedMap;
  *     disk may be an old copy
  * @param heardAll whether it has heard every other voter at a time when none had a leader
  * @param level whether it has caught up with its leader now, in a quorum
- * @param digests of its tree, after some of the latest transactions
+ * @param digests of its tree, after some of the latest transactions. If it is not level, only after
+ *     the last of its history
+ * @param memory what its node knows besides that history
  */
 public record VoterStatus(
     long id,
@@ -30,7 +32,17 @@ public record VoterStatus(
     boolean heardAll,
     boolean level,
     DigestAgreement agreement,
-    SortedMap<Long, Long> digests) {
+    SortedMap<Long, Long> digests,
+    Memory memory) {
+  /** It matters only for a voter whose disk is empty. */
+  public enum Memory {
+    /** The cluster is being founded, so there was nothing to lose. */
+    FOUNDER,
+    /** It has kept its own list of the voters, so it would know if these had been replaced. */
+    VOTERS,
+    NONE
+  }
+
   /** How a voter's tree compares with the digest in the last transaction that it applied. */
   public enum DigestAgreement {
     SAME,

@@ -1,6 +1,7 @@
 package coref.cluster.zookeeper;
 
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.tls.NodeTls;
 import java.io.IOException;
 import java.util.List;
@@ -19,7 +20,7 @@ public final class ZooKeeperSecurity {
   private ZooKeeperSecurity() {}
 
   public static synchronized void installForClients(NodeConfig node) throws IOException {
-    SaslConfiguration.install(node.secret());
+    SaslConfiguration.install(node.secret(), NodeIdentity.clusterOf(node));
     Optional<NodeTls> tls = NodeTls.of(node);
     set("client.secure", Boolean.toString(tls.isPresent()));
     set(

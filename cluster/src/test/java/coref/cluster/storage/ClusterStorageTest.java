@@ -12,6 +12,7 @@ import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
@@ -528,7 +529,8 @@ class ClusterStorageTest extends StorageContract {
     String secret = Files.readString(Path.of(node.secretFile())).strip();
     try (Stream<Path> logs = Files.list(node.path("logs"))) {
       for (Path file : Stream.concat(logs, Stream.of(node.path("node.json"))).toList()) {
-        assertThat(Files.readString(file)).doesNotContain(secret, node.secret().derive("sasl"));
+        assertThat(Files.readString(file))
+            .doesNotContain(secret, node.secret().derive("sasl/" + NodeIdentity.clusterOf(node)));
       }
     }
   }

@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BookieSecurity;
 import coref.cluster.process.JvmOptions;
@@ -72,7 +73,9 @@ final class StockClientMain {
           System.setProperty(ZKClientConfig.ENABLE_CLIENT_SASL_KEY, "false");
           settings.setClientAuthProviderFactoryClass(null);
         }
-        case WRONG -> SaslConfiguration.install(ClusterSecret.readOrCreate(node.path("guess")));
+        case WRONG ->
+            SaslConfiguration.install(
+                ClusterSecret.readOrCreate(node.path("guess")), NodeIdentity.clusterOf(node));
         case RIGHT_WITHOUT_TLS -> {
           System.setProperty(ZKClientConfig.SECURE_CLIENT, "false");
           settings.setTLSProviderFactoryClass(null);

@@ -17,8 +17,11 @@ import coref.store.DurableFiles;
 import java.io.File;
 import java.io.IOException;
 import java.net.Socket;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
 import java.util.UUID;
@@ -32,6 +35,7 @@ import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs.OpCode;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.server.DataTree;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.persistence.FileTxnSnapLog;
 import org.apache.zookeeper.server.quorum.LearnerHandler;
 import org.apache.zookeeper.txn.DeleteTxn;
@@ -186,6 +190,93 @@ class VoterFaultsTest {
           });
       assertThat(has(voters.session(1), "/kept")).isTrue();
       assertThat(folder(voters, 1).resolve("differed/currentEpoch")).hasContent("damaged");
+    }
+  }
+
+  /** Its log skips to a new term, as if damage had ended a file early. It would be elected. */
+  @Test
+  void aVoterWithAGapBeforeATermNeverLeads() throws Exception {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
+      awaitLoggedByAll(voters, voters.session(2));
+      create(voters.session(2), "/kept", 0);
+      awaitLoggedByAll(voters, voters.session(2));
+      voters.kill(1, 2, 3);
+      Path log = newestLog(voters, 3);
+      for (int id = 1; id <= 3; id++) {
+        voters.start(id);
+      }
+      awaitLoggedByAll(voters, voters.session(2));
+      voters.kill(1, 2, 3);
+      endBefore(log, "/kept");
+      // A leader takes one when its term begins, and then has no need of the older log.
+      for (String snapshot : DurableFiles.names(log.getParent(), "snapshot\\.[^0].*")) {
+        Files.delete(log.resolveSibling(snapshot));
+      }
+      for (int id = 1; id <= 3; id++) {
+        voters.start(id);
+      }
+
+      StorageTestCluster.await("voter 3 to end", () -> !voters.runs(3));
+      assertThat(voters.node(3).path("logs/voter.log"))
+          .content()
+          .contains("differs from its own log");
+      voters.start(3);
+      assertThat(has(voters.session(3), "/kept")).isTrue();
+    }
+  }
+
+  @Test
+  void aFollowerThatCannotRereadItsLogEnds() throws Exception {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
+      voters.awaitServing(1, 2, 3);
+      int leader = voters.awaitAny(VoterStatus::leads);
+      int[] followers = voters.others(leader);
+      ZooKeeper session = voters.session(leader);
+      create(session, "/rotten", 0);
+      awaitLoggedByAll(voters, session);
+      Path log = newestLog(voters, followers[0]);
+      overwrite(log, Files.readString(log, ISO_8859_1).indexOf("/rotten"), new byte[] {'.'});
+      voters.kill(leader);
+
+      StorageTestCluster.await("the follower to end", () -> !voters.runs(followers[0]));
+      assertThat(voters.runs(followers[1])).isTrue();
+    }
+  }
+
+  @Test
+  void aVoterWithTooHighAPromiseRejoinsWithoutAnElection() throws Exception {
+    try (VoterTestCluster voters = new VoterTestCluster(dir, 3)) {
+      voters.awaitServing(1, 2, 3);
+      int follower = voters.others(voters.awaitAny(VoterStatus::leads))[0];
+      voters.kill(follower);
+      Files.writeString(folder(voters, follower).resolve("version-2/acceptedEpoch"), "99");
+      voters.start(follower);
+      voters.awaitServing(follower);
+    }
+  }
+
+  private static Path newestLog(VoterTestCluster voters, int id) throws IOException {
+    File[] files = folder(voters, id).resolve("version-2").toFile().listFiles();
+    File[] logs = FileTxnLog.getLogFiles(files, 0);
+    return logs[logs.length - 1].toPath();
+  }
+
+  /**
+   * Damages the end mark of the record with this text, which ZooKeeper takes for the file's end.
+   */
+  private static void endBefore(Path log, String text) throws IOException {
+    ByteBuffer bytes = ByteBuffer.wrap(Files.readAllBytes(log));
+    int inside = Files.readString(log, ISO_8859_1).indexOf(text);
+    int end = 16;
+    while (end <= inside) {
+      end += 12 + bytes.getInt(end + 8) + 1;
+    }
+    overwrite(log, end - 1, new byte[1]);
+  }
+
+  private static void overwrite(Path file, long position, byte[] bytes) throws IOException {
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(bytes), position);
     }
   }
 

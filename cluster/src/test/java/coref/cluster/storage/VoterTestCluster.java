@@ -40,6 +40,7 @@ final class VoterTestCluster implements AutoCloseable {
     this.main = main;
     LocalCluster cluster = new LocalCluster(dir);
     cluster.plan(new LocalCluster.Settings(count, Optional.empty(), 2, 1, 1024, 600, Map.of()));
+    cluster.found();
     nodes =
         cluster.nodes().stream()
             .sorted(Comparator.comparing(node -> node.address().basePort()))

@@ -109,6 +109,12 @@ class EnsembleReconfigurerTest {
   }
 
   @Test
+  void aVoterStaysWhileItMayHoldTheThirdCopyOfAWrite() {
+    assertThat(next("abcd", "abd", "d", "c", "")).isEqualTo("abcd");
+    assertThat(next("abcd", "abcd", "d", "", "")).isEqualTo("abc");
+  }
+
+  @Test
   void noChangeLeavesAQuorumThatNeedsTheNewcomer() {
     assertThat(next("abc+d", "bcd", "", "a", "")).isEqualTo("abc+d");
     assertThat(next("abcde+f", "abcf", "a", "de", "")).isEqualTo("abcde+f");

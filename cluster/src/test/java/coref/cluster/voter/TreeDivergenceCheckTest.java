@@ -42,7 +42,8 @@ class TreeDivergenceCheckTest {
               true,
               true,
               agreement,
-              digests));
+              digests,
+              VoterStatus.Memory.NONE));
     }
     return FIVE.byId().keySet().stream()
         .filter(

@@ -4,8 +4,10 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.patches.bookkeeper.RenewingZooKeeper;
 import coref.cluster.placement.PlacementCache;
 import coref.cluster.placement.PreferredBookies;
@@ -17,7 +19,6 @@ import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.UUID;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,6 +48,7 @@ public final class BookieMain {
     LedgerClient ledgers = connect(node);
     checkCluster(node, ledgers);
     new LedgerInventory(ledgers).setRepairing(node.address(), true);
+    new ZooKeeperPurgeTracker(() -> ledgers).claim(node.id(), node.address());
     DiskPurger.register(node, ledgers);
     HistoryMark mark = new HistoryMark(node, ledgers);
     UnloadableFiles unloadable = new UnloadableFiles(node);
@@ -85,7 +87,7 @@ public final class BookieMain {
 
   /** A bookie deletes each ledger that ZooKeeper does not list: under another cluster's, all. */
   private static void checkCluster(NodeConfig node, LedgerClient ledgers) throws Exception {
-    byte[] proposed = UUID.randomUUID().toString().getBytes(UTF_8);
+    byte[] proposed = NodeIdentity.clusterOf(node).getBytes(UTF_8);
     LedgerClient.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
     String id = new String(ledgers.zooKeeper().getData(CLUSTER_ID, false, null), UTF_8) + "\n";
     Path file = Bookies.folder(node).resolve("cluster-id");

@@ -29,28 +29,79 @@ final class FailStopTxnLog extends FileTxnSnapLog {
   private volatile long appended;
   private final AtomicLong synced = new AtomicLong();
 
+  /** The last that it has synced, unless a leader has since replaced its history. */
+  private volatile long mustReplay;
+
   FailStopTxnLog(File dir) throws IOException {
     super(dir, dir);
+  }
+
+  /** Only at the start is a failure left to the caller, which may then set the files aside. */
+  @Override
+  public long restore(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
+      throws IOException {
+    try {
+      long highest = super.restore(tree, sessions, listener);
+      started = true;
+      return highest;
+    } catch (IOException | RuntimeException e) {
+      if (started) {
+        throw halt(e);
+      }
+      throw new IOException(e.toString(), e); // Damage can make ZooKeeper throw anything.
+    }
   }
 
   @Override
   public long fastForwardFromEdits(
       DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) throws IOException {
     if (started) {
-      return super.fastForwardFromEdits(tree, sessions, listener);
+      return replayAgain(tree, sessions, listener);
     }
     long[] last = {tree.lastProcessedZxid};
-    long highest =
-        super.fastForwardFromEdits(
-            tree,
-            sessions,
-            (header, transaction, digest) -> {
-              requireNoGap(last[0], header.getZxid());
-              last[0] = Math.max(last[0], header.getZxid());
-              listener.onTxnLoaded(header, transaction, digest);
-            });
-    started = true;
+    return super.fastForwardFromEdits(
+        tree,
+        sessions,
+        (header, transaction, digest) -> {
+          requireNoGap(last[0], header.getZxid());
+          last[0] = Math.max(last[0], header.getZxid());
+          listener.onTxnLoaded(header, transaction, digest);
+        });
+  }
+
+  /**
+   * ZooKeeper would try a damaged log again for ever. And it takes some damage for the log's end,
+   * so that a voter that counts as caught up would forget what it has acknowledged.
+   */
+  private long replayAgain(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener) {
+    try {
+      return replayAllLogged(tree, sessions, listener);
+    } catch (IOException | RuntimeException e) {
+      throw halt(e);
+    }
+  }
+
+  long replayAllLogged(DataTree tree, Map<Long, Integer> sessions, PlayBackListener listener)
+      throws IOException {
+    long expected = mustReplay;
+    long highest = super.fastForwardFromEdits(tree, sessions, listener);
+    if (highest < expected) {
+      throw new IOException(
+          "The voter has logged 0x%x, but its log ends at 0x%x".formatted(expected, highest));
+    }
     return highest;
+  }
+
+  @Override
+  public boolean truncateLog(long zxid) {
+    forgetLogged();
+    return super.truncateLog(zxid);
+  }
+
+  /** The leader's history replaces this voter's. */
+  void forgetLogged() {
+    appended = 0;
+    mustReplay = 0;
   }
 
   /** Each leader counts its transactions from 1. */
@@ -88,6 +139,7 @@ final class FailStopTxnLog extends FileTxnSnapLog {
       long last = appended;
       super.commit();
       synced.accumulateAndGet(last, Math::max);
+      mustReplay = last;
     } catch (IOException e) {
       throw halt(e);
     }
@@ -115,12 +167,14 @@ final class FailStopTxnLog extends FileTxnSnapLog {
     }
   }
 
-  private static UncheckedIOException halt(IOException failure) {
+  private static IllegalStateException halt(Exception failure) {
     try {
-      LOG.error("Could not write the voter's files: check the disk. Restarting from them", failure);
+      LOG.error(
+          "Could not write or reread the voter's files: check the disk. Restarting from them",
+          failure);
     } finally {
       Runtime.getRuntime().halt(1);
     }
-    return new UncheckedIOException(failure);
+    return new IllegalStateException(failure);
   }
 }

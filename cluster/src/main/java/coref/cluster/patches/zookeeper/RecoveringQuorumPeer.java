@@ -1,26 +1,30 @@
 package coref.cluster.patches.zookeeper;
 
-import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.STRAYED;
+import static com.google.common.base.Preconditions.checkState;
+import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
+import static java.util.Comparator.comparingLong;
 import static java.util.Comparator.naturalOrder;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import static java.util.stream.Collectors.toSet;
 
-import com.google.common.base.Splitter;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.rpc.StatusClient;
+import coref.cluster.zookeeper.LostVoters;
 import coref.cluster.zookeeper.VoterDisk;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.LogPosition;
+import coref.cluster.zookeeper.VoterStatus.Memory;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.List;
+import java.util.Map;
 import java.util.Objects;
 import java.util.Optional;
 import java.util.Set;
@@ -30,6 +34,8 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.stream.Stream;
 import javax.security.sasl.SaslException;
+import org.apache.jute.InputArchive;
+import org.apache.zookeeper.server.DataNode;
 import org.apache.zookeeper.server.DataTree;
 import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ZKDatabase;
@@ -54,9 +60,6 @@ import org.slf4j.LoggerFactory;
  * since a leader can do nothing until a quorum has connected to it.
  */
 public final class RecoveringQuorumPeer extends QuorumPeer {
-  /** The setting that names voters whose disks are gone for good, separated by commas. */
-  static final String LOST_VOTERS = "lost-voters";
-
   private static final Logger LOG = LoggerFactory.getLogger(RecoveringQuorumPeer.class);
 
   /**
@@ -76,9 +79,9 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   private final StatusClient statuses;
   private final ClusterSecret secret;
   private final VoterFolder folder;
-  private final Set<NodeAddress> lost;
   private volatile boolean caughtUp;
   private volatile boolean resigned;
+  private volatile Memory memory = Memory.NONE;
 
   /** The term in which this process first caught up with a leader, or 0. */
   private volatile long firstTerm;
@@ -86,6 +89,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   /** Empty until it has made a {@link RecoveryQuorum#fullPoll}. */
   private volatile Optional<LogPosition> fullPoll = Optional.empty();
 
+  private List<NodeAddress> polledVoters = List.of();
   private long fullPollNanos;
   private boolean hasVoted;
 
@@ -93,20 +97,14 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   private volatile PeerState peerState;
 
   /** Replaced as a whole, so that no status mixes two leaders. */
-  private record PeerState(LogPosition history, long promisedBefore, long leader, boolean level) {}
+  private record PeerState(
+      LogPosition history, long digest, long promisedBefore, long leader, boolean level) {}
 
   public RecoveringQuorumPeer(NodeConfig node, VoterFolder folder) throws IOException {
     this.node = node;
     this.statuses = StatusClient.of(node);
     this.secret = node.secret();
     this.folder = folder;
-    this.lost =
-        Splitter.on(',')
-            .trimResults()
-            .omitEmptyStrings()
-            .splitToStream(node.setting(LOST_VOTERS).orElse(""))
-            .map(NodeAddress::parse)
-            .collect(toSet());
   }
 
   /** Runs ZooKeeper's server with this peer in place of its own, until it ends. */
@@ -159,7 +157,27 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
           public DataTree createDataTree() {
             return new DigestTrackingDataTree();
           }
+
+          @Override
+          public void deserializeSnapshot(InputArchive sent) throws IOException {
+            ((FailStopTxnLog) getTxnFactory()).forgetLogged();
+            super.deserializeSnapshot(sent);
+          }
+
+          /** Each read begins with this. */
+          @Override
+          public DataNode getNode(String path) {
+            requireSoundTree();
+            return super.getNode(path);
+          }
         });
+  }
+
+  /** Fails a client's read, in the seconds before a follower with a wrong tree is ended. */
+  private void requireSoundTree() {
+    checkState(
+        getPeerState() == ServerState.LEADING || tree().agreement() == SAME,
+        "This voter's tree differs from the leader's");
   }
 
   public Optional<VoterStatus> status() {
@@ -187,7 +205,8 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
         fullPoll.isPresent(),
         now.level,
         tree.agreement(),
-        now.level ? tree.digests() : new TreeMap<>());
+        now.level ? tree.digests() : new TreeMap<>(Map.of(now.history.zxid(), now.digest)),
+        memory);
   }
 
   /** Empty until this voter has caught up. */
@@ -214,12 +233,15 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     } else if (state == ZabState.BROADCAST) {
       firstTerm = firstTerm == 0 ? term() : firstTerm;
       caughtUp = true;
+      memory = Memory.NONE;
+      folder.caughtUp();
       LOG.info("Level with the leader, voter {}", getCurrentVote().getId());
     }
     if (peerState != null) {
       peerState =
           new PeerState(
               peerState.history,
+              peerState.digest,
               peerState.promisedBefore,
               peerState.leader,
               state == ZabState.BROADCAST);
@@ -254,6 +276,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     peerState =
         new PeerState(
             new LogPosition(term(), getLastLoggedZxid()),
+            tree().getTreeDigest(),
             read(this::getAcceptedEpoch),
             leader,
             false);
@@ -281,11 +304,14 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
 
   private Vote elect(Election election) throws InterruptedException {
     noteLeader(NOBODY);
+    awaitSoundTree();
     if (!caughtUp) {
       folder.sync();
+      // The log does not tell of a list of voters that was forced.
+      initConfigInZKDatabase();
       awaitRecoveryQuorum();
     }
-    withdrawIfDiverged();
+    dropFutilePromise();
     Vote vote = election.lookForLeader();
     if (vote == null || caughtUp || mayJoinLeader(vote.getId())) {
       return vote;
@@ -296,10 +322,44 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     return new Vote(getMyId(), peerState.history.zxid(), peerState.history.term());
   }
 
-  /** Elected, it would hand its tree to every follower that needs a snapshot. */
-  private void withdrawIfDiverged() {
-    if (tree().agreement() == STRAYED && pollVoters().canDiscardOwnDisk()) {
-      folder.discardDataAndHalt("its own log");
+  /**
+   * A tree that is not as its log says has lost a part of that log, or of a snapshot. Elected, this
+   * voter would serve it, and hand it to every follower that needs a snapshot.
+   */
+  private void awaitSoundTree() throws InterruptedException {
+    for (boolean logged = false; tree().agreement() != SAME; logged = true) {
+      RecoveryQuorum heard = pollVoters();
+      if (heard.hasSoundTree(status(peerState))) {
+        return;
+      }
+      if (heard.canDiscardOwnDisk()) {
+        folder.discardDataAndHalt("its own log");
+      }
+      if (!logged) {
+        LOG.error("This voter's files are damaged. It waits for voters with sound ones");
+      }
+      Thread.sleep(ASK_AGAIN_MILLIS);
+    }
+  }
+
+  /**
+   * A promise to a term that never began, or a damaged record of one, would keep this voter from a
+   * leader that a quorum serves without it. Forgetting it is no more than an old disk does.
+   */
+  private void dropFutilePromise() throws InterruptedException {
+    long promised = read(this::getAcceptedEpoch);
+    Optional<Long> served = promised > term() ? pollVoters().servedTerm() : Optional.empty();
+    if (served.filter(it -> term() <= it && it < promised).isPresent()) {
+      LOG.warn("This voter has promised term {}, but a quorum serves {}", promised, served.get());
+      caughtUp = false;
+      fullPoll = Optional.empty();
+      try {
+        setAcceptedEpoch(served.get());
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+      noteLeader(NOBODY);
+      awaitRecoveryQuorum();
     }
   }
 
@@ -312,12 +372,19 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     List<NodeAddress> logged = List.of();
     long loggedNanos = System.nanoTime();
     while (true) {
+      memory = read(folder::memory);
       RecoveryQuorum heard = pollVoters();
+      if (!heard.ensemble().voters().equals(polledVoters)) {
+        polledVoters = heard.ensemble().voters();
+        fullPoll = Optional.empty();
+      }
       if (fullPoll.isEmpty()) {
         fullPollNanos = System.nanoTime();
       }
       // Each full poll is enough by itself, so the one that asks least of a leader is kept.
-      fullPoll = Stream.concat(fullPoll.stream(), heard.fullPoll().stream()).min(naturalOrder());
+      fullPoll =
+          Stream.concat(fullPoll.stream(), heard.fullPoll(status(peerState)).stream())
+              .min(naturalOrder());
       if (heard.hasJoinableLeader(status(peerState), fullPoll)
           && (fullPoll.isEmpty()
               || hasVoted
@@ -331,6 +398,9 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
           && (!awaited.equals(logged) || System.nanoTime() - loggedNanos > LOG_AGAIN_NANOS)) {
         logWaiting(heard);
         logged = awaited;
+        loggedNanos = System.nanoTime();
+      } else if (awaited.isEmpty() && System.nanoTime() - loggedNanos > LOG_AGAIN_NANOS) {
+        heard.tooManyEmpty(List.of(status(peerState))).ifPresent(LOG::warn);
         loggedNanos = System.nanoTime();
       }
       Thread.sleep(ASK_AGAIN_MILLIS);
@@ -376,8 +446,12 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
     List<VoterStatus> heard = new ArrayList<>();
     for (int left = ensemble.size(); left > 0; left--) {
       answers.take().ifPresent(heard::add);
-      if (RecoveryQuorum.of(ensemble, getMyId(), heard, lost).hasPromiseQuorum(status(peerState))) {
+      RecoveryQuorum quorum = RecoveryQuorum.of(ensemble, getMyId(), heard, Set.of());
+      if (quorum.hasPromiseQuorum(status(peerState))) {
         return true;
+      }
+      if (quorum.isOutvoted(status(peerState))) {
+        folder.discardDataAndHalt("that of most voters with the same log");
       }
     }
     return false;
@@ -385,8 +459,16 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
 
   private RecoveryQuorum pollVoters() {
     VoterEnsemble ensemble = newestEnsemble();
-    return RecoveryQuorum.of(
-        ensemble, getMyId(), VoterStatus.askAll(ensemble, statuses).values(), lost);
+    while (true) {
+      Collection<VoterStatus> heard = VoterStatus.askAll(ensemble, statuses).values();
+      // After a loss of power, a voter may know of a change that no supervisor has heard of.
+      Optional<VoterEnsemble> newest =
+          heard.stream().map(VoterStatus::ensemble).max(comparingLong(VoterEnsemble::version));
+      if (newest.isEmpty() || newest.get().version() <= ensemble.version()) {
+        return RecoveryQuorum.of(ensemble, getMyId(), heard, LostVoters.inForce(node));
+      }
+      ensemble = newest.get();
+    }
   }
 
   /** An old disk also names old voters. The supervisor may have heard of newer ones. */
@@ -404,9 +486,9 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
   }
 
   /** ZooKeeper reads an epoch from its file once, and then from memory. */
-  private static long read(Callable<Long> epoch) {
+  private static <T> T read(Callable<T> value) {
     try {
-      return ZooKeeperClients.call(epoch);
+      return ZooKeeperClients.call(value);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

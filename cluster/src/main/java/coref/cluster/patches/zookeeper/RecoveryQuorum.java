@@ -4,15 +4,19 @@ import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
 
 import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.LogPosition;
+import coref.cluster.zookeeper.VoterStatus.Memory;
 import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.Stream;
 
 /**
  * The other voters' answers to one round of questions, and the rule by which a voter that has just
@@ -23,8 +27,8 @@ import java.util.Set;
  *   <li>a quorum has caught up with that leader already, without this voter, as in the recovery
  *       protocol of Viewstamped Replication (Liskov and Cowling, 2012); or
  *   <li>it has heard <i>every</i> other voter at a time when none had a leader (a full poll), and
- *       the leader is behind none of them. That is how a cluster is founded, and how it returns
- *       from a loss of power.
+ *       the leader is behind none of them. That is how a cluster returns from a loss of power. It
+ *       does not count if {@linkplain #tooManyEmpty too many} have empty disks.
  * </ol>
  *
  * <p>And a new leader begins its term only once it has {@linkplain #hasPromiseQuorum asked again}
@@ -64,8 +68,11 @@ public record RecoveryQuorum(
    * The newest history, if all have answered and none has a leader. No write is under way then, so
    * it covers all that this voter ever acknowledged, and still does when one of them is lost later.
    */
-  Optional<LogPosition> fullPoll() {
-    return missingVoters().isEmpty() && others.stream().allMatch(voter -> voter.leader() == NOBODY)
+  Optional<LogPosition> fullPoll(VoterStatus own) {
+    return missingVoters().isEmpty()
+            && others.stream().allMatch(voter -> voter.leader() == NOBODY)
+            && others.stream().allMatch(voter -> !hasOtherVoters(voter))
+            && tooManyEmpty(List.of(own)).isEmpty()
         ? Optional.of(
             others.stream()
                 .map(VoterStatus::history)
@@ -74,10 +81,85 @@ public record RecoveryQuorum(
         : Optional.empty();
   }
 
+  private boolean hasOtherVoters(VoterStatus voter) {
+    return voter.ensemble().version() > ensemble.version()
+        && !voter.ensemble().byId().equals(ensemble.byId());
+  }
+
+  /**
+   * Why hearing all of these voters proves nothing, if so. A quorum of empty disks may have logged
+   * writes that no other has, or its own replacement by voters who have gone on since.
+   *
+   * <p>Two of three are no such loss if one of them still knows that they are the voters, since
+   * nothing is acknowledged before three disks have it.
+   *
+   * @param own this voter's status, unless it is among the others
+   */
+  public Optional<String> tooManyEmpty(List<VoterStatus> own) {
+    List<VoterStatus> heard = Stream.concat(own.stream(), others.stream()).toList();
+    Map<Long, NodeAddress> empty = new TreeMap<>(ensemble.byId());
+    heard.stream()
+        .filter(it -> it.history().term() > 0 || it.memory() == Memory.FOUNDER)
+        .forEach(it -> empty.remove(it.id()));
+    boolean votersAreCurrent =
+        ensemble.joining().isEmpty()
+            && heard.stream()
+                .anyMatch(it -> empty.containsKey(it.id()) && it.memory() == Memory.VOTERS);
+    if (empty.size() < ensemble.quorum()
+        || (empty.size() < NodeConfig.REPLICATION_FACTOR && votersAreCurrent)
+        || (empty.size() < ensemble.size() && lost.containsAll(empty.values()))) {
+      return Optional.empty();
+    }
+    return Optional.of(
+        ("ZooKeeper's voters on %s have empty disks, and are too many to go on without. Start all"
+                + " other nodes of the cluster, or put those disks back. If they are gone for good,"
+                + " see \"A voter waits\" in docs/operations.md.")
+            .formatted(empty.values()));
+  }
+
+  /**
+   * Whether this voter's tree is as its log says. One that is not neither votes nor leads. If all
+   * voters have the very same, it is the logged digest that is wrong.
+   */
+  boolean hasSoundTree(VoterStatus own) {
+    return own.agreement() == SAME || countTwins(own) == ensemble.size() - 1;
+  }
+
+  /** Whether a quorum has another tree than this voter's, and one and the same, at its position. */
+  boolean isOutvoted(VoterStatus own) {
+    return rivalsOf(own).anyMatch(rival -> countTwins(rival) >= ensemble.quorum());
+  }
+
+  private long countTwins(VoterStatus voter) {
+    return others.stream()
+        .filter(
+            it -> !it.level() && !it.digests().isEmpty() && it.digests().equals(voter.digests()))
+        .count();
+  }
+
+  /** Those whose logs end with the same transaction, and lead to another tree. */
+  private Stream<VoterStatus> rivalsOf(VoterStatus own) {
+    return others.stream()
+        .filter(it -> !it.level() && it.agreement() == SAME)
+        .filter(it -> it.digests().keySet().equals(own.digests().keySet()))
+        .filter(it -> !it.digests().equals(own.digests()));
+  }
+
+  /** The term of a leader that a quorum serves without this voter. */
+  Optional<Long> servedTerm() {
+    return others.stream()
+        .filter(it -> isServedByQuorum(it.id()))
+        .map(it -> it.history().term())
+        .max(Comparator.naturalOrder());
+  }
+
   /**
    * Whether this voter, as a new leader, still has a quorum's promises. ZooKeeper counts them as
    * they come, so the first may have been forgotten when the last arrives, and its sender may be
    * acknowledging the old leader's writes again.
+   *
+   * <p>And its tree, which it may hand to its followers, must be sound, and shared by more voters
+   * than contradict it.
    */
   boolean hasPromiseQuorum(VoterStatus leader) {
     long keeping =
@@ -85,7 +167,9 @@ public record RecoveryQuorum(
             .filter(it -> it.leader() == self && it.promised() == leader.promised())
             .filter(it -> leader.history().isAtLeast(it.history()))
             .count();
-    return keeping + 1 >= ensemble.quorum();
+    return keeping + 1 >= ensemble.quorum()
+        && hasSoundTree(leader)
+        && rivalsOf(leader).count() <= countTwins(leader);
   }
 
   /** Those that a full poll lacks. */
@@ -115,10 +199,10 @@ public record RecoveryQuorum(
         || (missingVoters().isEmpty() && others.stream().allMatch(VoterStatus::heardAll));
   }
 
-  /** Whether this voter's disk can go: all that it acknowledged is in the sound tree of another. */
+  /** Whether this voter's disk can go: what clients were told is in the sound tree of another. */
   public boolean canDiscardOwnDisk() {
     return others.stream().filter(it -> it.history().term() > 0 && it.agreement() == SAME).count()
-        > ensemble.size() - ensemble.quorum();
+        > ensemble.size() - Math.max(ensemble.quorum(), NodeConfig.REPLICATION_FACTOR);
   }
 
   private boolean isServedByQuorum(long leader) {

@@ -1,10 +1,13 @@
 package coref.cluster.patches.zookeeper;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.VoterStatus.Memory;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
 import java.io.IOException;
@@ -15,6 +18,7 @@ import java.nio.file.Path;
 import java.util.List;
 import java.util.stream.Stream;
 import org.apache.zookeeper.server.PurgeTxnLog;
+import org.apache.zookeeper.server.persistence.FileTxnLog;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -43,26 +47,70 @@ public final class VoterFolder {
       quorum.cnxn.threads.size=10
       """;
 
+  private final NodeConfig node;
   private final Path dir;
   private final long id;
   private final int maxSessionMillis;
   private final boolean tls;
 
-  /** Opens the folder, and drops what the node kept when it voted under another id. */
   public VoterFolder(NodeConfig node, long id) throws IOException {
     this.dir = Files.createDirectories(node.path("voter").resolve(Long.toString(id)));
+    this.node = node;
     this.id = id;
     this.maxSessionMillis = ZooKeeperClients.sessionMillis(node);
     this.tls = NodeTls.isOn(node);
+    NodeIdentity.labelVoterFiles(node);
+  }
+
+  /** Only now can it drop what the node kept when it voted under another id. */
+  void caughtUp() {
     try (Stream<Path> all = Files.list(dir.getParent())) {
-      for (Path other : all.filter(folder -> !folder.equals(dir)).toList()) {
+      NodeIdentity.endFounding(node);
+      for (Path other : all.filter(it -> Files.isDirectory(it) && !it.equals(dir)).toList()) {
         DurableFiles.deleteTree(other);
       }
+    } catch (IOException e) {
+      LOG.warn("Could not tidy {}: {}", dir.getParent(), e.toString());
+    }
+  }
+
+  Memory memory() throws IOException {
+    if (NodeIdentity.isFounder(node)) {
+      return Memory.FOUNDER;
+    }
+    return VoterEnsemble.isKnownFirstHand(node) ? Memory.VOTERS : Memory.NONE;
+  }
+
+  /**
+   * Whether the log goes on past a change of the voters that it knows nothing of. Old disks have
+   * then made a quorum among themselves, and their terms may well be the higher ones.
+   */
+  private boolean hasForkedBefore(VoterEnsemble known) throws IOException {
+    if (!Files.isDirectory(dir.resolve(DATA))) {
+      return false;
+    }
+    long seen = 0;
+    for (String name : DurableFiles.names(dir, "zoo\\.cfg\\.dynamic\\.(next|\\p{XDigit}+)")) {
+      String suffix = name.substring(name.lastIndexOf('.') + 1);
+      long version =
+          suffix.equals("next")
+              ? VoterEnsemble.parse(Files.readString(dir.resolve(name), ISO_8859_1)).version()
+              : Long.parseLong(suffix, 16);
+      seen = Math.max(seen, version);
+    }
+    try (FileTxnLog log = new FileTxnLog(dir.resolve(DATA).toFile())) {
+      return 0 < seen
+          && seen < known.version()
+          && !known.wasForcedFrom(seen)
+          && log.getLastLoggedZxid() >= known.version();
     }
   }
 
   /** ZooKeeper's settings, with the voters that it saved itself unless newer ones are known. */
   public QuorumPeerConfig configure(VoterEnsemble known) throws IOException {
+    if (hasForkedBefore(known)) {
+      discardDataAndHalt("that of the voters who replaced its own");
+    }
     DurableFiles.replace(dir.resolve("myid"), Long.toString(id).getBytes(UTF_8));
     Path file = dir.resolve("zoo.cfg");
     long saved = savedVersion(file);

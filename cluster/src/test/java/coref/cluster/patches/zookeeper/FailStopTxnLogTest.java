@@ -5,8 +5,11 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import java.io.File;
 import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.nio.channels.FileChannel;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardOpenOption;
 import java.util.HashMap;
 import java.util.concurrent.ConcurrentHashMap;
 import org.apache.zookeeper.ZooDefs.OpCode;
@@ -38,6 +41,22 @@ final class FailStopTxnLogTest {
   void aHoleThatASnapshotCoversDoesNoHarm() throws IOException {
     write(0x3_00000008L, 0x1_00000001L, 0x1_00000002L, 0x3_00000009L);
     assertThat(replay()).isEqualTo(0x3_00000009L);
+  }
+
+  @Test
+  void aRunningVoterNoticesThatItsLogEndsBeforeWhatItHasSynced() throws IOException {
+    FailStopTxnLog log = new FailStopTxnLog(dir);
+    TxnHeader header = new TxnHeader(1, 1, 0x1_00000001L, 0, OpCode.error);
+    log.append(new Request(1, 1, OpCode.error, header, new ErrorTxn(0), header.getZxid()));
+    log.commit();
+    Path file = log.getDataLogDir().toPath().resolve("log.100000001");
+    try (FileChannel channel = FileChannel.open(file, StandardOpenOption.WRITE)) {
+      channel.write(ByteBuffer.wrap(new byte[] {1}), 16 + 8 + 2); // In the record's length.
+    }
+
+    assertThatThrownBy(() -> log.replayAllLogged(new DataTree(), new HashMap<>(), (a, b, c) -> {}))
+        .hasMessageContaining("has logged 0x100000001");
+    log.close();
   }
 
   /** ZooKeeper syncs a snapshot by way of a temporary file, which then takes its place. */

@@ -249,7 +249,8 @@ final class RecoveryModel {
               /* heardAll= */ false,
               it.level,
               SAME,
-              Collections.emptySortedMap()));
+              Collections.emptySortedMap(),
+              VoterStatus.Memory.NONE));
     }
     return statuses;
   }

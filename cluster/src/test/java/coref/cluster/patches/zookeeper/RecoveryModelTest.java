@@ -25,7 +25,8 @@ class RecoveryModelTest {
     @Override
     public Optional<LogPosition> rollCall(
         VoterEnsemble ensemble, long self, List<VoterStatus> heard) {
-      return RecoveryQuorum.of(ensemble, self, heard, Set.of()).fullPoll();
+      return RecoveryQuorum.of(ensemble, self, heard, Set.of())
+          .fullPoll(heard.stream().filter(it -> it.id() == self).findAny().orElseThrow());
     }
 
     @Override

@@ -10,7 +10,9 @@ import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.VoterStatus.DigestAgreement;
 import coref.cluster.zookeeper.VoterStatus.LogPosition;
+import coref.cluster.zookeeper.VoterStatus.Memory;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
@@ -23,12 +25,14 @@ class RecoveryQuorumTest {
       VoterEnsemble.initial(
           IntStream.range(0, 5).mapToObj(i -> new NodeAddress("h" + i, 100)).toList());
   private static final LogPosition WRITTEN = new LogPosition(3, 30);
+  private static final VoterEnsemble THREE = VoterEnsemble.initial(FIVE.voters().subList(0, 3));
+  private static final LogPosition OLDER = new LogPosition(2, 20);
   private static final Optional<LogPosition> NO_ROLL_CALL = Optional.empty();
 
   private static VoterStatus looking(
       long id, LogPosition history, boolean heardAll, DigestAgreement tree) {
     return new VoterStatus(
-        id, FIVE, history, 0, NOBODY, false, heardAll, false, tree, new TreeMap<>());
+        id, FIVE, history, 0, NOBODY, false, heardAll, false, tree, new TreeMap<>(), Memory.NONE);
   }
 
   private static VoterStatus restarted(long id) {
@@ -45,7 +49,8 @@ class RecoveryQuorumTest {
 
   /** Level with voter 5. */
   private static VoterStatus running(long id) {
-    return new VoterStatus(id, FIVE, WRITTEN, 3, 5, true, false, true, SAME, new TreeMap<>());
+    return new VoterStatus(
+        id, FIVE, WRITTEN, 3, 5, true, false, true, SAME, new TreeMap<>(), Memory.NONE);
   }
 
   private static RecoveryQuorum heard(VoterStatus... voters) {
@@ -69,7 +74,8 @@ class RecoveryQuorumTest {
   @Test
   void aFollowerOfAnotherLeaderIsNoWitness() {
     VoterStatus elsewhere =
-        new VoterStatus(3, FIVE, WRITTEN, 3, 2, true, false, true, SAME, new TreeMap<>());
+        new VoterStatus(
+            3, FIVE, WRITTEN, 3, 2, true, false, true, SAME, new TreeMap<>(), Memory.NONE);
     assertThat(heard(elsewhere, running(4), running(5)).allowsJoining(running(5), NO_ROLL_CALL))
         .isFalse();
   }
@@ -78,30 +84,104 @@ class RecoveryQuorumTest {
   void aLeaderBehindAnyWitnessIsNotVouchedFor() {
     VoterStatus laterWrite = looking(2, new LogPosition(3, 31), false, SAME);
     RecoveryQuorum ahead = heard(laterWrite, restarted(3), restarted(4), restarted(5));
-    assertThat(ahead.allowsJoining(restarted(5), ahead.fullPoll())).isFalse();
+    assertThat(ahead.allowsJoining(restarted(5), ahead.fullPoll(restarted(1)))).isFalse();
     RecoveryQuorum behind = heard(empty(2), restarted(3), restarted(4), restarted(5));
-    assertThat(behind.allowsJoining(restarted(5), behind.fullPoll())).isTrue();
+    assertThat(behind.allowsJoining(restarted(5), behind.fullPoll(restarted(1)))).isTrue();
   }
 
   @Test
   void aRollCallNeedsAllAndNoLeader() {
-    assertThat(heard(empty(2), empty(3), empty(4), empty(5)).fullPoll())
-        .contains(LogPosition.EMPTY);
-    assertThat(heard(empty(2), restarted(3), empty(4), empty(5)).fullPoll()).contains(WRITTEN);
-    assertThat(heard(empty(2), empty(3), empty(4), running(5)).fullPoll()).isEmpty();
+    assertThat(heard(empty(2), restarted(3), empty(4), restarted(5)).fullPoll(restarted(1)))
+        .contains(WRITTEN);
+    assertThat(heard(empty(2), restarted(3), empty(4), running(5)).fullPoll(restarted(1)))
+        .isEmpty();
 
     RecoveryQuorum three = heard(restarted(3), restarted(4), restarted(5));
-    assertThat(three.fullPoll()).isEmpty();
+    assertThat(three.fullPoll(restarted(1))).isEmpty();
     assertThat(three.missingVoters()).containsExactly(FIVE.byId().get(2L));
   }
 
   @Test
   void aVoterThatIsDeclaredLostIsNotAwaitedButIsBelievedIfItAnswers() {
     Set<NodeAddress> lost = Set.of(FIVE.byId().get(2L));
-    assertThat(RecoveryQuorum.of(FIVE, 1, List.of(empty(3), empty(4), empty(5)), lost).fullPoll())
-        .contains(LogPosition.EMPTY);
-    List<VoterStatus> all = List.of(restarted(2), empty(3), empty(4), empty(5));
-    assertThat(RecoveryQuorum.of(FIVE, 1, all, lost).fullPoll()).contains(WRITTEN);
+    VoterStatus old = looking(4, OLDER, false, SAME);
+    VoterStatus alsoOld = looking(5, OLDER, false, SAME);
+    assertThat(
+            RecoveryQuorum.of(FIVE, 1, List.of(empty(3), old, alsoOld), lost)
+                .fullPoll(restarted(1)))
+        .contains(OLDER);
+    List<VoterStatus> all = List.of(restarted(2), empty(3), old, alsoOld);
+    assertThat(RecoveryQuorum.of(FIVE, 1, all, lost).fullPoll(restarted(1))).contains(WRITTEN);
+  }
+
+  private static VoterStatus empty(long id, Memory memory) {
+    return new VoterStatus(
+        id, FIVE, LogPosition.EMPTY, 0, NOBODY, false, false, false, SAME, new TreeMap<>(), memory);
+  }
+
+  @Test
+  void emptyDisksFoundAClusterOnlyIfTheyWereToldTo() {
+    for (Memory memory : Memory.values()) {
+      List<VoterStatus> others = List.of(empty(2, memory), empty(3, memory));
+      assertThat(
+              RecoveryQuorum.of(THREE, 1, others, Set.copyOf(THREE.voters()))
+                  .fullPoll(empty(1, memory))
+                  .isPresent())
+          .isEqualTo(memory == Memory.FOUNDER);
+    }
+  }
+
+  @Test
+  void threeEmptyDisksOfFiveWaitUntilTheOperatorNamesThemAll() {
+    List<VoterStatus> others =
+        List.of(restarted(2), empty(3, Memory.VOTERS), empty(4, Memory.VOTERS), empty(5));
+    for (int named = 0; named <= 3; named++) {
+      Set<NodeAddress> lost = Set.copyOf(FIVE.voters().subList(5 - named, 5));
+      assertThat(RecoveryQuorum.of(FIVE, 1, others, lost).fullPoll(restarted(1)).isPresent())
+          .isEqualTo(named == 3);
+    }
+  }
+
+  @Test
+  void twoEmptyDisksOfThreeGoOnOnlyIfOneStillKnowsTheVoters() {
+    assertThat(
+            RecoveryQuorum.of(THREE, 1, List.of(restarted(2), empty(3)), Set.of())
+                .fullPoll(empty(1)))
+        .isEmpty();
+    List<VoterStatus> others = List.of(restarted(2), empty(3, Memory.VOTERS));
+    assertThat(RecoveryQuorum.of(THREE, 1, others, Set.of()).fullPoll(empty(1))).contains(WRITTEN);
+  }
+
+  /** It has promised to follow voter 1. */
+  private static VoterStatus withTree(long id, long zxid, long digest, DigestAgreement agreement) {
+    var digests = new TreeMap<>(Map.of(zxid, digest));
+    return new VoterStatus(
+        id,
+        THREE,
+        new LogPosition(3, zxid),
+        4,
+        1,
+        false,
+        true,
+        false,
+        agreement,
+        digests,
+        Memory.NONE);
+  }
+
+  @Test
+  void aLeaderWhoseTreeIsDamagedOrContradictedBeginsNoTerm() {
+    VoterStatus behind = withTree(3, 20, 5, SAME);
+    RecoveryQuorum oneRival =
+        RecoveryQuorum.of(THREE, 1, List.of(withTree(2, 30, 7, SAME), behind), Set.of());
+    assertThat(oneRival.hasPromiseQuorum(withTree(1, 30, 7, SAME))).isTrue();
+    assertThat(oneRival.hasPromiseQuorum(withTree(1, 30, 8, SAME))).isFalse();
+    assertThat(oneRival.hasPromiseQuorum(withTree(1, 31, 8, DigestAgreement.DISPUTED))).isFalse();
+    assertThat(oneRival.isOutvoted(withTree(1, 30, 8, SAME))).isFalse();
+
+    List<VoterStatus> twins = List.of(withTree(2, 30, 7, SAME), withTree(3, 30, 7, SAME));
+    assertThat(RecoveryQuorum.of(THREE, 1, twins, Set.of()).isOutvoted(withTree(1, 30, 8, SAME)))
+        .isTrue();
   }
 
   @Test

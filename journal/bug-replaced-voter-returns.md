@@ -1,0 +1,19 @@
+# A replaced voter and two empty disks made a quorum of the past
+
+**How it showed.** A founder died, and was replaced. After a loss of power the other two founders returned empty, the dead one with its disk, and the new voters late. The three served epoch 1 after epoch 6.
+
+**Cause.** An empty voter polled the voters that its seeds named, and a poll counted even if most of them were empty.
+
+**Fix.**
+- A poll in which a quorum is empty proves nothing (`RecoveryQuorum.tooManyEmpty`). The voters wait for a newer list, or for `lost-voters`.
+- Two empty disks of three are the exception, since three disks have each write. But to the three, this bug's scene looks exactly like that one. What tells them apart is whether they are still the voters.
+  So the exception holds only if an empty voter has kept its *own* list: in `voters`, or beside its `--config` file. A timeout would only move the bug.
+- Supervisors introduce themselves to peers with an older list. Sessions avoid a voter with an older list, and such a voter starts again. If its log has gone on past the change that it missed, it sets that aside.
+- A node notes the newest epoch that it has known (`EpochFloor`), and answers 503 below it.
+
+**Test.** `MembershipModel` has five nodes, changes of voters, emptied disks with and without their lists, and damaged files, and takes its decisions from the shipped code. With the old rules it finds this bug, a second founding, and a wrong tree that leads.
+It also found a new one: a fourth voter could leave while another was behind, and take the third copy of a write with it. Now three must be level (`VoterEnsemble.mayBecome`).
+The model leaves out old copies, lists that lag, and the steps within an election. Also `RecoveryQuorumTest` and `IdentityTest`.
+
+**Cost.** Two empty disks of three with no list of their own, or three of five, need the operator. The first read of each epoch waits for one fsync, for at most 0.2 s.
+Old *copies* of most of an earlier list's disks still cannot be told from a loss of power, until a node that knows better is heard.
