@@ -4,7 +4,7 @@
 
 **Cause.** The scrub read entries without the test that every real read makes first: whether the index has the ledger.
 
-**Fix.** The scrub makes that test, and the index is [completed from the files](bug-index-deletes-segments.md) at each start. A read that fails has its ledger scrubbed at once, and a bookie that finds an entry missing is in `refilling` again until it has it.
+**Fix.** The scrub makes that test, and the index is [completed from the files](bug-index-deletes-segments.md) at each start. A read that fails has its ledger scrubbed at once, and a bookie that finds an entry missing is in `refilling` again until it has it, or its other bookies have all said that they lack it too: that is counted under `lost`.
 
 **Test.** `BookieStorageTest.whatAnIndexHasForgottenIsKeptAndFoundAgain`, `anEntryThatCannotBeReadKeepsItsLogUntilItIsRepaired`.
 

@@ -126,7 +126,7 @@ class BookieFaultsTest {
     await("the deletion", () -> holders.stream().noneMatch(this::hasTheBlob));
   }
 
-  /** One runs out of memory on a length in its journal, and the other cannot open its index. */
+  /** One runs out of memory on a length in its journal, and the other cannot find its journal. */
   @Test
   void twoBookiesThatCannotLoadTheirFilesAreRefilled() throws Exception {
     List<Long> bookies = pause(holders.subList(0, 2));
@@ -138,7 +138,7 @@ class BookieFaultsTest {
             .putInt(512, 1 << 30)
             .array());
     Files.writeString(
-        Bookies.folder(holders.get(1)).resolve("ledgers/current/locations/CURRENT"), "damaged");
+        Bookies.folder(holders.get(1)).resolve("ledgers/current/lastMark"), "a journal that is not there");
     kill(bookies);
 
     for (NodeConfig node : holders.subList(0, 2)) {

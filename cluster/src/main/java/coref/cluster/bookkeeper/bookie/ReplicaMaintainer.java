@@ -48,6 +48,7 @@ final class ReplicaMaintainer implements Runnable {
   /** Whether the status lists this bookie as refilling. It does from each start. */
   private boolean refilling = true;
 
+  private boolean wasWhole;
   private long rebuiltEntries;
   private int rechecksLeft;
   private boolean draining;
@@ -107,10 +108,13 @@ final class ReplicaMaintainer implements Runnable {
       setRefilling(true);
       return;
     }
-    if (refilling && repair.complete() && !repair.hasCorruptCache()) {
+    // After a start it waits even for what seems lost: the others may be starting too.
+    boolean whole = wasWhole ? repair.hasAllThatIsLeft() : repair.complete();
+    if (refilling && whole && !repair.hasCorruptCache()) {
       mark.check();
       new UnloadableFiles(node).discard();
       setRefilling(false);
+      wasWhole = true;
       LOG.info("This bookie has every entry that it should");
     }
     reReplicator.step(

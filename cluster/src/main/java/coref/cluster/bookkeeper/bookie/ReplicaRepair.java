@@ -10,6 +10,7 @@ import io.netty.buffer.ByteBuf;
 import io.netty.buffer.Unpooled;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashSet;
 import java.util.List;
@@ -48,7 +49,11 @@ final class ReplicaRepair {
   /** Those of the unchecked whose entries are to be read, and not only looked up. */
   private final Set<Long> toScrub = new HashSet<>();
 
+  /** Those of the unchecked with an entry that all of its bookies have said they lack. */
+  private final Set<Long> lost = new HashSet<>();
+
   private boolean listedAll;
+  private boolean lacksWhatOthersMayHave;
   private boolean failed;
   private long copied;
   private boolean hasCorruptCache;
@@ -87,6 +92,11 @@ final class ReplicaRepair {
     return !failed;
   }
 
+  /** Whether the last step left only ledgers that are lost everywhere, which no refill mends. */
+  boolean hasAllThatIsLeft() {
+    return !lacksWhatOthersMayHave;
+  }
+
   /** Whether the bookie's read cache still holds a damaged entry that has been written over. */
   boolean hasCorruptCache() {
     return hasCorruptCache;
@@ -98,6 +108,7 @@ final class ReplicaRepair {
     unchecked.addAll(toScrub);
     unreliable.clear();
     failed = false;
+    lacksWhatOthersMayHave = false;
     copied = 0;
     Set<Long> left = new HashSet<>();
     inventory.forEach(
@@ -113,6 +124,7 @@ final class ReplicaRepair {
     }
     unchecked.retainAll(left);
     toScrub.retainAll(left);
+    lost.retainAll(left);
     return copied;
   }
 
@@ -143,6 +155,7 @@ final class ReplicaRepair {
             e.toString());
       }
       failed |= held;
+      lacksWhatOthersMayHave |= held && !lost.contains(ledger.getLedgerId());
       return !held;
     }
   }
@@ -161,7 +174,7 @@ final class ReplicaRepair {
         continue;
       }
       toScrub.add(id);
-      if (held) {
+      if (held && !lost.contains(id)) {
         listener.onLack();
       }
       if (bookie.server().getBookie().isReadOnly()) {
@@ -201,6 +214,7 @@ final class ReplicaRepair {
 
   private byte[] fetch(long ledger, long entry, List<BookieId> peers, RawEntryReader entries)
       throws IOException {
+    lost.remove(ledger);
     peers.sort(Comparator.comparing(unreliable::contains));
     for (BookieId peer : peers) {
       try {
@@ -224,6 +238,9 @@ final class ReplicaRepair {
       } catch (IOException e) {
         unreliable.add(answer.getKey());
       }
+    }
+    if (Collections.disjoint(peers, unreliable)) {
+      lost.add(ledger);
     }
     UnreadableLedgerDetector.report(ledgers.zooKeeper(), ledger, entry);
     throw new IOException("none of %s gave entry %d of %d intact".formatted(peers, entry, ledger));

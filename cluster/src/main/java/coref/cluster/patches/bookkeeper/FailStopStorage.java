@@ -1,7 +1,11 @@
 package coref.cluster.patches.bookkeeper;
 
+import com.google.common.base.Throwables;
+import coref.store.DurableFiles;
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.util.Collection;
 import org.apache.bookkeeper.bookie.AbstractLogCompactor;
 import org.apache.bookkeeper.bookie.BookieException;
@@ -17,6 +21,8 @@ import org.apache.bookkeeper.bookie.storage.ldb.SingleDirectoryDbLedgerStorage;
 import org.apache.bookkeeper.conf.ServerConfiguration;
 import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.stats.StatsLogger;
+import org.rocksdb.RocksDBException;
+import org.rocksdb.Status;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -35,7 +41,10 @@ abstract class FailStopStorage extends DbLedgerStorage {
   /** No ledger has this id, so what is counted under it is garbage. */
   private static final long NO_LEDGER = Long.MAX_VALUE;
 
+  private static final String INDEX_DAMAGED = "index-damaged";
+
   private volatile long compactThrough = -1;
+  private Path folder;
   private EntryLogContents contents;
 
   @Override
@@ -51,7 +60,10 @@ abstract class FailStopStorage extends DbLedgerStorage {
       int readAheadEntries,
       long readAheadBytes)
       throws IOException {
-    contents = new EntryLogContents(this, ledgerDirs.getAllLedgerDirs().get(0).toPath());
+    folder = ledgerDirs.getAllLedgerDirs().get(0).toPath();
+    contents = new EntryLogContents(this, folder);
+    dropIndexesIfDamaged();
+    try {
     return super.newSingleDirectoryDbLedgerStorage(
         settings,
         ledgers,
@@ -63,6 +75,32 @@ abstract class FailStopStorage extends DbLedgerStorage {
         readCacheBytes,
         readAheadEntries,
         readAheadBytes);
+    } catch (IOException e) {
+      throw noteIfIndexIsDamaged(e);
+    }
+  }
+
+  /** RocksDB may find damage at any time, and then fails until it is rid of the file. */
+  private IOException noteIfIndexIsDamaged(IOException failure) {
+    if (Throwables.getRootCause(failure) instanceof RocksDBException rocks
+        && rocks.getStatus() != null
+        && rocks.getStatus().getCode() == Status.Code.Corruption) {
+      try {
+        Files.write(folder.resolve(INDEX_DAMAGED), new byte[0]);
+      } catch (IOException e) {
+        failure.addSuppressed(e);
+      }
+    }
+    return failure;
+  }
+
+  private void dropIndexesIfDamaged() throws IOException {
+    if (Files.exists(folder.resolve(INDEX_DAMAGED))) {
+      LOG.error("An index is damaged: check the disk. Making it again from the entry logs");
+      DurableFiles.deleteTree(folder.resolve("ledgers"));
+      DurableFiles.deleteTree(folder.resolve("locations"));
+      Files.delete(folder.resolve(INDEX_DAMAGED));
+    }
   }
 
   /**
@@ -84,10 +122,14 @@ abstract class FailStopStorage extends DbLedgerStorage {
    * replayed, which skips unknown ledgers. Those that were deleted are then deleted once more.
    */
   public void recoverIndex() throws IOException {
-    contents.recover(RawEntryReader.masterKey());
+    try {
+      contents.recover(RawEntryReader.masterKey());
+    } catch (IOException e) {
+      throw noteIfIndexIsDamaged(e);
+    }
   }
 
-  /** An index that cannot be read fails the next start, and is then made again. */
+  /** An index that is damaged is made again at the next start. */
   @Override
   public boolean entryExists(long ledger, long entry) throws IOException, BookieException {
     try {
@@ -241,8 +283,9 @@ abstract class FailStopStorage extends DbLedgerStorage {
     }
   }
 
-  private static void halt(IOException failure) {
+  private void halt(IOException failure) {
     try {
+      var unused = noteIfIndexIsDamaged(failure);
       LOG.error(
           "Could not store or find entries: check the disk. Restarting from the journal", failure);
     } finally {

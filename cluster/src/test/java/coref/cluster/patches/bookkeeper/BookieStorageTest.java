@@ -119,6 +119,17 @@ class BookieStorageTest {
   }
 
   @Test
+  void anIndexThatCannotBeOpenedIsMadeAgainAtTheNextStart() throws Exception {
+    storage.shutdown();
+    Files.writeString(dir.resolve("current/ledgers/CURRENT"), "damaged");
+
+    assertThatThrownBy(this::open).isInstanceOf(IOException.class);
+    open();
+
+    assertThat(lengthOf(BLOB, 0)).isEqualTo(1_016);
+  }
+
+  @Test
   void aDamagedLogIsFreedAndTheEntriesAfterTheDamageAreKept() throws Exception {
     add(STREAM, 0, 100);
     damageTheFirstLength();
