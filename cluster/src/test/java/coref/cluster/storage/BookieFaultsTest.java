@@ -138,7 +138,8 @@ class BookieFaultsTest {
             .putInt(512, 1 << 30)
             .array());
     Files.writeString(
-        Bookies.folder(holders.get(1)).resolve("ledgers/current/lastMark"), "a journal that is not there");
+        Bookies.folder(holders.get(1)).resolve("ledgers/current/lastMark"),
+        "a journal that is not there");
     kill(bookies);
 
     for (NodeConfig node : holders.subList(0, 2)) {

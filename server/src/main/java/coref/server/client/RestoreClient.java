@@ -36,10 +36,20 @@ public final class RestoreClient {
   /** A gateway may not see at once what another has stored. */
   private static final long LAG_SECONDS = 60;
 
+  /** A submission names each chunk, and has to fit in one request. */
+  private static final long MAX_SUBMITTED_BYTES = 50_000L * StagedChunk.TARGET_BYTES;
+
+  private final long maxSubmittedBytes;
   private final CorefClient client;
   private final Consumer<String> progress;
 
   public RestoreClient(CorefClient client, Consumer<String> progress) {
+    this(client, progress, MAX_SUBMITTED_BYTES);
+  }
+
+  /** An export that is not sliced, and larger than this, is submitted as several slices. */
+  public RestoreClient(CorefClient client, Consumer<String> progress, long maxSubmittedBytes) {
+    this.maxSubmittedBytes = maxSubmittedBytes;
     this.client = client;
     this.progress = progress;
   }
@@ -95,10 +105,21 @@ public final class RestoreClient {
     return complete ? Optional.of(await(first, export, above)) : Optional.empty();
   }
 
-  private static String nameOf(ExportFolder slice, long above) throws IOException {
+  private String nameOf(ExportFolder slice, long above) throws IOException {
     ExportFolder.Header header = slice.header();
-    return new RestoreSubmission(header.claim(), header.part(), header.parts(), above, List.of())
+    return new RestoreSubmission(
+            header.claim(), 0, header.parts() * submissionsOf(slice), above, List.of())
         .export();
+  }
+
+  private int submissionsOf(ExportFolder slice) throws IOException {
+    long bytes = 0;
+    for (ExportFile kind : ExportFile.values()) {
+      for (Path file : slice.files(kind)) {
+        bytes += Files.size(file);
+      }
+    }
+    return slice.header().parts() > 1 ? 1 : Math.toIntExact(1 + bytes / maxSubmittedBytes);
   }
 
   /**
@@ -146,9 +167,15 @@ public final class RestoreClient {
   /** Returns whether the service now has every slice. */
   private boolean send(ExportFolder slice, long above) throws IOException, InterruptedException {
     ExportFolder.Header header = slice.header();
+    // In the order of the files, so that every run divides them alike.
     List<StagedChunk> chunks = Collections.synchronizedList(new ArrayList<>());
     try (ParallelTasks uploads = new ParallelTasks(MAX_CONCURRENT_UPLOADS)) {
-      Uploader uploader = (kind, body) -> uploads.start(() -> chunks.add(upload(kind, body)));
+      Uploader uploader =
+          (kind, body) -> {
+            int place = chunks.size();
+            chunks.add(null);
+            uploads.start(() -> chunks.set(place, upload(kind, body)));
+          };
       if (header.part() == 0 && header.claim().model() != null) {
         uploader.upload(StagedChunk.MODEL, Files.readAllBytes(slice.folder().resolve("model")));
       }
@@ -164,8 +191,22 @@ public final class RestoreClient {
       new RestrictionsClient(client).importFrom(slice.folder(), progress);
     }
     progress.accept("Uploaded " + slice.folder());
-    RestoreSubmission submission =
-        new RestoreSubmission(header.claim(), header.part(), header.parts(), above, chunks);
+    int count = submissionsOf(slice);
+    boolean complete = false;
+    for (int i = 0; i < count && !complete; i++) {
+      List<StagedChunk> some =
+          chunks.subList(
+              (int) ((long) chunks.size() * i / count),
+              (int) ((long) chunks.size() * (i + 1) / count));
+      complete =
+          submit(
+              new RestoreSubmission(
+                  header.claim(), header.part() + i, header.parts() * count, above, some));
+    }
+    return complete;
+  }
+
+  private boolean submit(RestoreSubmission submission) throws IOException, InterruptedException {
     try {
       String state = client.post(PATH, JSON.writeValueAsString(submission)).path("state").asText();
       return !state.equals("receiving");

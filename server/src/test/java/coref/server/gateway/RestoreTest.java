@@ -124,6 +124,15 @@ class RestoreTest {
   }
 
   @Test
+  void anExportWithTooManyChunksForOneRequestIsSubmittedInSeveral() throws Exception {
+    new RestoreClient(fixture.client(), line -> {}, 5_000)
+        .restore(List.of(whole.folder()), verifier, 0);
+
+    assertThat(fixture.client().get("/v1/restore").path("export").asText()).endsWith("slices");
+    assertRestored();
+  }
+
+  @Test
   void theAuditTrailComesBackOnceAndSaysThatItWasImported() throws Exception {
     List<String> exported = Files.readAllLines(whole.folder().resolve("audit.ndjson"));
     assertThat(client().restoreSome(slices.subList(0, 1), verifier, 0)).isEmpty();

@@ -18,6 +18,7 @@ public record RestoreSubmission(
     if (snapshot == null || chunks == null || chunks.stream().anyMatch(chunk -> chunk == null)) {
       throw new BadInputException("\"snapshot\" and \"chunks\" are required");
     }
+    chunks = new PackedChunks(chunks);
     if (part < 0 || part >= parts || parts > Sharding.BUCKETS) {
       throw new BadInputException("there is no slice %d of %d".formatted(part, parts));
     }

@@ -19,6 +19,7 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.regex.Pattern;
 
 /**
  * Some lines of an export, or its model, as a staged blob. Lines are checked on arrival and kept in
@@ -34,11 +35,17 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   /** About how much text a client should send in one. */
   public static final int TARGET_BYTES = 4 << 20;
 
+  private static final Pattern BLOB = Pattern.compile("[0-9]{1,19}");
+  private static final Pattern CHECKSUM = Pattern.compile("[0-9a-f]{16}");
+
   public StagedChunk {
     if (!MODEL.equals(kind)) {
       ExportFile.withLabel(kind);
     }
-    if (blob == null || !blob.matches("[0-9]{1,19}") || checksum == null) {
+    if (blob == null
+        || checksum == null
+        || !BLOB.matcher(blob).matches()
+        || !CHECKSUM.matcher(checksum).matches()) {
       throw new BadInputException("a chunk is not as its upload was answered; send it unchanged");
     }
   }

@@ -64,17 +64,17 @@ abstract class FailStopStorage extends DbLedgerStorage {
     contents = new EntryLogContents(this, folder);
     dropIndexesIfDamaged();
     try {
-    return super.newSingleDirectoryDbLedgerStorage(
-        settings,
-        ledgers,
-        ledgerDirs,
-        indexDirs,
-        new FailStopEntryLogger(logs),
-        stats,
-        writeCacheBytes,
-        readCacheBytes,
-        readAheadEntries,
-        readAheadBytes);
+      return super.newSingleDirectoryDbLedgerStorage(
+          settings,
+          ledgers,
+          ledgerDirs,
+          indexDirs,
+          new FailStopEntryLogger(logs),
+          stats,
+          writeCacheBytes,
+          readCacheBytes,
+          readAheadEntries,
+          readAheadBytes);
     } catch (IOException e) {
       throw noteIfIndexIsDamaged(e);
     }
