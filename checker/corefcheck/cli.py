@@ -45,6 +45,13 @@ def _parser():
 
     judging = argparse.ArgumentParser(add_help=False)
     judging.add_argument("--jobs", type=int, default=1, help="processes that judge; each may hold the whole record")
+    judging.add_argument(
+        "--expect-failure",
+        action="append",
+        default=[],
+        metavar="CHECK=BUG",
+        help="what this check finds is an open bug: it is printed, and does not decide the exit code",
+    )
 
     run = argparse.ArgumentParser(add_help=False, parents=[judging])
     run.add_argument(
@@ -63,9 +70,12 @@ def _parser():
         "--token-every", type=int, default=Load.token_every, help="seconds between changes of a token; 0 for no users"
     )
     run.add_argument("--timeout", type=int, default=300, help='seconds after which "eventually" has failed')
+    run.add_argument(
+        "--stall", type=int, default=Load.stall, help="the longest wait for an epoch, in seconds; 0 judges no speed"
+    )
 
     local = command("local", _local, "starts a cluster on this machine and injects faults", [run])
-    local.add_argument("--nodes", type=int, default=8, help="five or more; or 1, for coref serve")
+    local.add_argument("--nodes", type=int, default=8, help="three or more; or 1, for coref serve")
     local.add_argument("--kinds", default="*", help="kinds of fault, with commas between and * as a wildcard")
     local.add_argument(
         "--faults", type=int, help="draws this many from the kinds; else each is injected once, in order"
@@ -174,16 +184,17 @@ def _run(run, arguments, **more):
     load = Load(**{field.name: getattr(arguments, field.name) for field in dataclasses.fields(Load)})
     coref = [str(arguments.coref.resolve())]
     run(record, coref, load, seed=arguments.seed, timeout=arguments.timeout, seconds=arguments.seconds, **more)
-    return _judge(record, arguments.jobs)
+    return _judge(record, arguments)
 
 
 def _analyse(arguments):
     lines = arguments.faults.read_text().splitlines() if arguments.faults else []
-    return _judge(Record(arguments.folder), arguments.jobs, [json.loads(line) for line in lines if line.strip()])
+    return _judge(Record(arguments.folder), arguments, [json.loads(line) for line in lines if line.strip()])
 
 
-def _judge(record, jobs, outside_faults=()):
+def _judge(record, arguments, outside_faults=()):
     gc.disable()  # The analysis makes millions of tuples and no cycles.
-    result = report.analyse(record, outside_faults, jobs)
+    open_bugs = dict(pair.split("=", 1) for pair in arguments.expect_failure)
+    result = report.analyse(record, outside_faults, arguments.jobs, open_bugs)
     print(report.text(result))
     return 1 if report.broken(result) else 0

@@ -7,13 +7,14 @@ import time
 
 from .clients.api import Api
 from .clients.workload import Workload
-from .faults import catalogue, hard_input, security
+from .faults import catalogue, hard_input, security, wrong_disks
 from .faults.injector import Injector, NoProgress
 from .testbed.cluster import RETENTION, Cluster, SingleProcess
 from .waiting import wait_for
 
 LAST_FAULT = "lose-all-segments"
 """So that the last snapshot is read from what is durable, and not from the nodes' copies of it."""
+LAST_CALM = 15
 
 
 def local(record, coref, load, *, seed, nodes, plan, timeout, seconds=math.inf, **options):
@@ -23,7 +24,9 @@ def local(record, coref, load, *, seed, nodes, plan, timeout, seconds=math.inf, 
     _, max_files = resource.getrlimit(resource.RLIMIT_NOFILE)
     resource.setrlimit(resource.RLIMIT_NOFILE, (max_files, max_files))
     with (Cluster if nodes > 1 else SingleProcess)(coref, record.folder, nodes, **options) as cluster:
-        cluster.found(3 if plan[:1] == ["grow-from-three"] else nodes)
+        if "foreign-disk" in plan and plan[0] not in catalogue.FROM_THREE:
+            wrong_disks.run_an_earlier_cluster(cluster, timeout)
+        cluster.found(3 if plan and plan[0] in catalogue.FROM_THREE else nodes)
         workload = Workload(Api(record, cluster.token), cluster.coref, load, seed, timeout)
         injector = Injector(cluster, workload, timeout)
         if not wait_for(cluster.ready, timeout):
@@ -31,20 +34,26 @@ def local(record, coref, load, *, seed, nodes, plan, timeout, seconds=math.inf, 
         if not cluster.newer:
             workload.use_current_version()
         workload.start([node.url for node in cluster.nodes], RETENTION)
+        unreached = [*plan, LAST_FAULT]
         try:
             if not plan or plan[0] not in catalogue.FIRST_KINDS:
                 injector.expect_progress(cluster.nodes, epochs=3)
             for number, name in enumerate([*plan, LAST_FAULT]):
+                unreached.pop(0)
                 if record.now() > seconds and number < len(plan):
+                    injector.skip(name, "--seconds has passed")
                     continue
                 if missing := catalogue.missing_requirement(name, injector, number):
-                    injector.log(f"{name} is SKIPPED: it needs {missing}")
+                    injector.skip(name, f"it needs {missing}")
                     continue
                 injector.begin(name, random.Random(f"{seed} {number}"))
                 catalogue.KINDS[name].inject(injector)
                 injector.recover()
+            injector.calm(cluster.nodes, LAST_CALM if load.stall else 0)
         except NoProgress as failure:
             injector.log(f"NO PROGRESS after {injector.kind}: {failure}")
+            for name in [*unreached, *final_kinds]:
+                injector.skip(name, "the run got stuck")
             final_kinds.clear()
             for node in cluster.nodes:
                 if not node.running:
@@ -65,6 +74,9 @@ def _end(injector, final_kinds, seed):
         detail = f"in the end, only mentions that make a stage fail are in quarantine: {sorted(found)[:10]}"
         injector.record.probe("quarantine", found == injector.failing, detail)
     for number, name in enumerate(final_kinds):
+        if missing := catalogue.missing_requirement(name, injector, number):
+            injector.skip(name, f"it needs {missing}")
+            continue
         injector.begin(name, random.Random(f"{seed} ending {number}"))
         catalogue.KINDS[name].inject(injector)
 

@@ -84,6 +84,23 @@ class Decisions(AnalysisTest):
         self.lists(5, SAME, decision("different", "a", "b"))
         self.noticed_by(decisions.contradictions_are_real_and_reported)
 
+    def test_a_same_that_yields_to_no_contradiction_of_its_own(self):
+        yielding = {"status": "contradicted", "in_force": False}
+        different = decision("different", "a", "b", "contradicted")
+        self.record.write("write d", {"id": "d", "type": "person", "name": "Dana"})
+        self.lists(5, {**SAME, **yielding}, different)
+        self.assertFalse(list(decisions.a_same_yields_only_where_it_must(self.record.history())))
+        self.lists(5, {**SAME, **yielding}, different, {**decision("same", "b", "d"), **yielding})
+        self.noticed_by(decisions.a_same_yields_only_where_it_must)
+
+    def test_a_409_for_two_people(self):
+        self.rule("refused", "decide", status=409)
+        self.noticed_by(answers.only_a_person_and_a_company_get_409)
+
+    def test_a_200_for_a_person_and_a_company(self):
+        self.rule("wrong", "decide", ruling=("same", "a", "c"))
+        self.noticed_by(answers.only_a_person_and_a_company_get_409)
+
     def test_a_wrong_count(self):
         self.lists(3, SAME)
         self.record["latest 3"]["body"].update(decisions=2, contradicted=0)
@@ -140,4 +157,11 @@ class HugeEntities(AnalysisTest):
         self.record.read("why", "explanation", 3, status=422, id="a" + HUGE)
         self.is_allowed()
         self.record["why"]["id"] = "a"
+        self.noticed_by(answers.statuses_are_documented)
+
+    def test_so_may_an_ordinary_mention_in_the_entity_of_a_wide_one(self):
+        self.record.read("why", "explanation", 3, status=422, id="a")
+        self.record.mention("wide", 3, {"id": "w" + HUGE}, "e1")
+        self.assertFalse(list(answers.statuses_are_documented(self.record.history())))
+        self.record["why"]["id"] = "c"
         self.noticed_by(answers.statuses_are_documented)

@@ -1,6 +1,6 @@
 """The checks of tokens and of the audit trail can fail."""
 
-from corefcheck.analysis import users
+from corefcheck.analysis import durable, users
 
 from .test_analysis import AnalysisTest
 
@@ -40,3 +40,16 @@ class Users(AnalysisTest):
     def test_entries_that_change_places(self):
         self.record["trail again"]["body"]["entries"].reverse()
         self.noticed_by(users.audit_entries_never_change_or_vanish)
+
+    def test_an_entry_that_no_request_explains(self):
+        self.record["trail again"]["body"]["entries"].append({"action": "erase", "details": {"mention": "b"}})
+        self.noticed_by(users.each_audit_entry_has_its_request)
+
+    def test_an_erasure_in_doubt_without_an_entry(self):
+        self.record.stream("erasures", "erasures", 4, '{"id": "b"}\n')
+        self.record.exchange("last trail", "audit", 200, listing="last", body=self.record["trail"]["body"])
+        self.noticed_by(users.an_erasure_in_doubt_that_took_effect_has_an_entry)
+
+    def test_a_revocation_that_two_nodes_confirm(self):
+        self.record.events["fault"] = {"event": "fault", "kind": "", "start": 0, "end": 99, "under_three": ["n1"]}
+        self.noticed_by(durable.fewer_than_three_change_no_user)

@@ -5,6 +5,7 @@ from concurrent.futures import ProcessPoolExecutor
 
 from . import (
     answers,
+    availability,
     decisions,
     durable,
     erasure,
@@ -13,6 +14,7 @@ from . import (
     forward,
     fresh,
     quarantine,
+    shown,
     successors,
     users,
     voters,
@@ -28,10 +30,12 @@ CHECKS = [
         forward,
         exact,
         fresh,
+        availability,
         decisions,
         erasure,
         explanations_and_changes,
         answers,
+        shown,
         successors,
         users,
         voters,
@@ -62,4 +66,4 @@ def violations(history, jobs=1):
 
 
 def _run(check):
-    return list(check(_history))
+    return [violation._replace(check=check.__name__) for violation in check(_history)]

@@ -17,6 +17,7 @@ ALSO_ALLOWED = {
     "decisions": {404, 410, 429},
     "me": {401},
     "erase": {404, 429},
+    "erase-unknown": {404, 429},
     "erasures": {404, 410, 429},
     "explanation": {404, 410},
     "mention": {404, 410},
@@ -29,11 +30,14 @@ ALSO_ALLOWED = {
 
 
 def statuses_are_documented(history):
+    huge = _in_huge_entities(history)
     for exchange in history.exchanges:
         allowed = ALWAYS_ALLOWED | ALSO_ALLOWED.get(exchange["op"], set())
         if "bad_line" in exchange:
             allowed = (allowed | {400}) - {200}
-        if exchange["op"] == "explanation" and exchange["id"].endswith(HUGE):
+        if exchange["op"] == "erase-unknown":
+            allowed = allowed - {200}
+        if exchange["op"] == "explanation" and (exchange["id"].endswith(HUGE) or exchange["id"] in huge):
             allowed = allowed | {422}
         if exchange["op"] in ("decide", "revoke"):
             epoch = history.newest_epoch_bound(exchange["end"])
@@ -41,6 +45,30 @@ def statuses_are_documented(history):
                 allowed = allowed | {410}
         if exchange["status"] not in allowed:
             yield Violation("api", f"status {exchange['status']}: {exchange.get('body')}", exchange)
+
+
+def _in_huge_entities(history):
+    """The mentions that some epoch showed in one entity with a wide mention. Readers look after each 422."""
+    refused = {exchange["id"] for exchange in history.requests("explanation") if exchange["status"] == 422}
+    entities, huge = collections.defaultdict(set), set()
+    for _, observations, _ in history.by_epoch() if refused else []:
+        for mention_id, _, entity, _ in observations:
+            if entity and mention_id in refused:
+                entities[mention_id].add(entity)
+            if entity and mention_id.endswith(HUGE):
+                huge.add(entity)
+    return {mention_id for mention_id, seen_in in entities.items() if seen_in & huge}
+
+
+def only_a_person_and_a_company_get_409(history):
+    """The clients' chains are far below the limit on decisions."""
+    for request in history.requests("decide"):
+        kind, one, other = request["ruling"]
+        types = history.types[one], history.types[other]
+        if all(types) and request["status"] == 409 and (kind != "same" or len(types[0] | types[1]) == 1):
+            yield Violation("decisions", f"{request['ruling']} got a 409: {request['body']}", request)
+        if all(types) and request["status"] == 200 and kind == "same" and not types[0] & types[1]:
+            yield Violation("decisions", f"{request['ruling']} makes a person a company, and got a 200", request)
 
 
 def errors_are_problem_documents(history):
@@ -95,6 +123,18 @@ def unchanged_entities_keep_their_ids(history):
                 yield Violation("entity-ids", f"{ids[members]} became {entity}, with the same mentions", stream.event)
 
 
+def the_largest_part_inherits_the_id(history):
+    """It may go without only if it joins an entity that brings at least as many mentions."""
+    for (_, before), (stream, after) in history.consecutive_partitions():
+        now_in = {mention: entity for entity, members in after.items() for mention in members}
+        for entity, members in before.items():
+            parts = collections.Counter(now_in[mention] for mention in members if mention in now_in)
+            most = max(parts.values(), default=0)
+            largest = [part for part, count in parts.items() if count == most]
+            if parts and not any(len(after[part] & before.get(part, frozenset())) >= most for part in largest):
+                yield Violation("entity-ids", f"in epoch {stream.epoch}, {entity} went to {dict(parts)}", stream.event)
+
+
 def searches_are_ordered_and_filtered(history):
     for exchange in history.answers("search"):
         entities = exchange["body"]["entities"]
@@ -106,7 +146,7 @@ def searches_are_ordered_and_filtered(history):
 
 
 def searches_find_the_very_name(history):
-    """Judged for mentions only ever sent with one body, unless the name was taken from another, unsent one."""
+    """Judged where the epoch is known to have the body that the name was taken from."""
     sent = {version for write in history.writes for version in write["versions"]}
     bodies = collections.Counter(version.id for version in sent)
     searches = collections.defaultdict(list)
@@ -116,10 +156,12 @@ def searches_find_the_very_name(history):
     for epoch, observations, _ in history.by_epoch():
         held.update(observation.id for observation in observations if observation.version is not None)
         entities = {observation.id: observation.entity for observation in observations if observation.entity}
+        versions = {seen.id: seen.version for seen in observations if isinstance(seen.version, Version)}
         for search in searches[epoch]:
             wanted = search["id"]
-            unsent = "named" in search and Version(*search["named"]) not in sent
-            if wanted not in held or bodies[wanted] > 1 or unsent or history.is_bisecting(epoch):
+            named = "named" in search and Version(*search["named"])
+            another = (named and named not in sent) or (bodies[wanted] > 1 and versions.get(wanted) != named)
+            if wanted not in held or another or history.is_bisecting(epoch):
                 continue
             if history.may_be_erased(wanted, epoch) and wanted not in entities:
                 continue
@@ -145,11 +187,13 @@ def conflicts_are_real(history):
 
 CHECKS = [
     statuses_are_documented,
+    only_a_person_and_a_company_get_409,
     errors_are_problem_documents,
     answers_name_their_epoch,
     acknowledgements_count_the_mentions,
     entity_ids_keep_answering,
     unchanged_entities_keep_their_ids,
+    the_largest_part_inherits_the_id,
     searches_are_ordered_and_filtered,
     searches_find_the_very_name,
     conflicts_are_real,

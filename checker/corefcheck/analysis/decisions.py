@@ -80,9 +80,7 @@ def snapshots_obey_their_decisions(history):
 
 def contradictions_are_real_and_reported(history):
     """Else a service could excuse any decision that it does not obey, by calling it contradicted."""
-    types = collections.defaultdict(set)
-    for version in history.first_sent:
-        types[version.id].add(version.type)
+    types = history.types
     for epoch, listed, complete, event in decision_views(history):
         if not complete:
             continue
@@ -106,6 +104,22 @@ def contradictions_are_real_and_reported(history):
         }
         if any(history.snapshots.get(epoch, counts)[name] != count for name, count in counts.items()):
             yield Violation("decisions", f"the snapshot is {history.snapshots[epoch]}, and lists {counts}", event)
+
+
+def a_same_yields_only_where_it_must(history):
+    """With those that are in force, it would join the two mentions of a `different`, or a person and a company."""
+    for epoch, listed, complete, event in decision_views(history):
+        if not complete or history.is_bisecting(epoch):
+            continue
+        standing = {ruling: decision for ruling, decision in listed.items() if _state(decision) == STANDING}
+        sames = [ruling for ruling in standing if ruling[0] == "same"]
+        chains = _chains(ruling for ruling in sames if standing[ruling]["in_force"])
+        for ruling in sames:
+            if not standing[ruling]["in_force"]:
+                joined = set().union(*(chains.get(mention, {mention}) for mention in ruling[1:]))
+                parted = any(kind == "different" and joined.issuperset(pair) for kind, *pair in standing)
+                if not parted and len(set().union(*(history.types[mention] for mention in joined))) == 1:
+                    yield Violation("decisions", f"epoch {epoch} could obey {standing[ruling]}", event)
 
 
 def _chains(sames):
@@ -146,4 +160,5 @@ CHECKS = [
     decisions_never_change_or_vanish,
     snapshots_obey_their_decisions,
     contradictions_are_real_and_reported,
+    a_same_yields_only_where_it_must,
 ]

@@ -57,4 +57,26 @@ def fewer_than_three_acknowledge_nothing(history):
                 )
 
 
-CHECKS = [nothing_acknowledged_is_lost, no_conflict_is_dropped, fewer_than_three_acknowledge_nothing]
+def fewer_than_three_change_no_user(history):
+    """A retry may rightly confirm what an attempt from before the fault has stored."""
+    first_attempts = {}
+    for request in history.requests("revoke-token", "set-rights"):
+        first_attempts.setdefault(request["path"], request["start"])
+    for fault in history.of("fault"):
+        for change in [*history.requests("revoke-token", "set-rights"), *history.of("create-token")]:
+            if (
+                change["status"] in (200, 201)
+                and change["node"] in fault.get("under_three", [])
+                and not fault.get("voters_are_well")
+                and fault["start"] < first_attempts.get(change["path"], change["start"])
+                and change["end"] < fault["end"]
+            ):
+                yield Violation("users", f"confirmed with fewer than three nodes ({fault['kind']})", change)
+
+
+CHECKS = [
+    nothing_acknowledged_is_lost,
+    no_conflict_is_dropped,
+    fewer_than_three_acknowledge_nothing,
+    fewer_than_three_change_no_user,
+]

@@ -39,7 +39,7 @@ def measure(history, fault):
     nodes = {exchange["node"] for exchange in elsewhere}
     acknowledgements = [[write["end"] for write in history.acknowledged if write["node"] == node] for node in nodes]
     clients_stopped = any(last.get("end", math.inf) < start for last in history.of("last"))
-    epoch_gap = 0 if clients_stopped else _longest_gap(_advances(history), start, end, following)
+    epoch_gap = 0 if clients_stopped else _longest_gap(advances(history), start, end, following)
     return {
         "queries": len(queries),
         "failed_queries": len(failed),
@@ -71,13 +71,13 @@ def targets(fault):
 def usual_epoch(history):
     """The median of the run, or of its start before any fault if that is less: faults must not raise the bar."""
     first_fault = min((fault["start"] for fault in history.of("fault")), default=math.inf)
-    epochs = list(itertools.pairwise(_advances(history)))
+    epochs = list(itertools.pairwise(advances(history)))
     calm = [(earlier, later) for earlier, later in epochs if later < first_fault]
     medians = [statistics.median(later - earlier for earlier, later in some) for some in (epochs, calm) if some]
     return min(medians, default=0)
 
 
-def _advances(history):
+def advances(history):
     """When a newer epoch than any before was seen. The first sight of an older one is no progress."""
     times, newest = [], -1
     for epoch, time in sorted(history.first_seen.items(), key=lambda item: item[1]):

@@ -14,7 +14,7 @@ from ..record import Version
 REFUSED = range(400, 500)
 """After any of these statuses, nothing was stored."""
 
-WITHOUT_EPOCH = {"ingest", "decide", "revoke", "erase", "set-rights", "revoke-token", "me", "audit"}
+WITHOUT_EPOCH = {"ingest", "decide", "revoke", "erase", "erase-unknown", "set-rights", "revoke-token", "me", "audit"}
 
 BY_MENTION = {"mention", "explanation"}
 """They answer 410 for an erased mention."""
@@ -27,6 +27,7 @@ class Violation(NamedTuple):
     promise: str
     detail: str
     event: dict
+    check: str = "probe"
 
     def __str__(self):
         when = f"at {self.event['end']:.2f} s" if "end" in self.event else "at the end"
@@ -119,6 +120,20 @@ class History:
                 for version in write["versions"]:
                     sent.setdefault(version, write["start"])
         return sent
+
+    @functools.cached_property
+    def texts(self):
+        """The name and the city of each version."""
+        batches = self.of("batch")
+        return {Version(*v): text for batch in batches for v, text in zip(batch["versions"], batch.get("texts", []))}
+
+    @functools.cached_property
+    def types(self):
+        """Those that each id may have had."""
+        types = collections.defaultdict(set)
+        for version in self.first_sent:
+            types[version.id].add(version.type)
+        return types
 
     @functools.cached_property
     def snapshots(self):

@@ -13,6 +13,7 @@ PROMISES = [
     "exact",
     "fresh",
     "progress",
+    "available",
     "voters",
     "decisions",
     "erasure",
@@ -23,6 +24,8 @@ PROMISES = [
     "retention",
     "entity-ids",
     "search",
+    "shown",
+    "resolution",
     "quarantine",
     "salvage",
     "restore",
@@ -35,29 +38,44 @@ PROMISES = [
 EXAMPLES = 5
 
 
-def analyse(record, outside_faults=(), jobs=1):
-    """Writes result.json beside the record. `outside_faults` were injected by others, in Unix time."""
+def analyse(record, outside_faults=(), jobs=1, open_bugs=()):
+    """Writes result.json beside the record. `outside_faults` were injected by others, in Unix time.
+
+    `open_bugs` has the name of a bug for each check that is expected to fail. What those find is listed apart.
+    """
     history = History(record.events(), record.stream)
     origin = history.run["unix_origin"]
     history.of("fault").extend(
         {**fault, "start": fault["start"] - origin, "end": fault["end"] - origin} for fault in outside_faults
     )
-    found = collections.defaultdict(list)
+    found, expected = collections.defaultdict(list), collections.defaultdict(list)
     for violation in violations(history, jobs):
-        found[violation.promise].append(violation)
+        if violation.check in open_bugs:
+            expected[open_bugs[violation.check]].append(str(violation))
+        else:
+            found[violation.promise].append(violation)
     result = {
         "seed": history.run["seed"],
         "evidence": _evidence(history),
         "violations": {
-            promise: {"count": len(found[promise]), "first": [str(v) for v in found[promise][:EXAMPLES]]}
-            for promise in PROMISES
+            promise: {"count": len(found[promise]), "first": _examples(found[promise])} for promise in PROMISES
         },
+        "expected_failures": {bug: {"count": len(all), "first": all[:EXAMPLES]} for bug, all in expected.items()},
+        "not_injected": [f"{event['kind']} ({event['why']})" for event in history.of("not-injected")],
         "usual_epoch": figures.usual_epoch(history),
         "faults_by_kind": dict(sorted(collections.Counter(fault["kind"] for fault in history.of("fault")).items())),
         "faults": [_judged(history, fault) for fault in history.of("fault")],
     }
     (record.folder / "result.json").write_text(json.dumps(result, indent=1))
     return result
+
+
+def _examples(found):
+    """Some of each check's, so that no check hides behind another."""
+    by_check = collections.defaultdict(list)
+    for violation in found:
+        by_check[violation.check].append(f"{violation.check}: {violation}")
+    return [example for examples in by_check.values() for example in examples[:EXAMPLES]]
 
 
 def broken(result):
@@ -81,6 +99,11 @@ def text(result):
     for promise, found in result["violations"].items():
         lines.append(f"{promise:<14}" + (f"VIOLATED, {found['count']} times" if found["count"] else "no violation"))
         lines += [f"    {example}" for example in found["first"]]
+    for bug, found in result["expected_failures"].items():
+        lines.append(f"EXPECTED FAILURE, of the open bug {bug}: {found['count']} times")
+        lines += [f"    {example}" for example in found["first"]]
+    if result["not_injected"]:
+        lines += ["", "NOT INJECTED: " + ", ".join(result["not_injected"])]
     failed = len(broken(result))
     return "\n".join([*lines, "", f"{len(PROMISES) - failed} passed, {failed} failed"])
 

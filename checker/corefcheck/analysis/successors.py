@@ -17,6 +17,14 @@ def retired_ids_lead_to_most_of_their_mentions(history):
             yield Violation("entity-ids", f"{wanted} leads to {answered} in epoch {epoch}, not to {allowed}", exchange)
 
 
+def retired_ids_are_never_used_again(history):
+    retired = {entity: min(epochs) for entity, epochs in _feed(history)[1].items()}
+    for epoch, observations, _ in history.by_epoch():
+        for entity, event in {observation.entity: observation.event for observation in observations}.items():
+            if entity in retired and retired[entity] <= epoch:
+                yield Violation("entity-ids", f"{entity}, retired in {retired[entity]}, is in epoch {epoch}", event)
+
+
 def leads_to_an_erased_entity(history):
     """A test of a request for an entity. A run that got stuck may not have read the feed up to its epoch."""
     read, merges = _feed(history)
@@ -50,4 +58,4 @@ def _successors(merges, entity, after, until):
     return {last for target in merges[entity][retired] for last in _successors(merges, target, retired, until)}
 
 
-CHECKS = [retired_ids_lead_to_most_of_their_mentions]
+CHECKS = [retired_ids_lead_to_most_of_their_mentions, retired_ids_are_never_used_again]

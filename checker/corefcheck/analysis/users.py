@@ -31,10 +31,31 @@ def nothing_takes_effect_without_an_audit_entry(history):
         wanted = collections.Counter()
         for request in history.requests(*ACTIONS):
             if request["status"] == 200 and since < request["start"] and request["end"] < pages[0]["start"]:
-                subject = ACTIONS[request["op"]], *request.get("ruling", [request.get("id") or request.get("token_id")])
+                subject = _subject_of(request)
                 wanted[subject] = wanted[subject] + 1 if "ruling" in request else 1
         for subject in wanted - collections.Counter(map(_subject, entries)):
             yield Violation("users", f"the audit trail lacks an entry for {subject}", pages[-1])
+
+
+def an_erasure_in_doubt_that_took_effect_has_an_entry(history):
+    for pages, entries in _trails(history):
+        subjects = set(map(_subject, entries))
+        for mention_id in {
+            i for _, ids, event in history.erasure_lists if event["end"] < pages[0]["start"] for i in ids
+        }:
+            if history.ours(mention_id) and ("erase", mention_id) not in subjects:
+                yield Violation("users", f"the audit trail lacks the erasure of {mention_id!r}", pages[-1])
+
+
+def each_audit_entry_has_its_request(history):
+    """A request that is refused as wrong leaves none, and any other leaves one at most."""
+    possible = collections.Counter(
+        _subject_of(request) for request in history.requests(*ACTIONS) if request["status"] in (200, 429, 503, None)
+    )
+    for pages, entries in _trails(history) if history.run["empty"] else []:
+        found = collections.Counter(_subject(entry) for entry in entries if entry["action"] in ACTIONS.values())
+        for subject in found - possible:
+            yield Violation("users", f"no request explains an audit entry for {subject}", pages[-1])
 
 
 def audit_entries_never_change_or_vanish(history):
@@ -58,6 +79,10 @@ def _trails(history):
             yield pages, [entry for page in pages for entry in page["body"]["entries"]]
 
 
+def _subject_of(request):
+    return ACTIONS[request["op"]], *request.get("ruling", [request.get("id") or request.get("token_id")])
+
+
 def _subject(entry):
     details = entry["details"]
     if "mentions" in details:
@@ -68,5 +93,7 @@ def _subject(entry):
 CHECKS = [
     a_token_works_until_it_is_revoked,
     nothing_takes_effect_without_an_audit_entry,
+    an_erasure_in_doubt_that_took_effect_has_an_entry,
+    each_audit_entry_has_its_request,
     audit_entries_never_change_or_vanish,
 ]

@@ -36,9 +36,12 @@ class Api:
         return self.record.add("exchange", **exchange)
 
     def create_token(self, url, user):
-        """Its id and its secret, or None. The request is not recorded, since the answer has the secret."""
+        """Its id and its secret, or None. The answer is not recorded, since it has the secret."""
+        start = self.record.now()
         with contextlib.suppress(OSError, http.client.HTTPException):
             response, body = request(url, "/v1/tokens", self.token, json.dumps({"user": user}).encode())
+            times = {"start": start, "end": self.record.now()}
+            self.record.add("create-token", node=url, path="/v1/tokens", status=response.status, **times)
             if response.status in (200, 201):
                 return json.loads(body)
         return None

@@ -45,6 +45,10 @@ class Erasers:
             self._readers.latest(None, url)
         return status
 
+    def mistype(self, _rng, url):
+        """Erases an id that nobody ever sends."""
+        self._api.call(url, "erase-unknown", f"/v1/mentions/{self._writers.new_id()}-mistyped", method="DELETE")
+
     def revisit(self, rng, url):
         """Asks for a mention that was erased."""
         if self._targets:

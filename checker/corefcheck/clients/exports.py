@@ -20,9 +20,10 @@ def export_and_verify(api, coref, urls, epoch, watched):
     def run(*arguments):
         return subprocess.run([*coref, *map(str, arguments)], env=environment, capture_output=True, text=True)
 
+    start = record.now()
     exported = run("export", "--url", ",".join(urls), "--out", folder, "--epoch", epoch, "--retry-for", 20)
     if exported.returncode != 0:
-        record.add("export-failed", epoch=epoch, end=record.now(), output=exported.stderr[-500:])
+        record.add("export-failed", epoch=epoch, start=start, end=record.now(), output=exported.stderr[-500:])
         shutil.rmtree(folder)
         return False
     verified = run("verify", "--threads", 2, folder)

@@ -33,7 +33,7 @@ def mention(rng, prefix, serial):
         name = name[:at] + name[at + 1 :]
     return {
         "id": f"{prefix}{serial}{rng.choice(ID_ENDINGS)}",
-        "doc": f"filing-{serial}",
+        "doc": f"filing-{serial}z",
         "type": kind,
         "name": name,
         "attrs": {"city": attrs["city"], **{key: value for key, value in attrs.items() if rng.random() < 0.7}},

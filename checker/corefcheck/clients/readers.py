@@ -116,13 +116,35 @@ class Readers:
         exchange = self._api.call(url, "mention", "/v1/mentions/" + quote(wanted, safe=""), id=wanted)
         if exchange["status"] == 200:
             self.found.append(Found(wanted, exchange["body"]["mention"].type, exchange["body"]["entity"]))
+        return exchange
 
     def _explanation(self, rng, url):
         if self._writers.sent:
             self._ask(url, partial(self.explain, self._writers.pick(rng)["id"]))
 
     def explain(self, wanted, url):
-        self._api.call(url, "explanation", f"/v1/mentions/{quote(wanted, safe='')}/explanation", id=wanted)
+        exchange = self._api.call(url, "explanation", f"/v1/mentions/{quote(wanted, safe='')}/explanation", id=wanted)
+        if exchange["status"] == 422:
+            self._show_entity_of(wanted, url)
+        return exchange
+
+    def _show_entity_of(self, wanted, url):
+        """Puts the mention's entity, and some of its other mentions, into the record."""
+        for _ in range(3):
+            if (found := self.look_up(wanted, url))["status"] == 200:
+                entity = found["body"]["entity"]
+                path = f"/v1/entities/{entity}?limit=100"
+                if self._api.call(url, "entity", path, id=entity, listing=next(self._listings))["status"] == 200:
+                    return
+
+    def is_answered_in_every_way(self, rng, url):
+        """Whether the node answers look-ups on several shards, an explanation and a search."""
+        if not self._writers.sent:
+            return True
+        mentions = [self._writers.pick(rng) for _ in range(8)]
+        questions = [partial(self.look_up, mention["id"]) for mention in mentions]
+        questions += [partial(self.explain, mentions[0]["id"]), self._search_for(mentions[0], {})]
+        return all(question(url)["status"] not in (None, 503) for question in questions)
 
     def _entity(self, rng, url):
         if self.found:
@@ -140,14 +162,16 @@ class Readers:
         if not self._writers.sent:
             return
         mention = self._writers.pick(rng)
-        query = {
-            "name": mention["name"],
+        options = {
             **rng.choice([{}, {"type": mention["type"]}, {"attr.city": mention["attrs"]["city"]}]),
             **rng.choice([{}, {}, {"similar": "true"}]),
         }
-        path = "/v1/search?" + urlencode(query)
+        self._ask(url, self._search_for(mention, options))
+
+    def _search_for(self, mention, options):
+        query = {"name": mention["name"], **options}
         notes = {"query": query, "id": mention["id"], "named": Version.of(mention)}
-        self._ask(url, partial(self._api.call, op="search", path=path, **notes))
+        return partial(self._api.call, op="search", path="/v1/search?" + urlencode(query), **notes)
 
     def pages(self, rng, url, op, path, limit, max_pages, parameters=(), **notes):
         """Follows a cursor, each page at another node. The pages, or None if the listing did not reach its end."""

@@ -34,6 +34,7 @@ class Load:
     stream_every: int = 8
     export_every: int = 60
     token_every: int = 4
+    stall: int = 120
 
 
 class Workload:
@@ -50,6 +51,7 @@ class Workload:
         self._is_current = False
         self.erasing = False
         self.coref = coref
+        self.stall = load.stall
         self._load = load
         self._seed = seed
         self._timeout = timeout
@@ -69,6 +71,7 @@ class Workload:
             raise SystemExit(f"None of {urls} answers GET /v1/snapshots/latest. Are the URLs and COREF_TOKEN right?")
         self._next_epoch = self.readers.merges_read_to = first["epoch"]
         facts = {"prefix": self.prefix, "seed": self._seed, "retention": retention, "load": asdict(self._load)}
+        facts["stall"] = self.stall
         self.record.add("run", **facts, empty=first["mentions"] == 0, unix_origin=time.time() - self.record.now())
         for _ in range(0, self._load.base, 1000):
             self.writers.send(self._rng.choice(urls), self.writers.new_batch(self._rng, 1000))
@@ -96,6 +99,9 @@ class Workload:
         if self._load.erasures:
             every = 1 / (self._load.erasures * self._share)
             self._repeat(f"erase {url}", every, lambda rng: self._may_erase() and self.erasers.step(rng, url), url)
+            self._repeat(
+                f"mistype {url}", 5 * every, lambda rng: self._may_erase() and self.erasers.mistype(rng, url), url
+            )
             self._repeat(f"revisit {url}", every / 5, lambda rng: self.erasers.revisit(rng, url), url)
             self._repeat(
                 f"resend {url}", every, lambda rng: self._may_erase() and self.erasers.send_again(rng, url), url

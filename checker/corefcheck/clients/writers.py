@@ -82,7 +82,8 @@ class Writers:
 
     def _recorded(self, rng, content):
         batch = Batch(next(self._batches), mentions.ndjson(rng, content))
-        self._api.record.add("batch", number=batch.number, versions=[Version.of(mention) for mention in content])
+        texts = [(mention["name"], mention.get("attrs", {}).get("city")) for mention in content]
+        self._api.record.add("batch", number=batch.number, versions=list(map(Version.of, content)), texts=texts)
         return batch
 
     def _next(self, rng):

@@ -4,9 +4,14 @@ import fnmatch
 from functools import partial
 
 from . import (
+    attacks,
     bulk_load,
     combinations,
+    damage,
+    disk_search,
+    far_reaching,
     gray_failures,
+    hangs,
     hard_input,
     hostile_clients,
     idle,
@@ -20,6 +25,7 @@ from . import (
     spark,
     storage,
     upgrade,
+    wrong_disks,
     zones,
 )
 
@@ -30,9 +36,11 @@ class Kind:
         self.needs = needs
 
 
+ROLES = ["executor", "server", "bookie", "voter", "zookeeper-leader", "distributor", "master", "worker"]
+
+
 def _outages():
-    roles = ["executor", "server", "bookie", "voter", "zookeeper-leader", "distributor", "master", "worker"]
-    for role in roles:
+    for role in ROLES:
         yield f"kill-{role}", Kind(partial(outages.outage, failure=outages.kill_role, role=role))
         yield f"pause-{role}", Kind(partial(outages.outage, failure=outages.pause_role, role=role))
         yield f"block-{role}", Kind(partial(outages.outage, failure=outages.block_role, role=role), "namespaces")
@@ -69,6 +77,21 @@ def _spark():
     yield "pause-every-master-for-long", Kind(partial(spark.pause_every_master, seconds=[spark.LONG_PAUSE] * 2))
     yield "pause-every-master-and-kill-distributor", Kind(spark.pause_every_master_and_kill_distributor)
     yield "paused-driver", Kind(spark.paused_driver)
+    yield "no-master-while-writes-fail", Kind(spark.no_master_while_writes_fail)
+    yield "deposed-master-wakes", Kind(spark.deposed_master_wakes)
+
+
+def _hangs():
+    for role in [*ROLES, "supervisor"]:
+        yield f"hang-{role}", Kind(partial(hangs.hang, role=role), "four nodes")
+    yield "hang-two-servers", Kind(hangs.hang_two_servers, "four nodes")
+    for role in ("node", "zookeeper-leader", "distributor", "master"):
+        yield f"freeze-disk-of-{role}", Kind(partial(hangs.freeze_disk, role=role), "loop devices", "four nodes")
+    yield "freeze-two-disks", Kind(hangs.freeze_two_disks, "loop devices", "five nodes")
+
+
+def _purge(inject, *needs):
+    return Kind(inject, "--erasures", "libzstd", *needs)
 
 
 def _bulk_load(inject, *needs):
@@ -79,6 +102,8 @@ KINDS = {
     "upgrade-under-kills": Kind(upgrade.upgrade_under_kills, "to come first", "--old-coref"),
     "lose-founder": Kind(membership.lose_founder, "to come first"),
     "grow-from-three": Kind(membership.grow_from_three, "to come first"),
+    "replaced-voter-returns": Kind(wrong_disks.replaced_voter_returns, "to come first", "--nodes 5"),
+    "seeds-replaced": Kind(wrong_disks.seeds_replaced, "to come first", "--nodes 6"),
     "bulk-load-lose-node": _bulk_load(bulk_load.lose_node),
     "bulk-load-kill-distributor": _bulk_load(bulk_load.kill_distributor),
     "bulk-load-power-loss": _bulk_load(bulk_load.power_loss, "loop devices"),
@@ -86,11 +111,12 @@ KINDS = {
     "lose-voter-while-one-joins": Kind(membership.lose_voter_while_one_joins, "six nodes"),
     **dict(_outages()),
     **dict(_spark()),
+    **dict(_hangs()),
     "two-at-once": Kind(outages.two_at_once),
     "several-at-once": Kind(combinations.several_at_once),
     "stale-disk-among-outages": Kind(combinations.stale_disk_among_outages),
     "power-loss-among-outages": Kind(combinations.power_loss_among_outages, "loop devices"),
-    "old-disks-and-a-late-voter": Kind(combinations.old_disks_and_a_late_voter),
+    "old-disks-and-a-late-voter": Kind(combinations.old_disks_and_a_late_voter, "five nodes"),
     "split": Kind(outages.split, "namespaces"),
     "broken-link": Kind(outages.broken_link, "namespaces"),
     "restart-while-cut-off": Kind(outages.restart_while_cut_off, "namespaces"),
@@ -108,6 +134,17 @@ KINDS = {
     "old-disk": Kind(storage.old_disk),
     "voter-with-empty-disk": Kind(partial(storage.stale_voter, empty=True), "namespaces"),
     "voter-with-old-disk": Kind(partial(storage.stale_voter, empty=False), "namespaces"),
+    "empty-disks-without-margin": Kind(wrong_disks.empty_disks_without_margin),
+    "two-disks-and-a-late-voter": Kind(wrong_disks.two_disks_and_a_late_voter),
+    "power-loss-and-two-empty-disks": Kind(wrong_disks.power_loss_and_two_empty_disks, "loop devices"),
+    "swapped-disks": Kind(wrong_disks.swapped_disks),
+    "foreign-disk": Kind(wrong_disks.foreign_disk, "all founders"),
+    "most-disks-old": Kind(partial(wrong_disks.most_disks_stale, old=True)),
+    "most-disks-empty": Kind(partial(wrong_disks.most_disks_stale, old=False)),
+    "all-disks-empty": Kind(partial(wrong_disks.most_disks_stale, old=False, count="all")),
+    "lost-voter-declared": Kind(wrong_disks.lost_voter_declared, "four nodes"),
+    "damaged-file": Kind(partial(damage.damaged_files, count=1)),
+    "damaged-files": Kind(partial(damage.damaged_files, count=4)),
     "corrupt-segments": Kind(partial(storage.corrupt_segments, while_running=False)),
     "corrupt-segments-in-use": Kind(partial(storage.corrupt_segments, while_running=True)),
     "corrupt-bookie": Kind(partial(storage.corrupt_files_of, role="bookie")),
@@ -121,6 +158,7 @@ KINDS = {
     "cut-zone": Kind(zones.cut_zone, "--zones 3", "namespaces"),
     "derived-ledgers-lost": Kind(lost_ledgers.derived_lost),
     "record-ledgers-away": Kind(lost_ledgers.record_away),
+    "record-on-a-former-bookie": Kind(lost_ledgers.record_on_a_former_bookie, "four nodes"),
     "gone-from-nearly-full-disks": Kind(storage.gone_from_nearly_full_disks, "loop devices"),
     "power-loss-on-three": Kind(partial(storage.power_loss, count=3), "loop devices"),
     "power-loss-on-all": Kind(storage.power_loss, "loop devices"),
@@ -129,24 +167,40 @@ KINDS = {
     "power-loss-after-large-epoch": Kind(operations.power_loss_after_large_epoch, "loop devices", "a larger --backlog"),
     "all-disks-full": Kind(storage.all_disks_full, "loop devices"),
     "full-disk": Kind(storage.full_disk, "loop devices"),
+    "full-disk-of-distributor": Kind(partial(storage.full_disk, role="distributor"), "loop devices"),
     "full-disk-then-power-loss": Kind(storage.full_disk_then_power_loss, "loop devices"),
     "slow-disk": Kind(storage.slow_disk, "loop devices"),
     "clocks-apart": Kind(operations.clocks_apart, "libfaketime"),
     "add-and-drain": Kind(operations.add_and_drain),
     "add-and-drain-zookeeper-leader": Kind(partial(operations.add_and_drain, role="zookeeper-leader")),
     "drain-interrupted": Kind(operations.drain_interrupted),
+    "too-many-drains": Kind(operations.too_many_drains),
+    "exports-at-once": Kind(operations.exports_at_once),
     "refit-and-kill": Kind(operations.refit_and_kill),
     "ingest-command-and-kill": Kind(operations.ingest_command_and_kill),
-    "purge": Kind(partial(purge.purge, fault=purge.no_fault), "--erasures"),
-    "purge-and-kill-distributor": Kind(partial(purge.purge, fault=purge.kill_distributor), "--erasures"),
-    "purge-and-power-loss": Kind(partial(purge.purge, fault=purge.power_loss), "--erasures", "loop devices"),
-    "purge-while-node-away": Kind(partial(purge.purge, fault=purge.node_away), "--erasures"),
+    "purge": _purge(partial(purge.purge, fault=purge.no_fault)),
+    "purge-and-kill-distributor": _purge(partial(purge.purge, fault=purge.kill_distributor)),
+    "purge-and-power-loss": _purge(partial(purge.purge, fault=purge.power_loss), "loop devices"),
+    "purge-while-node-away": _purge(partial(purge.purge, fault=purge.node_away)),
+    "purge-among-erasures": _purge(purge.purge_among_erasures),
+    "erasures-race-a-purge": _purge(purge.erasures_race_a_purge),
+    "erasures-race-a-purge-pause-server": _purge(partial(purge.erasures_race_a_purge, role="server")),
+    "erasures-race-a-purge-pause-bookie": _purge(partial(purge.erasures_race_a_purge, role="bookie"), "four nodes"),
+    "old-disk-after-purge": _purge(purge.old_disk_after_purge),
+    "long-purge": _purge(purge.long_purge, "a larger --backlog"),
     "overload": Kind(hostile_clients.overload),
     "overload-on-nearly-full-disks": Kind(hostile_clients.overload_on_nearly_full_disks, "loop devices"),
     "flood-of-queries": Kind(hostile_clients.flood_of_queries),
     "slow-requests": Kind(hostile_clients.slow_requests),
     "oversized-requests": Kind(hostile_clients.oversized_requests),
     "unauthenticated-peers": Kind(security.unauthenticated_peers),
+    "strangers-long-messages": Kind(attacks.long_messages),
+    "strangers-endless-frames": Kind(attacks.endless_frames),
+    "strangers-unfinished-requests": Kind(attacks.unfinished_requests),
+    "strangers-steal-sessions": Kind(attacks.stolen_sessions),
+    "greedy-reader": Kind(attacks.greedy_reader),
+    "logged-reads-and-a-kill": Kind(security.logged_reads_and_a_kill),
+    "busy-company": Kind(hard_input.busy_company),
     "wide-filings": Kind(hard_input.wide_filings),
     "huge-entity": Kind(hard_input.huge_entity),
     "idle-kill-distributor": Kind(partial(idle.while_idle, inject=idle.kill_distributor)),
@@ -154,18 +208,27 @@ KINDS = {
     "idle-kill-node": Kind(partial(idle.while_idle, inject=idle.kill_any_node)),
     "idle-interrupted": Kind(partial(idle.while_idle, inject=idle.interrupt)),
     "failing-mentions": Kind(hard_input.failing_mentions, "--failing-name"),
+    "search-disks": _purge(purge.search_disks),
+    "erase-much-decided": Kind(far_reaching.erase_much_decided),
+    "erase-many-bodies": Kind(far_reaching.erase_many_bodies, "a larger --backlog"),
+    "salvage-first-shard": Kind(partial(salvage_and_restore.salvage, whole_bookies=False, shard=0)),
     "salvage-one-shard": Kind(partial(salvage_and_restore.salvage, whole_bookies=False)),
     "salvage-three-bookies": Kind(partial(salvage_and_restore.salvage, whole_bookies=True)),
     "restore-under-kills": Kind(salvage_and_restore.restore_under_kills),
 }
 FIRST_KINDS = [name for name, kind in KINDS.items() if "to come first" in kind.needs]
 """They need a cluster that has only just been founded."""
-FINAL_KINDS = ["salvage-one-shard", "salvage-three-bookies", "restore-under-kills"]
+FROM_THREE = ["grow-from-three", "replaced-voter-returns", "seeds-replaced"]
+"""Their cluster is founded with three of its nodes."""
+FINAL_KINDS = [name for name in KINDS if name.startswith(("search-disks", "erase-m", "salvage-", "restore-"))]
 """They come after the clients have stopped, and the last snapshot was read."""
-HEAVY = ("overload", "wide-filings", "huge-entity", "idle")
+HEAVY = ("overload", "wide-filings", "huge-entity", "idle", "long-purge")
 """Kinds that begin so leave every stream long."""
 FOR_ONE_PROCESS = ["kill-all", "power-loss-on-all", "power-loss-while-recovering", "all-disks-full"]
 FOR_ONE_PROCESS += ["slow-requests", "oversized-requests", "purge", "purge-and-power-loss"]
+FOR_ONE_PROCESS += ["purge-among-erasures", "erasures-race-a-purge", "long-purge", "search-disks", "busy-company"]
+FOR_ONE_PROCESS += ["strangers-unfinished-requests", "greedy-reader", "logged-reads-and-a-kill", "exports-at-once"]
+FOR_ONE_PROCESS += ["erase-much-decided", "erase-many-bodies"]
 
 
 def missing_requirement(name, injector, number):
@@ -184,7 +247,13 @@ def missing_requirement(name, injector, number):
         "--erasures": injector.workload.erasing,
         "--zones 3": cluster.zones >= 3,
         "to come first": number == 0,
+        "libzstd": disk_search.ZSTD,
+        "all founders": all((node.disk.path / "earlier").exists() for node in cluster.nodes),
+        "four nodes": len(cluster.nodes) >= 4,
+        "five nodes": len(cluster.nodes) >= 5,
         "six nodes": len(cluster.nodes) >= 6,
+        "--nodes 5": cluster.size >= 5,
+        "--nodes 6": cluster.size >= 6,
     }
     return next((need for need in KINDS[name].needs if not has[need]), None)
 

@@ -15,8 +15,7 @@ REQUEST = 500
 """Mentions in each."""
 MAX_WIDE_MENTIONS = 120_000
 HUGE_MENTIONS = 20_000
-MEMORY_FOR_HUGE_ENTITY = 12_288
-"""MB of a node. On one of 4 GiB, the limit in docs/quarantine.md stops an entity at 7,500 of these mentions."""
+BUSY_FILINGS = 8000
 CODES = ["".join(pair) for pair in itertools.product(string.ascii_lowercase + string.digits, repeat=2)]
 
 
@@ -30,7 +29,7 @@ def wide_filings(injector):
     forms = [{**agent, **_lists(rng.sample(CODES, 40 * 32))} for _ in range(20)]
     count = min(MAX_WIDE_MENTIONS, cluster.shards * cluster.backlog)
     filings = [_company(injector, subject(4 * (10**6 + number))[1], rng.choice(forms)) for number in range(count)]
-    with injector.fault([], what=f"{count} mentions"):
+    with injector.fault([], what=f"{count} mentions", tolerated=True):
         resolve(injector, filings)
 
 
@@ -44,7 +43,7 @@ def huge_entity(injector):
         return _company(injector, name, {"city": "Leeds", "identifier": "4455667", **_lists(words)})
 
     servers = [node.roles().get("server") for node in cluster.nodes]
-    with injector.fault([]):
+    with injector.fault([], tolerated=True):
         for _ in range(4):
             filings = [filing() for _ in range(HUGE_MENTIONS // 4)]
             resolve(injector, filings)
@@ -63,11 +62,22 @@ def huge_entity(injector):
         if injector.workload.erasing:  # The entity has to be resolved again, without this mention.
             erase(injector, member)
             await_due_epoch(injector)
-    size = injector.read(entity)["size"]
-    min_size = HUGE_MENTIONS // (2 if cluster.memory >= MEMORY_FOR_HUGE_ENTITY else 5)
-    injector.record.probe("checker", size > min_size, f"the entity is huge ({size} mentions)")
+    sizes = [found["size"] for found in injector.read(f"{search}&limit=100")["entities"]]
+    whole = max(sizes) >= 0.99 * HUGE_MENTIONS
+    injector.record.probe("resolution", whole, f"the {HUGE_MENTIONS} filings of one company are one entity: {sizes}")
     survived = servers == [node.roles().get("server") for node in cluster.nodes]
     injector.record.probe("overload", survived, "no read of a huge entity ends a server")
+
+
+def busy_company(injector):
+    """Thousands of filings of one company arrive at once."""
+    name, count = "Busy Nominees Ltd", min(BUSY_FILINGS, injector.cluster.shards * injector.cluster.backlog)
+    attrs = {"city": "Leeds", "address": "1 Park Row", "identifier": "7788990"}
+    with injector.fault([], tolerated=True):
+        resolve(injector, [_company(injector, name, attrs) for _ in range(count)], reused=False)
+        await_due_epoch(injector)
+    sizes = [found["size"] for found in injector.read("/v1/search?" + urlencode({"name": name}))["entities"]]
+    injector.record.probe("resolution", max(sizes) >= 0.99 * count, f"{count} alike filings are one entity: {sizes}")
 
 
 def failing_mentions(injector):

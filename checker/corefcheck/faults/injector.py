@@ -1,11 +1,15 @@
 """What every fault needs: recording it, holding it, and waiting for the cluster to recover."""
 
 import contextlib
+import random
 import sys
 import threading
 import time
 
 from ..waiting import spawn, wait_for
+
+CALM = 2
+"""Seconds for which the clients are left alone after each recovery."""
 
 
 class NoProgress(Exception):
@@ -22,10 +26,19 @@ class Injector:
         self.kind = "start"
         self.failing = set()
         """The ids of the mentions that were sent to make a stage fail."""
+        self.managed = set()
+        """Nodes that may end themselves in this fault. They are started again, as a service manager would."""
         self._prepared_from = 0
+        self._tolerated = False
+        self._questions = random.Random(0)
 
     def begin(self, kind, rng):
         self.kind, self.rng, self._prepared_from = kind, rng, self.record.now()
+        self.managed = set()
+
+    def skip(self, kind, why):
+        self.log(f"{kind} is SKIPPED: {why}")
+        self.record.add("not-injected", kind=kind, why=why)
 
     def log(self, text):
         print(f"{self.record.now():7.1f} s  {time.strftime('%H:%M:%S')}  {text}", file=sys.stderr, flush=True)
@@ -41,9 +54,11 @@ class Injector:
             f"{self.kind}: {' '.join(node.name for node in nodes)} {notes.get('moment', '')} {notes.get('what', '')}"
         )
         lists = {name: [node.url for node in notes[name]] for name in ("minority", "under_three") if name in notes}
+        self._tolerated = False
         try:
             yield
         finally:
+            notes.setdefault("tolerated", self._tolerated)
             urls = [node.url for node in nodes]
             times = {"prepared_from": self._prepared_from, "start": start, "end": self.record.now()}
             self.record.add("fault", kind=self.kind, nodes=urls, **times, **{**notes, **lists})
@@ -66,10 +81,15 @@ class Injector:
             thread.join()
 
     def expect(self, what, condition, promise="progress"):
-        value = wait_for(condition, self.timeout, every=0.2)
-        if not self.record.probe(promise, value, f"{self.kind}: {what}"):
-            raise NoProgress(f"{what}: not within {self.timeout} s. Status: {self.cluster.status()}")
+        if not (value := wait_for(condition, self.timeout, every=0.2)):
+            self.give_up(what, promise)
+        self.record.probe(promise, True, f"{self.kind}: {what}")
         return value
+
+    def give_up(self, what, promise="progress"):
+        self.record.probe(promise, False, f"{self.kind}: {what}")
+        status = self.cluster.status() or [self.cluster.refusal(node) for node in self.cluster.nodes]
+        raise NoProgress(f"{what}: not within {self.timeout} s. Status: {status}")
 
     def read(self, path):
         return self.expect(f"some node answers {path}", lambda: self.cluster.get(path))
@@ -82,18 +102,52 @@ class Injector:
         for node in nodes:
             self.expect(f"{node.name} acknowledges", lambda node=node: acknowledged_at.get(node.url, 0) > since)
 
-    def await_progress_without(self, *victims):
-        """Holds a fault until the other nodes have carried on without its victims, and a little longer."""
-        self.expect_progress(self.cluster.others(*victims))
-        time.sleep(self.rng.uniform(0, 3))
+    def expect_answers(self, nodes):
+        readers = self.workload.readers
+        for node in nodes:
+            self.expect(
+                f"{node.name} answers every kind of query",
+                lambda node=node: readers.is_answered_in_every_way(self._questions, node.url),
+                "available",
+            )
+
+    def calm(self, nodes, seconds):
+        """The nodes have to answer nearly every request meanwhile."""
+        start = self.record.now()
+        time.sleep(seconds)
+        self.record.add("calm", nodes=[node.url for node in nodes], start=start, end=self.record.now())
+
+    def await_progress_without(self, *victims, their_disks_serve=False):
+        """Holds a fault until the other nodes have carried on without its victims, and a little longer.
+
+        Two nodes of three can only answer queries, and two of four nothing.
+        """
+        others = self.cluster.others(*victims)
+        if victims and len(others) < 3 and not their_disks_serve:
+            time.sleep(10)
+            self.expect_answers(others if len(others) > len(victims) else [])
+            return
+        self._tolerated = True
+        self.expect_progress(others)
+        # Two victims may be both servers of a shard, which then waits until they are given up.
+        answering = others if len(victims) < 2 else []
+        self.expect_answers(answering)
+        self.calm(answering, self.rng.uniform(0, 3))
 
     def recover(self):
-        self.expect(
-            "every node runs and is ready", lambda: all(n.running for n in self.cluster.nodes) and self.cluster.ready()
-        )
+        self.expect("every node runs and is ready", lambda: self._all_run() and self.cluster.ready())
         for node in self.cluster.nodes if self.cluster.distributed else []:
             self.expect(f"the bookie of {node.name} is up", lambda node=node: node.ports_of("bookie"))
         self.expect_progress(self.cluster.nodes, epochs=1)
+        self.expect_answers(self.cluster.nodes)
+        self.calm(self.cluster.nodes, CALM if self.workload.stall else 0)
+
+    def _all_run(self):
+        for node in self.managed:
+            if not node.running:
+                node.kill()
+                node.start()
+        return all(node.running for node in self.cluster.nodes)
 
     def expect_copies(self, nodes=None):
         """Before a disk is lost: the promises do not cover the loss of more copies than there are."""

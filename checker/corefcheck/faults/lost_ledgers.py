@@ -7,7 +7,7 @@ import struct
 import time
 from pathlib import Path
 
-from . import outages
+from . import operations, outages
 
 SEGMENT = b"corefseg"
 RECORD = "mentions"
@@ -34,7 +34,15 @@ def derived_lost(injector):
     injector.expect_copies()
 
 
-def record_away(injector):
+def record_on_a_former_bookie(injector):
+    """The copy that returns is that of a node whose ledgers a drain has moved to others, if it has kept one."""
+    injector.expect_copies()
+    node = injector.node_with("node")
+    operations.drain_and_undo(injector, node)
+    record_away(injector, node)
+
+
+def record_away(injector, preferred=None):
     """The status says what is lost, and nothing is given up unasked: when one copy returns, all goes on."""
     cluster, aside = injector.cluster, injector.cluster.folder / "disks" / "aside"
     injector.expect_copies()
@@ -51,12 +59,11 @@ def record_away(injector):
         expect_record_lost(injector)
         time.sleep(injector.rng.uniform(0, 10))
     with all_stopped(injector):
-        for name in {file.name for file in files}:
-            # A bookie keeps the file of a ledger that was rebuilt elsewhere while it was away, and nobody asks it.
-            # All places but two include one of the ledger's three bookies, and usually no more.
+        for name in sorted({file.name for file in files}):
+            # Any node that had the file, also if the ledger has been rebuilt elsewhere since.
             places = sorted({file for file in files if file.name == name})
-            for place in places[2:] or places[-1:]:
-                shutil.copy2(aside / name, place)
+            places = [place for place in places if preferred and preferred.folder in place.parents] or places
+            shutil.copy2(aside / name, injector.rng.choice(places))
     shutil.rmtree(aside)
     injector.recover()
     injector.expect("nothing is listed as lost", lambda: not lost(injector)["ledgers"], "status")

@@ -4,12 +4,15 @@ import glob
 import itertools
 import json
 import os
+import shutil
 import subprocess
 import time
 from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote
 
 from ..clients.api import status_of
+from ..waiting import wait_for
+from . import commands
 from .outages import cut_node, kill_node, pause_node
 from .storage import power_loss
 from .timing import await_moment
@@ -61,6 +64,58 @@ def drain_interrupted(injector):
     injector.expect_copies()
 
 
+def drain_and_undo(injector, node):
+    with injector.fault([node], what="drained, and put back in service"):
+        for command in (_drain(injector, node), [*_drain(injector, node), "--undo"]):
+            injector.expect(
+                "coref cluster drain succeeds",
+                lambda command=command: subprocess.run(command, capture_output=True).returncode == 0,
+            )
+
+
+def too_many_drains(injector):
+    """So many at once that two nodes would remain. At least one has to be refused."""
+    cluster = injector.cluster
+    injector.expect_copies()
+    nodes = injector.any_nodes(len(cluster.nodes) - 2)
+    with injector.fault(nodes):
+        drains = [subprocess.Popen(_drain(injector, n), stdout=subprocess.DEVNULL) for n in nodes]
+        wait_for(lambda: all(drain.poll() is not None for drain in drains), 70)
+        draining = [entry["id"] for entry in injector.read("/v1/status")["nodes"] if entry["draining"]]
+        exits = [drain.poll() for drain in drains]
+        for drain in drains:
+            drain.kill()
+    refused = len(draining) < len(nodes) and any(exits)
+    injector.record.probe("status", refused, f"a drain is refused that would leave two nodes: {draining}, {exits}")
+    for node in nodes:
+        undo = [*_drain(injector, node), "--undo"]
+        injector.expect(
+            "the drain is undone", lambda undo=undo: not subprocess.run(undo, capture_output=True).returncode
+        )
+    injector.expect_copies()
+
+
+def exports_at_once(injector):
+    """Into the folder of the last backup. Some overlap, and some are killed. The folder always holds a backup."""
+    folder = injector.cluster.folder / "backup"
+    export = ["export", "--out", folder]
+    with injector.fault([], tolerated=True):
+        began = time.monotonic()
+        injector.expect("an export is made", lambda: commands.output(injector, *export))
+        seconds = time.monotonic() - began
+        for killing in (False, True) * 2:
+            exports = [commands.start(injector, *export) for _ in range(3)]
+            time.sleep(injector.rng.uniform(0.6, 1.3) * seconds)
+            for process in exports:
+                if killing:
+                    process.kill()
+                process.communicate()
+            whole = commands.output(injector, "verify", "--threads", 2, folder)
+            exits = [process.returncode for process in exports]
+            injector.record.probe("durable", whole, f"the backup is whole after exports that ended with {exits}")
+    shutil.rmtree(folder, ignore_errors=True)
+
+
 def _drain(injector, node):
     return [*node.on_node, *injector.cluster.coref, "cluster", "drain", "--dir", node.folder]
 
@@ -91,7 +146,7 @@ def grow(injector, mentions):
     writers = injector.workload.writers
 
     def grown():
-        if _resolved(injector) >= mentions:
+        if resolved(injector) >= mentions:
             return True
         writers.send(injector.node_with("node").url, writers.new_batch(injector.rng, 1000))
         time.sleep(1)
@@ -104,7 +159,7 @@ def large_epoch(injector):
     """A node is lost in an epoch far larger than those that steady clients bring about."""
     node = injector.node_with(injector.rng.choice(["distributor", "node", "node"]))
     failure = injector.rng.choice([kill_node, pause_node, *([cut_node] if injector.cluster.network.can_cut else [])])
-    _burst(injector, LARGE_EPOCH // 2)
+    burst(injector, LARGE_EPOCH // 2)
     time.sleep(injector.rng.uniform(0.5, 5))
     with failure(injector, node, None), injector.fault([node], what=failure.__name__):
         injector.await_progress_without(node)
@@ -112,12 +167,12 @@ def large_epoch(injector):
 
 def power_loss_after_large_epoch(injector):
     """Large segments take another way to the disk than small ones."""
-    wanted = _resolved(injector) + _burst(injector, LARGE_EPOCH)
-    injector.expect("the large epoch is published", lambda: _resolved(injector) >= wanted)
+    wanted = resolved(injector) + burst(injector, LARGE_EPOCH)
+    injector.expect("the large epoch is published", lambda: resolved(injector) >= wanted)
     power_loss(injector, moment="any")
 
 
-def _burst(injector, for_each_shard):
+def burst(injector, for_each_shard):
     """Sends so many new mentions at once, and returns how many were acknowledged."""
     writers, nodes = injector.workload.writers, injector.cluster.nodes
     batches = [writers.new_batch(injector.rng, 1000) for _ in range(injector.cluster.shards * for_each_shard // 1000)]
@@ -127,7 +182,7 @@ def _burst(injector, for_each_shard):
         return 1000 * sum(answer["status"] == 200 for answer in answers)
 
 
-def _resolved(injector):
+def resolved(injector):
     return injector.cluster.status().get("snapshot", {}).get("mentions", 0)
 
 

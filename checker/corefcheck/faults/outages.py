@@ -91,11 +91,15 @@ def outage(injector, failure, role, moment=None):
     if failure in CUTS:
         notes.update(minority=[node], under_three=[node])
     if failure in (kill_node, stop_node, pause_node, *CUTS):
-        notes.update(one_node_lost=not brief)
+        notes.update(one_node_lost=not brief and len(injector.cluster.nodes) > 3)
+    if failure in (kill_node, pause_node, *CUTS) and len(injector.cluster.nodes) == 3:
+        notes.update(under_three=injector.cluster.nodes)
+    on_a_role = failure in (pause_role, block_role) and role not in ("bookie", "voter", "zookeeper-leader")
+    their_disks_serve = on_a_role or (failure is kill_role and role != "supervisor")
     with failure(injector, node, role), injector.fault([node], **notes):
         time.sleep(seconds)
         if not brief:
-            injector.await_progress_without(node)
+            injector.await_progress_without(node, their_disks_serve=their_disks_serve)
 
 
 def two_at_once(injector):
@@ -117,7 +121,7 @@ def two_at_once(injector):
 def split(injector):
     """The distributor and ZooKeeper's leader end up on a side of two, which still hear each other."""
     leaders = [injector.node_with("distributor"), injector.node_with("zookeeper-leader"), *injector.any_nodes(2)]
-    minority = list(dict.fromkeys(leaders))[:2]
+    minority = list(dict.fromkeys(leaders))[: 2 if len(injector.cluster.nodes) > 4 else 1]
     majority = injector.cluster.others(*minority)
     with injector.cluster.network.dropping((minority, majority), (majority, minority)):
         with injector.fault(minority, minority=minority, under_three=minority):
@@ -180,7 +184,7 @@ def only_two_bookies(injector):
     with contextlib.ExitStack() as paused:
         for node in injector.any_nodes(len(injector.cluster.nodes) - 2):
             paused.enter_context(pause_role(injector, node, "bookie"))
-        with injector.fault(injector.cluster.nodes, under_three=injector.cluster.nodes):
+        with injector.fault(injector.cluster.nodes, under_three=injector.cluster.nodes, voters_are_well=True):
             time.sleep(10)
 
 

@@ -1,13 +1,14 @@
-"""Salvage and restore. They are exceptions to the promises, so they come after the last snapshot was read.
+"""Salvage and restore. They come after the last snapshot was read, since mentions are lost or epochs skipped.
 
-The record holds only their probes, which compare exports from before and after.
+The record holds only their probes, which compare exports from before and after, and watch what is answered meanwhile.
 """
 
+import collections
+import contextlib
 import json
-import os
+import random
 import shutil
 import signal
-import subprocess
 import tempfile
 import time
 from pathlib import Path
@@ -16,7 +17,7 @@ from urllib.parse import quote
 from ..clients import mentions
 from ..clients.api import status_of
 from ..record import Version
-from . import lost_ledgers
+from . import commands, lost_ledgers, security
 from .outages import kill_together
 
 EXPORTED = ["mentions", "assignments", "decisions", "redirects", "conflicts", "superseded", "erasures"]
@@ -24,70 +25,141 @@ MIN_IDS_KEPT = 0.95
 """The salvage's epoch also searches, and may move a few of the survivors."""
 
 
-def salvage(injector, whole_bookies):
+def salvage(injector, whole_bookies, shard=None):
     """One shard loses its record; or its three bookies lose all that they had, a part of the log included."""
     cluster, probe = injector.cluster, injector.record.probe
     injector.expect_copies()
-    before = _export(injector)
+    before = export(injector)
     waiting = _send(injector, "waiting-", cluster.nodes)
-    if whole_bookies:
-        kill_together(cluster.nodes)
-    with injector.fault(cluster.nodes, what="lost"):
-        with lost_ledgers.all_stopped(injector):
-            files = lost_ledgers.blobs(injector, [lost_ledgers.RECORD], [injector.rng.randrange(cluster.shards)])
-            for file in files:
-                file.unlink()
-            for file in files[:3] if whole_bookies else []:
-                shutil.rmtree(file.parents[1])
-        later = _send(injector, "later-", cluster.nodes[:1])
-        lost_ledgers.expect_record_lost(injector)
-    with injector.fault(cluster.nodes, what="salvaged, and the distributor killed"):
-        with _start(injector, "salvage", "--url", _urls(injector)) as first:
-            time.sleep(injector.rng.uniform(2, 8))
-            injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
-            first.kill()
-        listed = injector.expect(
-            "coref salvage succeeds", lambda: _output(injector, "salvage", "--url", _urls(injector))
-        )
-    last = lost_ledgers.lost(injector)["last_salvage"]
-    after = _export(injector)
+    with _watching(injector, before):
+        if whole_bookies:
+            kill_together(cluster.nodes)
+        with injector.fault(cluster.nodes, what="lost"):
+            with lost_ledgers.all_stopped(injector):
+                shard = injector.rng.randrange(cluster.shards) if shard is None else shard
+                files = lost_ledgers.blobs(injector, [lost_ledgers.RECORD], [shard])
+                for file in files:
+                    file.unlink()
+                for file in files[:3] if whole_bookies else []:
+                    shutil.rmtree(file.parents[1])
+            later = _send(injector, "later-", cluster.nodes[:1])
+            lost_ledgers.expect_record_lost(injector)
+        with injector.fault(cluster.nodes, what="salvaged, and the distributor killed"):
+            with commands.start(injector, "salvage") as first:
+                time.sleep(injector.rng.uniform(2, 8))
+                injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
+                first.kill()
+            listed = injector.expect("coref salvage succeeds", lambda: commands.output(injector, "salvage"))
+        (cluster.folder / "salvage.tsv").write_text(listed)
+        after = export(injector)
+        probe("durable", later.keys() <= _assignments(after).keys(), "what was acknowledged after the loss is kept")
+        rows = [line.split("\t") for line in listed.splitlines() if line]
+        _judge_losses(injector, before, after, rows, waiting)
+        _judge_ids(injector, before, after, rows)
+
+        more = mentions.ndjson(injector.rng, [*waiting.values(), *later.values()])
+        (before / "mentions-more.ndjson").write_bytes(more)
+        sources = sorted(before.glob("mentions*.ndjson"))
+        # A feed that has not heard of the erasures sends those too.
+        stale = [{"id": each, "type": "person", "name": "Erased Before"} for each in _erased(before)]
+        (before / "stale.ndjson").write_bytes(mentions.ndjson(injector.rng, stale))
+        ingest = ["ingest", *sources, *([before / "stale.ndjson"] if stale else []), "--wait"]
+        injector.expect("the sources are sent again", lambda: commands.output(injector, *ingest))
+        again = export(injector)
+    differing = sorted(_bodies(again) ^ _bodies(before))
+    probe("salvage", not differing, f"with the sources sent again, every mention is as it was: {differing[:3]}")
+    for name, folder in {"before": before, "after": after, "again": again}.items():
+        folder.rename(folder.with_name(f"{injector.kind}-{name}-{folder.name}"))
+
+
+@contextlib.contextmanager
+def _watching(injector, before):
+    """A client asks for erased mentions and for the newest epoch, at any node."""
+    erased, rng, epochs, served = sorted(_erased(before)), random.Random(0), [], set()
+
+    def ask():
+        node = rng.choice(injector.cluster.nodes)
+        if snapshot := injector.cluster.get("/v1/snapshots/latest", [node]):
+            epochs.append(snapshot["epoch"])
+        for each in rng.sample(erased, min(5, len(erased))):
+            if status_of(node.url, "/v1/mentions/" + quote(each, safe=""), injector.cluster.token) in (200, 404):
+                served.add(each)
+
+    with injector.repeating(ask, pause=0.1):
+        yield
+    injector.record.probe("forward", epochs == sorted(epochs), "the epochs of a salvage go forward only")
+    injector.record.probe(
+        "erasure", not served, f"erased ids answer 410 or 503 throughout a salvage: {len(served)} not"
+    )
+
+
+def _judge_losses(injector, before, after, rows, waiting):
+    """Nothing that was ruled out comes back, and whatever is gone is counted or listed."""
+    probe, last = injector.record.probe, lost_ledgers.lost(injector)["last_salvage"]
     old, new = _assignments(before), _assignments(after)
     missing, told = (old.keys() | waiting.keys()) - new.keys(), last["mentions"] + last["unpublished_mentions"]
-    # As documented, a salvage can bring erased mentions back, and its total is net of those.
-    back = sorted({json.loads(line)["id"] for line in _lines(before, "erasures")} & new.keys())
-    detail = f"{len(missing)} mentions are gone, {len(back)} erased ones are back, and the status says {last}"
-    probe("salvage", len(missing) - len(back) == told, detail)
-    probe("durable", later.keys() <= new.keys(), "what was acknowledged after the loss is kept")
-    renamed = {line.split("\t")[1] for line in listed.splitlines() if line.startswith("new-entity\t")}
-    survivors = (old.keys() & new.keys()) - renamed
-    kept = sum(old[mention] == new[mention] for mention in survivors)
-    probe("salvage", kept >= MIN_IDS_KEPT * len(survivors), f"{kept} of {len(survivors)} survivors keep their ids")
-    injector.log(f"{detail}; {kept} of {len(survivors)} kept their ids")
+    probe("salvage", len(missing) == told, f"{len(missing)} mentions are gone, and the status says {last}")
+    back, forgotten = _erased(before) & new.keys(), _erased(before) - _erased(after)
+    probe("erasure", not back, f"a salvage brings no erased mention back: {len(back)} are")
+    probe("erasure", not forgotten, f"a salvage forgets no erasure: {len(forgotten)} are no longer listed")
+    revived = _standing(after) - _standing(before)
+    probe("decisions", not revived, f"a salvage brings no revoked decision back: {sorted(revived)[:3]}")
+    named = {(row[1], *sorted(row[2:4])) for row in rows if row[0] == "decision"}
+    dropped = _standing(before) - _standing(after) - named
+    probe("salvage", not dropped, f"the list names each decision that is gone: {len(dropped)} are not in it")
+    bodies = {version.id: version for version in _bodies(before)}
+    older = {version.id for version in _bodies(after) if bodies.get(version.id, version) != version}
+    older -= {row[1] for row in rows if row[0] == "older-body"}
+    probe("salvage", not older, f"the list names each mention that has another body now: {len(older)} are not in it")
+    trail = set(lines(before, "audit")) - set(lines(after, "audit"))
+    probe("users", not trail, f"a salvage keeps the audit trail: {len(trail)} entries are gone")
+    injector.log(f"{len(missing)} mentions are gone; the list has {dict(collections.Counter(r[0] for r in rows))}")
 
-    for mention_id in back:
-        _erase_again(injector, mention_id)
-    (before / "mentions-more.ndjson").write_bytes(mentions.ndjson(injector.rng, [*waiting.values(), *later.values()]))
-    sources = sorted(before.glob("mentions*.ndjson"))
-    injector.expect(
-        "the sources are sent again", lambda: _output(injector, "ingest", *sources, "--wait", "--url", _urls(injector))
-    )
-    again = _export(injector)
-    probe("salvage", _bodies(again) == _bodies(before), "with the sources sent again, every mention is as it was")
-    for folder in (before, after, again):
-        shutil.rmtree(folder)
+
+def _judge_ids(injector, before, after, rows):
+    """A survivor keeps its id, unless the list or the feed of changes says otherwise. No id names someone else."""
+    probe, old, new = injector.record.probe, _assignments(before), _assignments(after)
+    survivors = (old.keys() & new.keys()) - {row[1] for row in rows if row[0] == "new-entity"}
+    moved = {mention for mention in survivors if old[mention] != new[mention]}
+    probe("salvage", len(moved) <= (1 - MIN_IDS_KEPT) * len(survivors), f"{len(moved)} survivors have another id")
+    first, last = (json.loads((folder / "snapshot.json").read_text())["epoch"] for folder in (before, after))
+    changes = f"/v1/changes?from={first}&to={last}&kind=merged,split&limit=1000"
+    pages = [injector.read(changes)]
+    while cursor := pages[-1]["next"]:
+        pages.append(injector.read(f"{changes}&cursor={quote(cursor)}"))
+    told = {change["entity"] for page in pages for change in page["changes"]}
+    untold = {old[mention] for mention in moved} - told
+    probe("salvage", not untold, f"the feed tells why survivors have another id: not for {sorted(untold)[:5]}")
+    redirects = [dict(line.decode().split("\t") for line in lines(folder, "redirects")) for folder in (before, after)]
+    kept = {new[mention] for mention in old.keys() & new.keys() if old[mention] == new[mention]}
+    reused = set(new.values()) & ((set(old.values()) - kept - told) | redirects[0].keys())
+    probe("entity-ids", not reused, f"after a salvage no id names someone else: {sorted(reused)[:5]}")
+    gone = redirects[0].keys() - redirects[1].keys()
+    admitted = any(row[0].startswith("redirect") for row in rows)
+    probe("salvage", not gone or admitted, f"the list says that redirects are gone: {len(gone)} are")
+
+
+def _erased(folder):
+    return {json.loads(line)["id"] for line in lines(folder, "erasures")}
+
+
+def _standing(folder):
+    decisions = map(json.loads, lines(folder, "decisions"))
+    return {(each["kind"], *sorted(each["mentions"])) for each in decisions if each["status"] != "revoked"}
 
 
 def restore_under_kills(injector):
     """Into a new cluster with other shards. The command, a node, the distributor and all nodes die in turn."""
     cluster, probe = injector.cluster, injector.record.probe
-    export = _export(injector)
-    exported = json.loads((export / "snapshot.json").read_text())
+    injector.expect("a shared token is revoked", lambda: commands.output(injector, "token", "revoke", "write"))
+    backup = export(injector)
+    exported = json.loads((backup / "snapshot.json").read_text())
     for node in list(cluster.nodes):
         cluster.remove(node)
     cluster.shards = injector.rng.choice([5, 7, 16])
     cluster.found(cluster.size)
     injector.expect("the new cluster is ready", cluster.ready)
-    command, seen = ["restore", export, "--url", _urls(injector)], []
+    command, seen = ["restore", backup], []
 
     def watch():
         if snapshot := cluster.get("/v1/snapshots/latest"):
@@ -97,12 +169,12 @@ def restore_under_kills(injector):
         return injector.read("/v1/restore")["state"]
 
     with injector.repeating(watch, pause=0.05):
-        with _start(injector, *command) as first:
+        with commands.start(injector, *command) as first:
             injector.expect("the upload begins", lambda: state() != "empty" or first.poll() is not None)
             with injector.fault(cluster.nodes[:1], what=f"the command and a node killed while {state()}"):
                 first.kill()
                 cluster.nodes[0].kill()
-        with _start(injector, *command) as second:
+        with commands.start(injector, *command) as second:
             try:
                 injector.expect("the restore begins", lambda: state() in ("restoring", "restored"))
                 cluster.nodes[0].start()
@@ -124,21 +196,20 @@ def restore_under_kills(injector):
     probe("restore", seen == sorted(seen), "the epochs of a restore go forward only")
     early = {figures for figures in seen if figures[0] <= whole[0]}
     probe("restore", early <= {(0, 0, 0, 0), whole}, f"the export appears as {whole} or not at all: {early}")
-    restored = _export(injector, "--epoch", whole[0])
+    restored = export(injector, "--epoch", whole[0])
     for kind in EXPORTED:
-        probe("restore", _lines(restored, kind) == _lines(export, kind), f"the restored {kind} are the export's")
-    probe("restore", _output(injector, *command) is None, "a service that is not empty refuses a restore")
+        probe("restore", lines(restored, kind) == lines(backup, kind), f"the restored {kind} are the export's")
+    trails = [[json.loads(line) for line in lines(folder, "audit")] for folder in (backup, restored)]
+    imported = sorted(entry["id"] for entry in trails[1] if "imported" in entry)
+    probe("restore", imported == sorted(entry["id"] for entry in trails[0]), "the trail has each exported entry once")
+    status = status_of(cluster.nodes[0].url, "/v1/me", security.lesser_tokens(cluster)[1], timeout=30)
+    probe("users", status == 401, f"a shared token stays revoked after a restore ({status})")
+    probe("restore", commands.output(injector, *command) is None, "a service that is not empty refuses a restore")
     sent = _send(injector, "after-", cluster.nodes)
     total = exported["mentions"] + len(sent)
     injector.expect("epochs go on", lambda: injector.read("/v1/snapshots/latest")["mentions"] == total)
-    for folder in (export, restored, _export(injector)):
+    for folder in (backup, restored, export(injector)):
         shutil.rmtree(folder)
-
-
-def _erase_again(injector, mention_id):
-    request = injector.node_with("node").url, "/v1/mentions/" + quote(mention_id, safe=""), injector.cluster.token
-    injector.expect("its erasure is acknowledged", lambda: status_of(*request, method="DELETE") == 200)
-    injector.expect("it is erased again", lambda: status_of(*request) == 410)
 
 
 def _send(injector, label, nodes):
@@ -152,45 +223,23 @@ def _send(injector, label, nodes):
     return sent
 
 
-def _export(injector, *options):
+def export(injector, *options):
     folder = Path(tempfile.mkdtemp(prefix="export-", dir=injector.cluster.folder))
-    command = ["export", "--url", _urls(injector), "--out", folder, *options]
-    injector.expect("an export is made", lambda: _output(injector, *command))
-    verified = _output(injector, "verify", "--threads", 2, folder)
+    command = ["export", "--out", folder, *options]
+    injector.expect("an export is made", lambda: commands.output(injector, *command))
+    verified = commands.output(injector, "verify", "--threads", 2, folder)
     if not injector.record.probe("exact", verified, f"{injector.kind}: the export verifies; see logs/commands.log"):
         shutil.copytree(folder, folder.with_name(f"rejected-{folder.name}"))
     return folder
 
 
-def _lines(folder, kind):
+def lines(folder, kind):
     return sorted(line for file in folder.glob(f"{kind}*") for line in file.read_bytes().splitlines())
 
 
 def _assignments(folder):
-    return dict(line.decode().split("\t") for line in _lines(folder, "assignments"))
+    return dict(line.decode().split("\t") for line in lines(folder, "assignments"))
 
 
 def _bodies(folder):
-    return {Version.of(json.loads(line)) for line in _lines(folder, "mentions")}
-
-
-def _urls(injector):
-    return ",".join(node.url for node in injector.cluster.nodes)
-
-
-def _start(injector, *arguments):
-    with open(injector.cluster.folder / "logs" / "commands.log", "a") as log:
-        command = [*injector.cluster.coref, *map(str, arguments)]
-        environment = {**os.environ, "COREF_TOKEN": injector.cluster.token}
-        return subprocess.Popen(command, env=environment, stdout=subprocess.PIPE, stderr=log, text=True)
-
-
-def _output(injector, *arguments):
-    """What the command printed, and a line end; or None if it failed, or did not end."""
-    with _start(injector, *arguments) as process:
-        try:
-            output = process.communicate(timeout=injector.timeout)[0]
-        except subprocess.TimeoutExpired:
-            process.kill()
-            return None
-    return output + "\n" if process.returncode == 0 else None
+    return {Version.of(json.loads(line)) for line in lines(folder, "mentions")}

@@ -8,6 +8,7 @@ from concurrent.futures import ThreadPoolExecutor
 from pathlib import Path
 
 from ..clients.api import status_of
+from . import commands
 from .unauthenticated import ATTEMPTS, reply_to, spark_attempts, speaks_tls
 
 READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshots/0/mentions", "snapshots/0/model"]
@@ -49,7 +50,7 @@ def unauthenticated_peers(injector):
 
 def _tokens(injector):
     cluster, url = injector.cluster, injector.node_with("node").url
-    read, write = _lesser_tokens(cluster)
+    read, write = lesser_tokens(cluster)
     cases = [(path, None, token, 401) for path in READS for token in (None, "0" * 64, cluster.secret)]
     cases += [("mentions", b"", None, 401), ("mentions", b"", read, 403), ("refit", b"", write, 403)]
     cases += [("decisions", b"{}", None, 401), ("decisions", b"{}", read, 403), ("reconcile", b"queries={}", None, 401)]
@@ -66,6 +67,32 @@ def _tokens(injector):
         )
 
 
+def logged_reads_and_a_kill(injector):
+    """Each read that was answered has its audit entry, though the node dies right after it."""
+    cluster, node = injector.cluster, injector.node_with("node")
+    token, paths = lesser_tokens(cluster)[0], [f"/v1/search?name=kalo+{number}" for number in range(50)]
+
+    def entries():
+        pages = [injector.read("/v1/audit?action=search&limit=1000")]
+        while cursor := pages[-1]["next"]:
+            pages.append(injector.read(f"/v1/audit?action=search&limit=1000&cursor={cursor}"))
+        return sum(len(page["entries"]) for page in pages)
+
+    def log_searches(switch):
+        injector.expect("the setting is changed", lambda: commands.output(injector, "audit", "--log-searches", switch))
+
+    log_searches("on")
+    before = entries()
+    answered = sum(status_of(node.url, path, token) == 200 for path in paths)
+    node.kill()
+    with injector.fault([node]):
+        node.start()
+    injector.recover()
+    logged = entries() - before
+    injector.record.probe("users", 0 < answered <= logged, f"each of {answered} reads has an entry ({logged})")
+    log_searches("off")
+
+
 def secrets_on_command_lines(cluster, record):
     lines = [line for node in cluster.nodes for line in node.command_lines().values()]
     record.probe(
@@ -77,7 +104,7 @@ def secrets_on_command_lines(cluster, record):
 
 def search_logs(cluster, record):
     """For secrets, and for failures that no client saw. Once the cluster has stopped, and its logs are saved."""
-    known = [cluster.secret, cluster.token, *_lesser_tokens(cluster)]
+    known = [cluster.secret, cluster.token, *lesser_tokens(cluster)]
     logs = [path for path in (cluster.folder / "logs").rglob("*") if path.is_file()]
     texts = ((path, path.read_text(errors="replace")) for path in logs)
     leaks, out_of_memory, diverged = [], [], []
@@ -90,14 +117,14 @@ def search_logs(cluster, record):
             diverged.append(str(path))
     record.probe("security", not leaks, f"none of {len(logs)} logs has a secret {leaks}")
     record.probe("overload", not out_of_memory, f"no process ran out of memory {out_of_memory}")
-    record.probe("voters", not diverged, f"no voter found that its tree differed {diverged}")
+    record.probe("voters", not diverged or cluster.damaged, f"no voter found that its tree differed {diverged}")
 
 
 def _shows_secret(text, known):
     return any(secret in text for secret in known) or NAMED_SECRET.search(text)
 
 
-def _lesser_tokens(cluster):
+def lesser_tokens(cluster):
     environment = {**os.environ, "COREF_TOKEN": cluster.token}
     return [
         subprocess.check_output([*cluster.coref, "token", role], env=environment, text=True).strip()

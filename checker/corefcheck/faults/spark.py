@@ -4,6 +4,7 @@ import contextlib
 import signal
 import time
 
+from ..waiting import wait_for
 from .outages import kill_role, pause_role
 from .timing import MOMENTS, await_moment
 
@@ -54,6 +55,38 @@ def pause_every_master_and_kill_distributor(injector):
             time.sleep(before)
             distributor.signal(signal.SIGKILL, "distributor")
             time.sleep(LONG_PAUSE - before)
+
+
+def no_master_while_writes_fail(injector):
+    """Spark wants to replace the executors whose writes failed, and that request is lost."""
+    nodes = injector.cluster.nodes
+    with contextlib.ExitStack() as failures:
+        for node in injector.any_nodes(len(nodes) - 2):
+            failures.enter_context(pause_role(injector, node, "bookie"))
+        with injector.fault(nodes, under_three=nodes, voters_are_well=True):
+            for _ in range(30):
+                for node in nodes:
+                    node.signal(signal.SIGKILL, "master")
+                time.sleep(1)
+    injector.expect_progress(nodes, epochs=4)
+
+
+def deposed_master_wakes(injector):
+    """It wakes just after a new driver has registered with its successor. Then the executors are replaced."""
+    cluster = injector.cluster
+    master, distributor = injector.node_with("master"), injector.node_with("distributor")
+
+    def registrations():
+        return sum(node.log("master").count("Registered app") for node in cluster.others(master))
+
+    with pause_role(injector, master, "master"), injector.fault([master, distributor]):
+        before = registrations()
+        distributor.signal(signal.SIGKILL, "distributor")
+        wait_for(lambda: registrations() > before, 120, every=0.1)
+        time.sleep(injector.rng.uniform(0.5, 5))
+    time.sleep(8)
+    injector.expect_progress(cluster.nodes, epochs=1)
+    kill_every(injector, "executor")
 
 
 def paused_driver(injector):

@@ -174,6 +174,12 @@ def power_loss(injector, count=None, moment=None):
 
 
 def cycle_power(nodes):
+    cut_power(nodes)
+    for node in nodes:
+        node.start()
+
+
+def cut_power(nodes):
     for node in nodes:
         node.signal(signal.SIGSTOP)
     for node in nodes:
@@ -181,8 +187,6 @@ def cycle_power(nodes):
     for node in nodes:
         node.kill()
         node.disk.power_on()
-    for node in nodes:
-        node.start()
 
 
 def power_loss_while_recovering(injector):
@@ -222,14 +226,14 @@ def all_disks_full(injector):
 
 def full_disk_then_power_loss(injector):
     """What a full disk did to a node's files shows only when they are read again."""
-    full_disk(injector, injector.node_with(injector.rng.choice(["zookeeper-leader", "voter"])))
+    full_disk(injector, injector.rng.choice(["zookeeper-leader", "voter"]))
     injector.recover()
     injector.expect_copies()
     power_loss(injector)
 
 
-def full_disk(injector, node=None):
-    node = node or injector.any_leader_or_node()
+def full_disk(injector, role=None):
+    node = injector.node_with(role) if role else injector.any_leader_or_node()
     try:
         with injector.repeating(node.disk.fill, pause=0.2), injector.fault([node]):
             time.sleep(10)

@@ -124,12 +124,12 @@ def spark_attempts(files):
 
 def speaks_tls(host, port):
     """Whether it completes a handshake with a peer that has no certificate."""
-    with contextlib.suppress(OSError), _connect(host, port, tls=True):
+    with contextlib.suppress(OSError), connect(host, port, tls=True):
         return True
     return False
 
 
-def _connect(host, port, tls):
+def connect(host, port, tls):
     connection = socket.create_connection((host, port), timeout=2)
     if not tls:
         return connection
@@ -140,7 +140,7 @@ def _connect(host, port, tls):
 
 def reply_to(attempt, host, port, tls):
     reply = b""
-    with contextlib.suppress(OSError), _connect(host, port, tls) as connection:
+    with contextlib.suppress(OSError), connect(host, port, tls) as connection:
         for message in attempt.messages:
             connection.sendall(message)
             reply += connection.recv(65536)

@@ -7,12 +7,15 @@ import http.client
 import itertools
 import json
 import random
+import re
 import secrets
 
 from ..clients.api import request, status_of
+from ..waiting import wait_for
 from .disks import Folder, Image
 from .network import Loopback, Namespaces
 from .node import Node
+from .sandbox import sh
 
 MEMORY_MB = 4096
 RETENTION = 60
@@ -46,6 +49,8 @@ class Cluster:
         self.nodes = []
         self.removed = []
         """Their disks are destroyed."""
+        self.damaged = False
+        """Whether any of a node's files may have been damaged, so that a voter is right to find its tree wrong."""
 
     def __enter__(self):
         (self.folder / "secret").touch(mode=0o600)
@@ -59,9 +64,14 @@ class Cluster:
             self.remove(node)
 
     def found(self, count):
-        self.nodes = [self._new_node() for _ in range(count)]
+        self.nodes = self.nodes or [self._new_node() for _ in range(count)]
         for node in self.nodes:
             self._start(node)
+        # Older versions found a cluster as soon as all seeds run.
+        if self.distributed and re.search(r"^ +found\b", sh(*self.coref, "cluster", "--help"), re.M):
+            first = self.nodes[0]
+            wait_for((first.folder / "node.json").exists, 300)
+            sh(*first.on_node, *self.coref, "cluster", "found", "--dir", first.folder)
 
     def add(self):
         node = self._new_node()

@@ -31,10 +31,12 @@ class Node:
     def running(self):
         return self._process is not None and self._process.poll() is None
 
-    def start(self):
+    def start(self, folder=None, more=()):
+        """On another folder than its own, or with more options, for this run only."""
+        command = [folder if folder and word == self.folder else word for word in [*self.command, *more]]
         with open(self._logs / "output.log", "a") as output:
             self._process = subprocess.Popen(
-                [*self.on_node, *map(str, self.command)],
+                [*self.on_node, *map(str, command)],
                 stdin=subprocess.DEVNULL,
                 stdout=output,
                 stderr=output,
@@ -120,10 +122,10 @@ class Node:
     def files(self):
         return [Path(folder, name) for folder, _, names in os.walk(self.folder) for name in names]
 
-    def save_logs(self):
+    def save_logs(self, folder=None):
         """Copies the logs off the disk, before that is lost."""
-        if (self.folder / "logs").exists():
-            shutil.copytree(self.folder / "logs", self._logs / f"disk-{len(list(self._logs.iterdir()))}")
+        if (logs := (folder or self.folder) / "logs").exists():
+            shutil.copytree(logs, self._logs / f"disk-{len(list(self._logs.iterdir()))}")
 
     def wipe(self):
         self.save_logs()

@@ -1,0 +1,92 @@
+"""Processes and disks that hang, and are not healed: the cluster has to notice that they are alive but useless."""
+
+import signal
+import time
+from urllib.parse import quote
+
+from ..clients.api import status_of
+from .outages import PROCESS_OF, kill_together
+
+GIVEN_UP = 70
+"""Seconds: more than twice --lost-after."""
+
+
+def hang(injector, role):
+    """The supervisor is that of the active master's node. The process never wakes."""
+    node = injector.node_with("master" if role == "supervisor" else role)
+    leading = injector.leading_roles(node)
+    pid = _stop(injector, node, PROCESS_OF.get(role, role))
+    with injector.fault([node], roles=leading):
+        _go_on_without(injector, node, new_driver=role in ("supervisor", "master"))
+    if role == "supervisor":
+        _restart(node)
+    else:
+        _end(node, pid)
+
+
+def hang_two_servers(injector):
+    """The first has to be given up, or the shards that the two share are never answered again."""
+    cluster = injector.cluster
+    injector.expect_copies()
+    first, second = injector.any_nodes(2)
+    pids = {first: _stop(injector, first, "server")}
+    with injector.fault([first]):
+        time.sleep(GIVEN_UP)
+        hidden = cluster.has_all_copies(cluster.nodes) and first.roles().get("server") == pids[first]
+        injector.record.probe("status", not hidden, "the status shows no full margin while a server hangs")
+        injector.await_progress_without(first)
+    pids[second] = _stop(injector, second, "server")
+    with injector.fault([first, second]):
+        paths = ["/v1/mentions/" + quote(found.id, safe="") for found in list(injector.workload.readers.found)[-100:]]
+        url = cluster.others(first, second)[0].url
+        injector.expect(
+            "every shard is answered for",
+            lambda: all(status_of(url, path, cluster.token) in (200, 410) for path in paths),
+            "available",
+        )
+        injector.await_progress_without(first, second)
+    for node, pid in pids.items():
+        _end(node, pid)
+
+
+def freeze_disk(injector, role):
+    """Every write waits, as on a volume that is out of reach. It thaws only when the others have gone on."""
+    node = injector.node_with(role)
+    leading = injector.leading_roles(node)
+    injector.managed.add(node)
+    with node.disk.frozen(), injector.fault([node], roles=leading):
+        _go_on_without(injector, node, new_driver=role == "master")
+
+
+def freeze_two_disks(injector):
+    """Neither is the distributor's, so what hangs is tasks."""
+    nodes = injector.rng.sample(injector.cluster.others(injector.node_with("distributor")), 2)
+    injector.managed.update(nodes)
+    with nodes[0].disk.frozen(), nodes[1].disk.frozen(), injector.fault(nodes):
+        time.sleep(10)
+        injector.await_progress_without(*nodes)
+
+
+def _go_on_without(injector, node, new_driver):
+    """Only a new driver needs a master."""
+    if new_driver and (distributor := injector.node_with("distributor")) is not node:
+        distributor.signal(signal.SIGKILL, "distributor")
+    time.sleep(10)
+    injector.await_progress_without(node)
+
+
+def _stop(injector, node, role):
+    pid = injector.expect(f"{node.name} runs its {role}", lambda: node.roles().get(role))
+    node.signal(signal.SIGSTOP, role)
+    return pid
+
+
+def _end(node, pid):
+    """Unless the node has done so itself."""
+    for role in [role for role, running in node.roles().items() if running == pid]:
+        node.signal(signal.SIGKILL, role)
+
+
+def _restart(node):
+    kill_together([node])
+    node.start()
