@@ -5,7 +5,6 @@ from functools import partial
 
 from . import (
     attacks,
-    bulk_load,
     combinations,
     damage,
     disk_search,
@@ -84,6 +83,7 @@ def _spark():
 def _hangs():
     for role in [*ROLES, "supervisor"]:
         yield f"hang-{role}", Kind(partial(hangs.hang, role=role), "four nodes")
+    yield "hang-every-executor", Kind(hangs.hang_every_executor)
     yield "hang-two-servers", Kind(hangs.hang_two_servers, "four nodes")
     for role in ("node", "zookeeper-leader", "distributor", "master"):
         yield f"freeze-disk-of-{role}", Kind(partial(hangs.freeze_disk, role=role), "loop devices", "four nodes")
@@ -94,19 +94,12 @@ def _purge(inject, *needs):
     return Kind(inject, "--erasures", "libzstd", *needs)
 
 
-def _bulk_load(inject, *needs):
-    return Kind(partial(bulk_load.during_load, inject=inject), "to come first", f"--set {bulk_load.SETTING}", *needs)
-
-
 KINDS = {
     "upgrade-under-kills": Kind(upgrade.upgrade_under_kills, "to come first", "--old-coref"),
     "lose-founder": Kind(membership.lose_founder, "to come first"),
     "grow-from-three": Kind(membership.grow_from_three, "to come first"),
     "replaced-voter-returns": Kind(wrong_disks.replaced_voter_returns, "to come first", "--nodes 5"),
     "seeds-replaced": Kind(wrong_disks.seeds_replaced, "to come first", "--nodes 6"),
-    "bulk-load-lose-node": _bulk_load(bulk_load.lose_node),
-    "bulk-load-kill-distributor": _bulk_load(bulk_load.kill_distributor),
-    "bulk-load-power-loss": _bulk_load(bulk_load.power_loss, "loop devices"),
     "add-and-lose": Kind(membership.add_and_lose),
     "lose-voter-while-one-joins": Kind(membership.lose_voter_while_one_joins, "six nodes"),
     **dict(_outages()),
@@ -138,6 +131,7 @@ KINDS = {
     "two-disks-and-a-late-voter": Kind(wrong_disks.two_disks_and_a_late_voter),
     "power-loss-and-two-empty-disks": Kind(wrong_disks.power_loss_and_two_empty_disks, "loop devices"),
     "swapped-disks": Kind(wrong_disks.swapped_disks),
+    "two-swapped-disks": Kind(partial(wrong_disks.swapped_disks, count=2)),
     "foreign-disk": Kind(wrong_disks.foreign_disk, "all founders"),
     "most-disks-old": Kind(partial(wrong_disks.most_disks_stale, old=True)),
     "most-disks-empty": Kind(partial(wrong_disks.most_disks_stale, old=False)),
@@ -241,7 +235,6 @@ def missing_requirement(name, injector, number):
         "loop devices": cluster.has_images,
         "libfaketime": operations.FAKETIME,
         "a larger --backlog": cluster.backlog > operations.LARGE_EPOCH,
-        f"--set {bulk_load.SETTING}": bulk_load.SETTING in cluster.settings,
         "--old-coref": cluster.newer,
         "--failing-name": cluster.failing_name,
         "--erasures": injector.workload.erasing,

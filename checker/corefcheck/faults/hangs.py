@@ -5,6 +5,7 @@ import time
 from urllib.parse import quote
 
 from ..clients.api import status_of
+from ..waiting import wait_for
 from .outages import PROCESS_OF, kill_together
 
 GIVEN_UP = 70
@@ -47,6 +48,23 @@ def hang_two_servers(injector):
         injector.await_progress_without(first, second)
     for node, pid in pids.items():
         _end(node, pid)
+
+
+def hang_every_executor(injector):
+    """So does each one that replaces them. No epoch can come, and the status has to say so."""
+    nodes = injector.cluster.nodes
+
+    def says_so():
+        epochs = injector.cluster.get("/v1/status/epochs").get("epochs", {})
+        return epochs.get("stalled") or epochs.get("failing")
+
+    try:
+        with injector.repeating(lambda: [node.signal(signal.SIGSTOP, "executor") for node in nodes], pause=0.2):
+            with injector.fault([]):
+                injector.record.probe("status", wait_for(says_so, 90), "the status says that no epoch comes")
+    finally:
+        for node in nodes:
+            node.signal(signal.SIGCONT)
 
 
 def freeze_disk(injector, role):

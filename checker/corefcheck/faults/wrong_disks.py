@@ -14,11 +14,11 @@ MISTAKE = 45
 """Seconds until an operator puts it right. The nodes may refuse to start meanwhile, or answer 503."""
 
 
-def swapped_disks(injector):
+def swapped_disks(injector, count=None):
     """All stop, and two nodes or all of them start on each other's folders."""
     cluster = injector.cluster
     injector.expect_copies()
-    nodes = injector.any_nodes(injector.rng.choice([2, len(cluster.nodes), len(cluster.nodes)]))
+    nodes = injector.any_nodes(count or len(cluster.nodes))
     _on_wrong_folders(injector, {node: other.folder for node, other in zip(nodes, [*nodes[1:], nodes[0]])}, True)
 
 
