@@ -55,11 +55,15 @@ class Analysts:
             if len(group) > 1:
                 self._groups.append(sorted(group))
 
-    def _decide(self, rng, url, ruling):
+    def rule(self, rng, url, ruling):
+        """The decision's id, if it is acknowledged. No analyst revokes it."""
         body = {"kind": ruling[0], "mentions": rng.sample(ruling[1:], 2), "author": "checker"}
         exchange = self._send(url, "decide", "/v1/decisions", ruling, data=json.dumps(body).encode())
-        if exchange["status"] == 200:
-            self._made.append((exchange["body"]["id"], ruling))
+        return exchange["body"]["id"] if exchange["status"] == 200 else None
+
+    def _decide(self, rng, url, ruling):
+        if decision := self.rule(rng, url, ruling):
+            self._made.append((decision, ruling))
 
     def _send(self, url, op, path, ruling, **request):
         exchange = self._api.call(url, op, path, ruling=ruling, **request)

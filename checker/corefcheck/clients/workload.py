@@ -45,8 +45,8 @@ class Workload:
         self.prefix = f"check-{seed}-{int(time.time()):x}-"
         self.writers = Writers(api, self.prefix)
         self.readers = Readers(api, self.writers, self.urls)
-        self._analysts = Analysts(api, self.readers)
-        self.erasers = Erasers(api, self.writers, self.readers, self._analysts)
+        self.analysts = Analysts(api, self.readers)
+        self.erasers = Erasers(api, self.writers, self.readers, self.analysts)
         self._administrators = Administrators(api, self.readers, self.urls, self.prefix + "user")
         self._is_current = False
         self.erasing = False
@@ -94,8 +94,8 @@ class Workload:
         self._repeat(f"write {url}", WRITE_EVERY, lambda rng: self._silent or self.writers.step(rng, url, size), url)
         if self._load.decisions:
             every = 1 / (self._load.decisions * self._share)
-            self._repeat(f"decide {url}", every, lambda rng: self._silent or self._analysts.step(rng, url), url)
-            self._repeat(f"review {url}", every / 3, lambda rng: self._analysts.ask(rng, url), url)
+            self._repeat(f"decide {url}", every, lambda rng: self._silent or self.analysts.step(rng, url), url)
+            self._repeat(f"review {url}", every / 3, lambda rng: self.analysts.ask(rng, url), url)
         if self._load.erasures:
             every = 1 / (self._load.erasures * self._share)
             self._repeat(f"erase {url}", every, lambda rng: self._may_erase() and self.erasers.step(rng, url), url)

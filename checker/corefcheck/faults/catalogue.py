@@ -195,6 +195,8 @@ KINDS = {
     "greedy-reader": Kind(attacks.greedy_reader),
     "logged-reads-and-a-kill": Kind(security.logged_reads_and_a_kill),
     "busy-company": Kind(hard_input.busy_company),
+    "erase-what-is-shown": Kind(hard_input.erase_what_is_shown, "--erasures"),
+    "evidence-against-a-decision": Kind(hard_input.evidence_against_a_decision),
     "wide-filings": Kind(hard_input.wide_filings),
     "huge-entity": Kind(hard_input.huge_entity),
     "idle-kill-distributor": Kind(partial(idle.while_idle, inject=idle.kill_distributor)),
@@ -222,7 +224,7 @@ FOR_ONE_PROCESS = ["kill-all", "power-loss-on-all", "power-loss-while-recovering
 FOR_ONE_PROCESS += ["slow-requests", "oversized-requests", "purge", "purge-and-power-loss"]
 FOR_ONE_PROCESS += ["purge-among-erasures", "erasures-race-a-purge", "long-purge", "search-disks", "busy-company"]
 FOR_ONE_PROCESS += ["strangers-unfinished-requests", "greedy-reader", "logged-reads-and-a-kill", "exports-at-once"]
-FOR_ONE_PROCESS += ["erase-much-decided", "erase-many-bodies"]
+FOR_ONE_PROCESS += ["erase-much-decided", "erase-many-bodies", "erase-what-is-shown", "evidence-against-a-decision"]
 
 
 def missing_requirement(name, injector, number):

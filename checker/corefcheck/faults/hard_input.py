@@ -9,7 +9,7 @@ from concurrent.futures import ThreadPoolExecutor
 from urllib.parse import quote, urlencode
 
 from ..clients.api import status_of
-from ..clients.mentions import HUGE, subject
+from ..clients.mentions import HUGE, SYLLABLES, subject
 
 REQUEST = 500
 """Mentions in each."""
@@ -72,12 +72,62 @@ def huge_entity(injector):
 def busy_company(injector):
     """Thousands of filings of one company arrive at once."""
     name, count = "Busy Nominees Ltd", min(BUSY_FILINGS, injector.cluster.shards * injector.cluster.backlog)
-    attrs = {"city": "Leeds", "address": "1 Park Row", "identifier": "7788990"}
+    associates = (subject(4 * (10**6 + number) + 1)[1] for number in range(count))
+    filings = [_company(injector, name, {"address": "1 Park Row", "associates": each}) for each in associates]
     with injector.fault([], tolerated=True):
-        resolve(injector, [_company(injector, name, attrs) for _ in range(count)], reused=False)
+        resolve(injector, filings, reused=False)
         await_due_epoch(injector)
     sizes = [found["size"] for found in injector.read("/v1/search?" + urlencode({"name": name}))["entities"]]
     injector.record.probe("resolution", max(sizes) >= 0.99 * count, f"{count} alike filings are one entity: {sizes}")
+
+
+def erase_what_is_shown(injector):
+    """Two people are first filed with a remark, and then without. One such mention is erased, and one corrected."""
+    new_id, remark = injector.workload.writers.new_id, "(adopted, file sealed)"
+    people = [subject(4 * injector.rng.randrange(10**6, 10**7) + 1) for _ in range(2)]
+    plain = [
+        [{"id": new_id(), "type": kind, "name": name, "attrs": attrs} for _ in range(4)] for kind, name, attrs in people
+    ]
+    first = [{**m, "attrs": {**m["attrs"], "birth_date": f"{m['attrs']['birth_date']} {remark}"}} for m, *_ in plain]
+    with injector.fault([], tolerated=True):
+        resolve(injector, first, reused=False)
+        resolve(injector, [*plain[0][1:], *plain[1][1:]], reused=False)
+        erase(injector, first[0]["id"])
+        resolve(injector, [{**plain[1][0], "revision": 1}], reused=False)
+    for _, name, _ in people:
+        found = injector.read("/v1/search?" + urlencode({"name": name}))["entities"]
+        shown = [found, *(injector.read(f"/v1/entities/{entity['id']}") for entity in found)]
+        injector.record.probe(
+            "shown", found and remark not in str(shown), f"nothing shows a remark that is gone: {found}"
+        )
+
+
+def evidence_against_a_decision(injector):
+    """Two namesakes write on two subjects, and are ruled different. Then thousands of texts touch both subjects."""
+    rng, workload = injector.rng, injector.workload
+    vocabulary = sorted({"".join(rng.choices(SYLLABLES, k=4)) for _ in range(20_000)})
+    names = [subject(4 * (10**6 + number) + 1)[1] for number in range(600)]
+
+    def texts(name, count, *topics):
+        words = ((word for topic in topics for word in rng.sample(topic, 60 // len(topics))) for _ in range(count))
+        return [
+            {"id": workload.writers.new_id(), "type": "person", "name": name, "context": " ".join(w)} for w in words
+        ]
+
+    law, music = rng.sample(vocabulary, 90), rng.sample(vocabulary, 90)
+    lawyer, musician = texts(names[0], 1000, law), texts(names[0], 1000, music)
+    others = [text for _ in range(3000) for text in texts(rng.choice(names), 4, rng.sample(vocabulary, 90))]
+    ruling = ["different", *sorted([lawyer[0]["id"], musician[0]["id"]])]
+    with injector.fault([], tolerated=True):
+        resolve(injector, [*others, *lawyer, *musician], reused=False)
+        injector.expect("it is ruled", lambda: workload.analysts.rule(rng, injector.node_with("node").url, ruling))
+        await_due_epoch(injector)
+        resolve(injector, texts(names[0], 2000, law, music), reused=False)
+    readers, epoch = workload.readers, workload.readers.newest
+    injector.expect(
+        "the snapshot can be read, for `snapshots_obey_their_decisions`",
+        lambda: readers.stream(rng, "assignments", epoch) and readers.stream(rng, "decisions", epoch),
+    )
 
 
 def failing_mentions(injector):
