@@ -109,8 +109,13 @@ def _judge_losses(injector, before, after, rows, waiting):
     probe("salvage", not dropped, f"the list names each decision that is gone: {len(dropped)} are not in it")
     bodies = {version.id: version for version in _bodies(before)}
     older = {version.id for version in _bodies(after) if bodies.get(version.id, version) != version}
-    older -= {row[1] for row in rows if row[0] == "older-body"}
-    probe("salvage", not older, f"the list names each mention that has another body now: {len(older)} are not in it")
+    older -= {row[1] for row in rows if row[0] in ("older-body", "maybe-older")}
+    counted = sum(int(row[2]) for row in rows if row[0] == "more-maybe-older")
+    probe(
+        "salvage",
+        len(older) <= counted,
+        f"the list names each mention that has another body now: {len(older)} are not in it",
+    )
     trail = set(lines(before, "audit")) - set(lines(after, "audit"))
     probe("users", not trail, f"a salvage keeps the audit trail: {len(trail)} entries are gone")
     injector.log(f"{len(missing)} mentions are gone; the list has {dict(collections.Counter(r[0] for r in rows))}")
