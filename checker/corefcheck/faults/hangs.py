@@ -73,7 +73,7 @@ def freeze_disk(injector, role):
     leading = injector.leading_roles(node)
     injector.managed.add(node)
     with node.disk.frozen(), injector.fault([node], roles=leading):
-        _go_on_without(injector, node, new_driver=role == "master")
+        _go_on_without(injector, node, new_driver=role == "master" and "distributor" not in leading)
 
 
 def freeze_two_disks(injector):
@@ -87,8 +87,8 @@ def freeze_two_disks(injector):
 
 def _go_on_without(injector, node, new_driver):
     """Only a new driver needs a master."""
-    if new_driver and (distributor := injector.node_with("distributor")) is not node:
-        distributor.signal(signal.SIGKILL, "distributor")
+    if new_driver:
+        injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
     time.sleep(10)
     injector.await_progress_without(node)
 
