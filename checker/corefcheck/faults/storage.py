@@ -6,6 +6,8 @@ import signal
 import time
 
 from ..testbed.sandbox import sh
+from ..waiting import wait_for
+from .outages import kill_together
 from .timing import MOMENTS, await_moment
 
 RESERVE_MB = 512
@@ -29,6 +31,18 @@ def _empty(injector, victims):
         time.sleep(injector.rng.uniform(0, 5))
     for node in victims:
         node.start()
+    declare_lost_if_most(injector, victims)
+
+
+def declare_lost_if_most(injector, emptied):
+    """Empty disks make no majority. So two of three may wait for an operator, who does as operations.md says."""
+    cluster = injector.cluster
+    if 2 * len(emptied) > len(cluster.nodes):
+        with injector.fault(cluster.nodes, what="the empty voters may wait to be declared lost"):
+            if not wait_for(cluster.ready, 40):
+                kill_together(cluster.nodes)
+                for node in cluster.nodes:
+                    node.start(more=["--set", "lost-voters=" + ",".join(each.address for each in emptied)])
 
 
 def old_disk(injector):

@@ -130,6 +130,7 @@ def _empty_and_start_all(injector, lost):
             node.wipe()
     for node in injector.cluster.nodes:
         node.start()
+    storage.declare_lost_if_most(injector, lost)
     injector.recover()
     injector.expect_copies()
 
