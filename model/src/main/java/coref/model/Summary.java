@@ -190,6 +190,20 @@ public final class Summary {
   }
 
   /**
+   * What the other set would earn for values that it shares with a minority of these mentions: one
+   * so small that none of them need have the name, date or identifier that it conflicts with. Neither may be empty.
+   */
+  public long sharedWithMinority(Summary other) {
+    long most = size / 2;
+    for (int t = 0; t < FIELDS; t++) {
+      if (has(t) && other.has(t) && singleValued[t].lossByConflict(other.singleValued[t]) > 0) {
+        most = Math.min(most, size - singleValued[t].mentions());
+      }
+    }
+    return multiValued.weightHeldByFew(other.multiValued, most);
+  }
+
+  /**
    * Adds a disjoint set of the same type, which stays unchanged. Costs the size of {@code other}.
    */
   public void add(Summary other) {

@@ -1,5 +1,6 @@
 package coref.inference.sampler;
 
+import coref.inference.schema.EntityIds;
 import coref.inference.moves.CandidateSampler;
 import coref.inference.moves.LocalBlockingIndex;
 import coref.inference.moves.MentionMoves;
@@ -36,6 +37,8 @@ public final class Sampler {
 
   /** In mentions. Sweeps over large collapsed units are expensive, and hardly ever move them. */
   private static final int MAX_REHEATED_UNIT = 4096;
+
+  private static final int MAX_FOLLOWED_UNITS = 64;
 
   private final OwnedEntities entities;
   private final SamplerSettings samplerSettings;
@@ -163,7 +166,25 @@ public final class Sampler {
   private void hillClimb(long size) {
     long budget = work.work() + WORK_PER_MENTION * size;
     while (work.work() < budget && proposeFromQueue()) {
-      acceptOrReject(0);
+      int unit = move.units.getInt(0);
+      OwnedEntity source = entities.entityOf(unit);
+      if (acceptOrReject(0) && entities.unit(unit).entity() != EntityIds.NONE) {
+        moveFollowers(unit, source);
+      }
+    }
+  }
+
+  /**
+   * Has an old unit that just left an entity take along those that share a key with it. Once both
+   * sides hold their values, none of them would gain by following alone.
+   */
+  private void moveFollowers(int unit, OwnedEntity source) {
+    for (int block : index.blocksOf(unit)) {
+      if (!samplerSettings.subEntities()
+          || source.units.size() > MAX_FOLLOWED_UNITS
+          || moveUnitsWithKey(block, source, entities.entityOf(unit))) {
+        return;
+      }
     }
   }
 

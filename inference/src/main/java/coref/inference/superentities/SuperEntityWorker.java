@@ -124,6 +124,7 @@ public final class SuperEntityWorker {
           .before()
           .forEach(
               entity -> markForExpansion(SubEntityExpander.unitsIfSplitWhenFull(entity, after)));
+      markForExpansion(SubEntityExpander.unitsDividedByNewMentions(after));
     }
     IdInheritance inheritance = new IdInheritance(group.before(), after);
     entitiesMade += after.size() - group.before().size();

@@ -1,5 +1,8 @@
 package coref.inference.updates;
 
+import coref.inference.schema.EntityIds;
+import coref.model.comparison.FixedPoint;
+import coref.model.Summary;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -44,7 +47,37 @@ public final class SubEntityExpander {
   /** The most entities that one shard expands at a time. The largest go first. */
   private static final int MAX_ENTITIES_PER_SHARD = 4;
 
+  /** About what a value weighs that few entities have. */
+  private static final long TELLING = 5L * FixedPoint.NAT;
+
   private SubEntityExpander() {}
+
+  /**
+   * Whether the unit is collapsed, and some of its mentions may belong with an outsider: that
+   * has telling values that most of the unit's mentions lack.
+   */
+  public static boolean isDividedBy(MoveUnit unit, Summary outsider) {
+    return unit.isCollapsed()
+        && unit.size() <= MAX_MENTIONS
+        && unit.summary().sharedWithMinority(outsider) >= TELLING;
+  }
+
+  /** The collapsed units that are divided by a new mention which was kept out of their entity. */
+  public static List<MoveUnit> unitsDividedByNewMentions(List<UnpackedEntity> after) {
+    List<MoveUnit> divided = new ArrayList<>();
+    for (UnpackedEntity entity : after) {
+      for (MoveUnit unit : entity.units()) {
+        if (unit.isCollapsed()
+            && after.stream()
+                .filter(other -> !other.units().contains(unit))
+                .flatMap(other -> other.units().stream())
+                .anyMatch(one -> one.entity() == EntityIds.NONE && isDividedBy(unit, one.summary()))) {
+          divided.add(unit);
+        }
+      }
+    }
+    return divided;
+  }
 
   /** Whether many mentions contradict the sub-entity that they are collapsed in, in many ways. */
   public static boolean hidesContradictions(List<MoveUnit> units) {

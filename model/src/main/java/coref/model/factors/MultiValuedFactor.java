@@ -164,6 +164,18 @@ public final class MultiValuedFactor {
     return (long) ((double) (TokenBag.sum(stats) * WeightedValue.UNIT) / TokenBag.count(stats));
   }
 
+  /** The weight of the other's values that several of these mentions hold, and at most so many. */
+  public long weightHeldByFew(MultiValuedFactor other, long most) {
+    TokenBag theirs = other.bag.compact();
+    int[] positions = bag.locate(theirs);
+    long weight = 0;
+    for (int i = theirs.fields(); i < positions.length; i++) {
+      long holders = TokenBag.count(bag.statsOf(theirs.tokenAt(i), positions[i]));
+      weight += holders > 1 && holders <= most ? mean(theirs.statsAt(i)) : 0;
+    }
+    return weight;
+  }
+
   /** The tokens of at most this many values, the heaviest first. */
   public int[] heaviest(int most) {
     long[] ranked = new long[most];

@@ -16,9 +16,10 @@ import java.util.List;
  * normally that of its name's key.
  *
  * <p>Ids fall on shards at random, so each shard's mentions are a fair sample of the epoch's, and a
- * shard can detect a hot name by counting its own. A hot name is salted with a further key, and at
- * random if that key is hot too. Shards may judge differently, which is harmless: the rounds merge
- * entities that were formed apart.
+ * shard can detect a hot name by counting its own. A hot name is divided by a further key, and at
+ * random if that key is hot too. It gets few and large pieces, and not one for each key: that key may
+ * be unique to each mention, and no round pairs thousands of lone mentions. Shards may judge
+ * differently, which is harmless: the rounds merge entities that were formed apart.
  */
 final class HomeShards {
   /** A group is hot if it is larger than this and than a fiftieth of a shard's share. */
@@ -60,22 +61,35 @@ final class HomeShards {
     Arrays.setAll(homes, i -> newMentions.get(i).nameKey());
     long share = Math.max(GROUP, homes.length / 50);
     long limit = Math.max(4, share / shards);
-    Long2IntOpenHashMap counts = count(homes);
+    Long2IntOpenHashMap names = count(homes);
+    long[] narrow = new long[homes.length];
+    Arrays.setAll(narrow, i -> Hashes.of(homes[i], newMentions.get(i).secondaryKey()));
+    Long2IntOpenHashMap narrowed = count(narrow);
     for (int i = 0; i < homes.length; i++) {
-      if (counts.get(homes[i]) > limit) {
-        homes[i] = Hashes.of(homes[i], newMentions.get(i).secondaryKey());
-      }
-    }
-    counts = count(homes);
-    for (int i = 0; i < homes.length; i++) {
-      long count = counts.get(homes[i]);
-      hot[i] = count > limit;
+      NewMention mention = newMentions.get(i);
+      long ofName = names.get(homes[i]);
+      long ofBoth = narrowed.get(narrow[i]);
+      hot[i] = ofBoth > limit;
       if (hot[i]) {
-        long pieces = 2 * Long.highestOneBit(Math.max(1, count * shards / share));
-        homes[i] = Hashes.of(homes[i], newMentions.get(i).handle() % pieces);
+        long pieces = 2 * Long.highestOneBit(Math.max(1, ofBoth * shards / share));
+        homes[i] = Hashes.of(narrow[i], mention.handle() % pieces);
+      } else if (ofName > limit) {
+        homes[i] = Hashes.of(homes[i], Math.floorMod(narrow[i], pieces(ofName * shards, share)));
       }
       homes[i] = Sharding.key(homes[i]);
     }
+  }
+
+  /**
+   * Enough that none has more than a share. It is a power of eight, so that shards mostly agree
+   * although their counts differ.
+   */
+  private static long pieces(long mentions, long share) {
+    long pieces = 8;
+    while (pieces * share < mentions) {
+      pieces *= 8;
+    }
+    return pieces;
   }
 
   private static Long2IntOpenHashMap count(long[] keys) {

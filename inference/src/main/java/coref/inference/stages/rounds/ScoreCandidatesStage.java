@@ -1,5 +1,7 @@
 package coref.inference.stages.rounds;
 
+import coref.inference.updates.SubEntityExpander;
+import coref.inference.subentities.SubEntityCollapser;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
@@ -38,8 +40,8 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
   /** How many sub-entities of each side are tried for one pair. */
   private static final int SUB_ENTITIES = 3;
 
-  /** A sub-entity of more units than this hardly ever changes sides by itself. */
-  private static final int MAX_MOVING_UNITS = 4;
+  /** In a larger entity only one unit moves at a time, since adding their summaries is expensive. */
+  private static final int MAX_SUMMED_MENTIONS = 4096;
 
   /**
    * Trying to move units means unpacking all of them, so it is skipped for a cohesive entity: one
@@ -128,6 +130,10 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       EdgeEnd theirs =
           new EdgeEnd(context.entity(request.entity(), request.row(), ours.model), ours.model);
       BestGain best = bestGain(ours, theirs, request, work);
+      if (best.gain <= 0 && context.attaching() && request.close() && ours.isDividedBy(theirs)) {
+        // Unless it has a better place, the mention goes to the owner, who expands that unit.
+        best = new BestGain(request.keys()[0], 1, true);
+      }
       if (best.gain > 0) {
         edges.add(
             new CandidateEdge(
@@ -183,6 +189,12 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       this.summary = entity.summary();
     }
 
+    boolean isDividedBy(EdgeEnd other) {
+      return entity.size() > SubEntityCollapser.MAX_UNITS
+          && entity.units().stream()
+              .anyMatch(unit -> SubEntityExpander.isDividedBy(unit, other.summary));
+    }
+
     /** The best of a few moves to the other side, each of the holders of one shared key. */
     BestGain bestMoveTo(
         SelectCandidatesStage.ScoreRequest request, EdgeEnd other, WorkCounter work) {
@@ -206,16 +218,11 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       return best;
     }
 
-    /**
-     * At most half of the entity may move. In a large entity only one collapsed unit may, since
-     * adding their summaries is expensive.
-     */
     private boolean isWorthTrying(long units) {
       int count = Long.bitCount(units);
       return count > 0
-          && count <= Math.min(MAX_MOVING_UNITS, (entity.units().size() + 1) / 2)
           && count < entity.units().size()
-          && (count == 1 || summary.size() <= 256);
+          && (count == 1 || summary.size() <= MAX_SUMMED_MENTIONS);
     }
 
     /** A bit mask of the units that hold the key. Collapsing keeps an entity's units few enough. */
