@@ -32,6 +32,9 @@ import picocli.CommandLine.Spec;
     description = "The whole service in one process, on local files.",
     showDefaultValues = true)
 public final class ServeCommand implements Callable<Integer> {
+  /** The exit code that the JVM's ExitOnOutOfMemoryError gives a node's processes. */
+  private static final int OUT_OF_MEMORY = 3;
+
   @Spec CommandSpec spec;
 
   @Option(names = "--dir", required = true, paramLabel = "DIR", description = "Where all is kept.")
@@ -92,6 +95,7 @@ public final class ServeCommand implements Callable<Integer> {
     Optional<String> given = ClientOptions.tokenIfSet();
     Path tokenFile = dir.resolve("token");
     String token = given.isPresent() ? given.get() : tokenIn(tokenFile);
+    Thread.setDefaultUncaughtExceptionHandler(ServeCommand::onThreadDeath);
     try (LocalService service = new LocalService(dir, listener, token, settings)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service)));
       PrintWriter err = spec.commandLine().getErr();
@@ -105,6 +109,18 @@ public final class ServeCommand implements Callable<Integer> {
       service.await();
     }
     return 0;
+  }
+
+  /** A service that has lost a thread, such as the one that accepts connections, may be deaf. */
+  private static void onThreadDeath(Thread thread, Throwable cause) {
+    try {
+      System.err.println("Exception in thread " + thread.getName());
+      cause.printStackTrace();
+    } finally {
+      if (cause instanceof OutOfMemoryError) {
+        Runtime.getRuntime().halt(OUT_OF_MEMORY);
+      }
+    }
   }
 
   private Settings settings() {
