@@ -101,8 +101,8 @@ public final class EpochResolver {
     // mean that they turned common.
     Stage count =
         byName == null
-            ? DetectCommonValuesStage.of(known, previous.mentions(), atMost)
-            : DetectCommonValuesStage.of(known, byName.before(), byName.after());
+            ? DetectCommonValuesStage.of(modelToCheck, known, previous.mentions(), atMost)
+            : DetectCommonValuesStage.of(modelToCheck, known, byName.before(), byName.after());
     Stage admit = new AdmitMentionsStage(previous.generation()).then(count);
     if (recovery != null || previous.quarantine().mentions() > 0) {
       admit = admit.then(new UpdateQuarantineStage(previous, models, recovery));
@@ -141,15 +141,19 @@ public final class EpochResolver {
                   refitController.save(given, size), state.generation(), state.score(), null);
     }
     ModelRef storedUnder = state.model();
+    boolean recounted = false;
     if (recovery == null) {
+      boolean takesOver = state.predecessor() != null;
       state = refitController.addCommonValues(state, DetectCommonValuesStage.reported(admitted));
+      recounted = takesOver && models.load(state.model().address()).commonValues().size() > 0;
+      state = recounted ? refitController.recountCommonValues(workers, state) : state;
     }
     // With no entities, none is stored under another model.
     ModelRef former = known == null ? state.model() : storedUnder;
     SendRevisionsStage revisions = revisions(epoch, state, mode, former, recovery);
     RoundContext search = revisions.context();
     Counters dispatched = admitted;
-    if (!stays || !state.model().equals(storedUnder)) {
+    if (!stays || recounted || !state.model().equals(storedUnder)) {
       // This replaces the messages and rows of an earlier SummarizeMentionsStage.
       dispatched = workers.run(summarizeMentions(revisions));
       totals.add(dispatched);

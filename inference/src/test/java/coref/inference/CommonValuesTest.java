@@ -92,6 +92,25 @@ final class CommonValuesTest {
     assertThat(entitiesOf(numbered)).isGreaterThan(190);
   }
 
+  @Test
+  void aRefitTakesAnIdentifierOffTheListOnceItsWrongHoldersAreErased() {
+    settleOnABase();
+    List<Mention> own = some(8, i -> person("o" + i, i < 4 ? "Maria Okafor" : "Maria Lindqvist", Map.of("identifier", "QX7741203")));
+    resolver.resolve(send(own));
+    List<Mention> wrong = some(200, i -> withPlaceholderNumber("n" + i));
+    resolver.resolve(send(wrong));
+    assertThat(entitiesOf(own)).isEqualTo(2);
+    resolver.resolve(source(wrong.stream().map(one -> Mention.tombstone(one.id())).toList()));
+    wrong.forEach(one -> corpus.remove(one.id()));
+
+    for (int refit = 0; refit < 2; refit++) {
+      resolver.advance(source(List.of()), true);
+      resolver.resolve(source(List.of()));
+      assertThat(resolver.model().commonValues().size()).isZero();
+      assertThat(entitiesOf(own)).isOne();
+    }
+  }
+
   /** It would pass for one woman who has changed her name. */
   private Mention withPlaceholderNumber(String id) {
     String family = word();

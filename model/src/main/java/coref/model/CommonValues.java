@@ -1,5 +1,7 @@
 package coref.model;
 
+import java.util.Arrays;
+import java.util.List;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -19,7 +21,7 @@ import java.util.Map;
 public final class CommonValues {
   public static final CommonValues NONE = new CommonValues(new Long2LongOpenHashMap());
 
-  /** Keeps the model bounded. A full list takes no new values. */
+  /** Keeps the model bounded. A full list drops the values that the fewest entities have. */
   private static final int MAX_VALUES = 100_000;
 
   private final Long2LongMap entityCounts;
@@ -49,12 +51,20 @@ public final class CommonValues {
   /** These values and some more, each with the higher of its counts. */
   public CommonValues with(Map<Long, Long> more) {
     Long2LongMap all = new Long2LongOpenHashMap(entityCounts);
-    more.entrySet().stream()
-        .sorted(
-            Map.Entry.<Long, Long>comparingByValue(Comparator.reverseOrder())
-                .thenComparing(Map.Entry.comparingByKey()))
-        .filter(value -> all.size() < MAX_VALUES || all.containsKey((long) value.getKey()))
-        .forEachOrdered(value -> all.mergeLong(value.getKey(), value.getValue(), Math::max));
+    more.forEach((value, count) -> all.mergeLong(value, count, Math::max));
+    if (all.size() > MAX_VALUES) {
+      // Among equals the listed ones stay, so that they do not take turns.
+      List<Long> dropped =
+          all.keySet().longStream()
+              .boxed()
+              .sorted(
+                  Comparator.<Long>comparingLong(value -> all.get((long) value))
+                      .thenComparingLong(this::count)
+                      .thenComparing(Comparator.naturalOrder()))
+              .limit(all.size() - MAX_VALUES)
+              .toList();
+      dropped.forEach(value -> all.remove((long) value));
+    }
     return all.equals(entityCounts) ? this : new CommonValues(all);
   }
 
@@ -64,6 +74,16 @@ public final class CommonValues {
 
   public int size() {
     return entityCounts.size();
+  }
+
+  /** The listed values, ascending. */
+  public long[] values() {
+    return entityCounts.keySet().longStream().sorted().toArray();
+  }
+
+  /** How many entities have the value, or 0 if it is not listed. */
+  public long count(long value) {
+    return entityCounts.get(value);
   }
 
   /** Whether the mention is weighed differently under the other list. */
@@ -94,11 +114,7 @@ public final class CommonValues {
   /** How many; then each hash and its count, by ascending hash. */
   void writeTo(ByteWriter out) {
     out.varint(entityCounts.size());
-    entityCounts
-        .keySet()
-        .longStream()
-        .sorted()
-        .forEach(v -> out.fixed64(v).varint(entityCounts.get(v)));
+    Arrays.stream(values()).forEach(v -> out.fixed64(v).varint(entityCounts.get(v)));
   }
 
   static CommonValues read(ByteReader in) {

@@ -178,7 +178,12 @@ public final class Model {
    * those of mentions for which the list {@linkplain CommonValues#differsFor differs}.
    */
   public Model with(CommonValues more) {
-    return new Model(corpusSize, sources, persons, companies, common.with(more));
+    return withOnly(common.with(more));
+  }
+
+  /** The same with these common values in place of its own. */
+  public Model withOnly(CommonValues values) {
+    return new Model(corpusSize, sources, persons, companies, values);
   }
 
   /** A summary of no mentions, to add others to. */

@@ -1,5 +1,7 @@
 package coref.inference.stages.admission;
 
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import coref.inference.context.ModelStore;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -37,14 +39,16 @@ import java.util.stream.Stream;
  *
  * <p>Amending the model costs a scan of all mentions, and in a very large corpus some value passes
  * any fixed count every day. So a value is reported only if it <i>surges</i>: most of its mentions
- * have come at more than {@link #BACKGROUND_RATE}, by a cumulative sum (CUSUM) test. The others
+ * have come at more than {@link #BACKGROUND_RATE}, by a cumulative sum (CUSUM) test. Other
+ * identifiers are reported together, {@linkplain #BATCHES_PER_DOUBLING now and then}. Other names
  * wait for the next refit, which summarizes all mentions anyway: see {@link #underrated}.
  *
+ * @param modelToCheck null if this pass does not amend the model
  * @param before the size of the corpus before this epoch
  * @param mentions its size with this epoch
  * @param growth that size over the one that the model was made for, or 1 if that is more
  */
-public record DetectCommonValuesStage(long before, long mentions, double growth) implements Stage {
+public record DetectCommonValuesStage(ModelToCheck modelToCheck, long before, long mentions, double growth) implements Stage {
 
   /** One mention in this many is sampled. A value is found at about 64 mentions. */
   private static final int SAMPLING_INTERVAL = 4;
@@ -61,8 +65,15 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
   /** By all shards together, at one time. The others are reported when they are next used. */
   private static final int MAX_REPORTED = 20_000;
 
+  /** One batch for each 2% that the corpus grows, so that the scans cost a share of the ingest. */
+  private static final int BATCHES_PER_DOUBLING = 32;
+
   /** What one shard has read of a value. */
-  private record PartialSketch(long expected, ValueSketch sketch) {
+  record PartialSketch(long expected, ValueSketch sketch) {
+    boolean isIdentifier() {
+      return expected == 0;
+    }
+
     static PartialSketch read(ByteReader in) {
       PartialSketch partial = new PartialSketch(in.varint(), new ValueSketch());
       partial.sketch.addAll(in.bytes());
@@ -75,44 +86,47 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
    *
    * @param lowest the least that its {@link #surplus} has been, at most 0. It is kept only for a
    *     value that the model underrates, which spares the other rows a write in each epoch
+   * @param identifier known only beside {@code lowest}, after which a further byte says so
    */
-  private record History(ValueSketch sample, OptionalLong lowest) {
+  private record History(ValueSketch sample, OptionalLong lowest, boolean identifier) {
     static History fromRow(byte[] row) {
       ValueSketch sample = new ValueSketch();
       int end = row == null ? 0 : Math.min(row.length, ValueSketch.MAX_BYTES);
       if (row != null) {
         sample.addAll(Arrays.copyOf(row, end));
       }
-      return new History(
-          sample,
-          row == null || row.length == end
-              ? OptionalLong.empty()
-              : OptionalLong.of(
-                  -new ByteReader(Arrays.copyOfRange(row, end, row.length)).varint()));
+      if (row == null || row.length == end) {
+        return new History(sample, OptionalLong.empty(), false);
+      }
+      ByteReader in = new ByteReader(Arrays.copyOfRange(row, end, row.length));
+      return new History(sample, OptionalLong.of(-in.varint()), in.hasMore());
     }
 
     byte[] toRow() {
       byte[] entries = sample.toBytes();
-      return lowest.isEmpty()
-          ? entries
-          : new ByteWriter().raw(entries, 0, entries.length).varint(-lowest.getAsLong()).toBytes();
+      if (lowest.isEmpty()) {
+        return entries;
+      }
+      ByteWriter out = new ByteWriter().raw(entries, 0, entries.length).varint(-lowest.getAsLong());
+      return (identifier ? out.varint(1) : out).toBytes();
     }
   }
 
   /** Names the model whose beliefs are checked. Its address is null before the first fit. */
   public record ModelToCheck(ModelStore models, String address) implements Serializable {
     public OccurrenceSender sender() {
-      return new OccurrenceSender(address == null ? null : models.load(address));
+      Model model = address == null ? null : models.load(address);
+      return new OccurrenceSender(mention -> ValueOccurrence.of(mention, model));
     }
   }
 
   /** Collects the uses in one shard's share of the source, so that each value is sent once. */
   public static final class OccurrenceSender {
-    private final Model model;
+    private final Function<Mention, List<ValueOccurrence>> occurrences;
     private final Long2ObjectMap<PartialSketch> byValue = new Long2ObjectLinkedOpenHashMap<>();
 
-    private OccurrenceSender(Model model) {
-      this.model = model;
+    OccurrenceSender(Function<Mention, List<ValueOccurrence>> occurrences) {
+      this.occurrences = occurrences;
     }
 
     /** The key is that of the mention's id. */
@@ -133,7 +147,7 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
     /** A body that the model cannot read must still be stored. It fails when it is summarized. */
     private List<ValueOccurrence> occurrencesOf(Mention mention) {
       try {
-        return ValueOccurrence.of(mention, model);
+        return occurrences.apply(mention);
       } catch (RuntimeException unreadable) {
         return List.of();
       }
@@ -150,9 +164,9 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
   }
 
   /** The model is null before the first fit. */
-  public static DetectCommonValuesStage of(ModelRef model, long before, long mentions) {
+  public static DetectCommonValuesStage of(ModelToCheck modelToCheck, ModelRef model, long before, long mentions) {
     double growth = model == null ? 1 : Math.max(1, (double) mentions / model.madeFor());
-    return new DetectCommonValuesStage(before, mentions, growth);
+    return new DetectCommonValuesStage(modelToCheck, before, mentions, growth);
   }
 
   @Override
@@ -168,19 +182,48 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
           long lowest = Math.min(past.lowest.orElse(0), surplus(sample, before));
           sent.forEach(partial -> sample.addAll(partial.sketch.toBytes()));
           long expected = sent.stream().mapToLong(PartialSketch::expected).max().orElseThrow();
-          double uses = sample.estimatedMentions() * SAMPLING_INTERVAL;
+          double uses = uses(sample);
           boolean underrated = sample.isShared() && uses >= MIN_EXCESS_FACTOR * expected * growth;
           if (underrated && surplus(sample, mentions) - lowest >= uses / 2) {
             common.add(new long[] {value, (long) Math.ceil(uses / growth)});
           }
           byte[] row =
-              new History(sample, underrated ? OptionalLong.of(lowest) : OptionalLong.empty())
+              new History(sample, underrated ? OptionalLong.of(lowest) : OptionalLong.empty(), expected == 0)
                   .toRow();
           if (!Arrays.equals(row, stored)) {
             shard.put(InferenceTables.VALUE_SKETCHES, value, row);
           }
         });
+    if (modelToCheck != null && modelToCheck.address != null && batch(before) != batch(mentions)) {
+      CommonValues listed = modelToCheck.models.load(modelToCheck.address).commonValues();
+      common.addAll(
+          underrated(shard, (value, history) -> history.identifier && listed.count(value) == 0));
+    }
     report(common, shard, counters);
+  }
+
+  private static long batch(long corpus) {
+    return (long) (BATCHES_PER_DOUBLING * StrictMath.log1p((double) corpus) / StrictMath.log(2));
+  }
+
+  /** About how many mentions have the value. */
+  static double uses(ValueSketch sample) {
+    return sample.estimatedMentions() * SAMPLING_INTERVAL;
+  }
+
+  /** Those of the shard's underrated values that are wanted, each with its mentions. */
+  private static List<long[]> underrated(Shard shard, BiPredicate<Long, History> wanted) {
+    List<long[]> common = new ArrayList<>();
+    shard.scan(
+        InferenceTables.VALUE_SKETCHES,
+        (value, row) -> {
+          History history = row.length > ValueSketch.MAX_BYTES ? History.fromRow(row) : null;
+          if (history != null && wanted.test(value, history)) {
+            common.add(new long[] {value, (long) uses(history.sample)});
+          }
+          return true;
+        });
+    return common;
   }
 
   private static void report(List<long[]> common, Shard shard, Counters counters) {
@@ -192,7 +235,7 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
 
   /** A value's mentions, less those that the background rate gives in a corpus of this size. */
   private static long surplus(ValueSketch sample, long corpus) {
-    return Math.round(sample.estimatedMentions() * SAMPLING_INTERVAL - BACKGROUND_RATE * corpus);
+    return Math.round(uses(sample) - BACKGROUND_RATE * corpus);
   }
 
   /**
@@ -200,13 +243,13 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
    * has to be amended for a value that much of the corpus already holds.
    */
   public static CommonValues sharedIn(Stream<Mention> sample) {
-    OccurrenceSender uses = new OccurrenceSender(null);
+    OccurrenceSender uses = new OccurrenceSender(mention -> ValueOccurrence.of(mention, null));
     sample.forEach(mention -> uses.offer(ShardLookup.keyOf(mention.id()), mention));
     Map<Long, Long> bearers = new HashMap<>();
     uses.byValue.forEach(
         (value, found) -> {
           if (found.sketch.isShared()) {
-            bearers.put(value, (long) (found.sketch.estimatedMentions() * SAMPLING_INTERVAL));
+            bearers.put(value, (long) uses(found.sketch));
           }
         });
     return CommonValues.NONE.with(bearers);
@@ -217,20 +260,7 @@ public record DetectCommonValuesStage(long before, long mentions, double growth)
     record ListUnderratedValuesStage() implements Stage {
       @Override
       public void run(Shard shard, Exchange exchange, Counters counters) {
-        List<long[]> common = new ArrayList<>();
-        shard.scan(
-            InferenceTables.VALUE_SKETCHES,
-            (value, row) -> {
-              History history = History.fromRow(row);
-              if (history.lowest.isPresent()) {
-                common.add(
-                    new long[] {
-                      value, (long) (history.sample.estimatedMentions() * SAMPLING_INTERVAL)
-                    });
-              }
-              return true;
-            });
-        report(common, shard, counters);
+        report(underrated(shard, (value, history) -> true), shard, counters);
       }
     }
     return CommonValues.NONE.with(reported(workers.run(new ListUnderratedValuesStage())));

@@ -67,12 +67,15 @@ final class ValueSketch {
 
   /** Whether there are many mentions, and no few bearers account for them. */
   boolean isShared() {
-    return entries.size() == SIZE
-        && entries
-                .longStream()
-                .map(entry -> entry & ((1 << ENTITY_HINT_BITS) - 1))
-                .distinct()
-                .count()
-            >= MIN_DISTINCT;
+    return entries.size() == SIZE && bearers() >= MIN_DISTINCT;
+  }
+
+  /** A lower bar, for a value that was found to be shared, so that it does not come and go. */
+  boolean isStillShared() {
+    return bearers() >= SIZE / 2;
+  }
+
+  private long bearers() {
+    return entries.longStream().map(entry -> entry & ((1 << ENTITY_HINT_BITS) - 1)).distinct().count();
   }
 }

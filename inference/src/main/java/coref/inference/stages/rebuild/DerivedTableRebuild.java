@@ -1,5 +1,7 @@
 package coref.inference.stages.rebuild;
 
+import coref.inference.stages.admission.DetectCommonValuesStage;
+import coref.inference.stages.admission.RecountCommonValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.inference.context.CounterNames;
@@ -143,8 +145,8 @@ public final class DerivedTableRebuild {
   }
 
   /**
-   * The same under a model that is fitted anew. It takes over only the old one's common values,
-   * each of which many entities have: without those, a placeholder would count as evidence again.
+   * The same under a model that is fitted anew. It takes over only the old one's common values
+   * that many entities still have: without those, a placeholder would count as evidence again.
    */
   public ResolutionState refit(ResolutionState previous) {
     predecessor = previous.model();
@@ -209,7 +211,10 @@ public final class DerivedTableRebuild {
     Model model =
         given == null ? ModelFitter.fit(ModelFitter.collectSample(workers, new Counters())) : given;
     if (predecessor != null) {
-      model = model.with(models.load(predecessor.address()).commonValues());
+      model = model.with(RecountCommonValues.of(workers, models, predecessor.address()));
+    } else if (given == null) {
+      // The old model cannot be read, as after an upgrade, but the sketches show what it listed.
+      model = model.with(DetectCommonValuesStage.underrated(workers));
     }
     return new ModelRef(
         model.version(),

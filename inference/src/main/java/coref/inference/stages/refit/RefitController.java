@@ -1,5 +1,6 @@
 package coref.inference.stages.refit;
 
+import coref.inference.stages.admission.RecountCommonValues;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -96,6 +97,11 @@ public final class RefitController {
 
   /** The model in use, its tables, the score under it, and the refit under way or null. */
   public record ModelState(ModelRef model, int generation, long score, RefitProgress refit) {
+    /** The model that this one has only just taken over from, or null. */
+    public ModelRef predecessor() {
+      return is(RefitPhase.REVIEWING) ? refit.model() : null;
+    }
+
     ModelState with(RefitProgress refit) {
       return new ModelState(model, generation, score, refit);
     }
@@ -172,17 +178,27 @@ public final class RefitController {
    * gets those that its predecessor was given while the corpus was being rescored.
    */
   public ModelState addCommonValues(ModelState state, Map<Long, Long> reported) {
-    ModelRef predecessor = state.is(RefitPhase.REVIEWING) ? state.refit.model() : null;
+    ModelRef predecessor = state.predecessor();
     if (reported.isEmpty() && predecessor == null) {
       return state;
     }
-    ModelRef old = state.model;
-    Model model = models.load(old.address()).with(CommonValues.NONE.with(reported));
+    Model model = models.load(state.model.address()).with(CommonValues.NONE.with(reported));
     RefitProgress refit = state.refit;
     if (predecessor != null) {
       model = model.with(models.load(predecessor.address()).commonValues());
       refit = new RefitProgress(RefitPhase.REVIEWING, null, refit.slice(), 0);
     }
+    return amend(state.with(refit), model);
+  }
+
+  /** Takes the values that are no longer common off the list of the model in use. */
+  public ModelState recountCommonValues(Workers workers, ModelState state) {
+    String address = state.model.address();
+    return amend(state, models.load(address).withOnly(RecountCommonValues.of(workers, models, address)));
+  }
+
+  private ModelState amend(ModelState state, Model model) {
+    ModelRef old = state.model;
     ModelRef amended =
         model.version().equals(old.version())
             ? old
@@ -194,7 +210,7 @@ public final class RefitController {
                 old.madeFor(),
                 old.arrived(),
                 old.refitGivenUp());
-    return new ModelState(amended, state.generation, state.score, refit);
+    return new ModelState(amended, state.generation, state.score, state.refit);
   }
 
   /** Runs after the search: takes a refit one step on, and begins one if it is due. */

@@ -1,5 +1,7 @@
 package coref.inference.stages.admission;
 
+import coref.inference.TestPopulation;
+import coref.inference.context.InMemoryModelStore;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -19,6 +21,10 @@ final class DetectCommonValuesStageTest {
 
   private final InMemoryWorkers workers = new InMemoryWorkers(2, 1);
   private final SplittableRandom random = new SplittableRandom(1);
+
+  /** Null unless a test is about batches. */
+  private DetectCommonValuesStage.ModelToCheck model;
+
   private long corpus;
   private int sent;
 
@@ -28,10 +34,15 @@ final class DetectCommonValuesStageTest {
   }
 
   @Test
-  void aValueThatGrowsWithTheCorpusWaitsForARefit() {
-    for (int day = 0; day < 40; day++) {
-      assertThat(isReported(300, DAY)).as("day %d", day).isFalse();
+  void anIdentifierThatGrowsWithTheCorpusWaitsForTheNextBatch() {
+    InMemoryModelStore models = new InMemoryModelStore();
+    model = new DetectCommonValuesStage.ModelToCheck(models, models.save(TestPopulation.MODEL));
+    assertThat(isReported(20, 30 * DAY)).isFalse();
+    int reports = 0;
+    for (int epoch = 0; epoch < 40; epoch++) {
+      reports += isReported(30, DAY / 10) ? 1 : 0;
     }
+    assertThat(reports).as("in 13% of growth, while the model lacks it").isBetween(4, 6);
     assertThat(DetectCommonValuesStage.underrated(workers).size()).isOne();
   }
 
@@ -67,7 +78,7 @@ final class DetectCommonValuesStageTest {
             source(strangers),
             Long.MAX_VALUE,
             new DetectCommonValuesStage.ModelToCheck(null, null)));
-    Counters counters = workers.run(new DetectCommonValuesStage(corpus, corpus + mentions, 1));
+    Counters counters = workers.run(new DetectCommonValuesStage(model, corpus, corpus + mentions, 1));
     corpus += mentions;
     return !DetectCommonValuesStage.reported(counters).isEmpty();
   }

@@ -1,0 +1,99 @@
+package coref.inference.stages.admission;
+
+import coref.inference.context.ModelStore;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.admission.DetectCommonValuesStage.OccurrenceSender;
+import coref.inference.stages.admission.DetectCommonValuesStage.PartialSketch;
+import coref.model.CommonValues;
+import coref.model.Model;
+import coref.model.ValueOccurrence;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Counts the holders of a model's common values again, among the mentions as they are now. The
+ * sketches of {@link DetectCommonValuesStage} forget nothing, so mentions that were erased or
+ * corrected since would keep a true identifier on the list for ever.
+ */
+public final class RecountCommonValues {
+  private RecountCommonValues() {}
+
+  /** The values that are still common. Unless there are none to count, it runs two stages. */
+  public static CommonValues of(Workers workers, ModelStore models, String address) {
+    if (models.load(address).commonValues().size() == 0) {
+      return CommonValues.NONE;
+    }
+    workers.run(new SketchCommonValuesStage(models, address));
+    Counters kept = workers.run(new RecountCommonValuesStage(models, address));
+    return CommonValues.NONE.with(DetectCommonValuesStage.reported(kept));
+  }
+
+  private record SketchCommonValuesStage(ModelStore models, String address) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      Model model = models.load(address);
+      OccurrenceSender sender = new OccurrenceSender(mention -> listed(mention, model));
+      shard.scan(
+          InferenceTables.MENTIONS,
+          (handle, row) -> {
+            if (shard.get(InferenceTables.QUARANTINE, handle) == null) {
+              Mention mention = ShardLookup.mentionOf(row);
+              sender.offer(ShardLookup.keyOf(mention.id()), mention);
+            }
+            return true;
+          });
+      sender.send(exchange);
+    }
+
+    /** A listed identifier is seen only without the model, and a name only with it. */
+    private static List<ValueOccurrence> listed(Mention mention, Model model) {
+      return Stream.concat(
+              ValueOccurrence.of(mention, null).stream(),
+              ValueOccurrence.of(mention, model).stream())
+          .filter(use -> model.commonValues().count(use.value()) > 0)
+          .toList();
+    }
+  }
+
+  private record RecountCommonValuesStage(ModelStore models, String address) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      CommonValues listed = models.load(address).commonValues();
+      LongSet kept = new LongOpenHashSet();
+      exchange.forEachKey(
+          MessageChannels.VALUE_SKETCHES,
+          PartialSketch::read,
+          (value, sent) -> {
+            ValueSketch sample = new ValueSketch();
+            sent.forEach(partial -> sample.addAll(partial.sketch().toBytes()));
+            if (sample.isStillShared()) {
+              // A name's count is its weight, and another would have its mentions scored anew.
+              long count =
+                  sent.get(0).isIdentifier()
+                      ? (long) DetectCommonValuesStage.uses(sample)
+                      : listed.count(value);
+              kept.add(value);
+              counters.addPayload(new ByteWriter().longs(new long[] {value, count}).toBytes());
+            }
+          });
+      for (long value : listed.values()) {
+        if (shard.sharding().shardOf(value) == shard.index()
+            && !kept.contains(value)
+            && shard.get(InferenceTables.VALUE_SKETCHES, value) != null) {
+          shard.delete(InferenceTables.VALUE_SKETCHES, value);
+        }
+      }
+    }
+  }
+}
