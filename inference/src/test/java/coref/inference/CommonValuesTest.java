@@ -95,7 +95,14 @@ final class CommonValuesTest {
   @Test
   void aRefitTakesAnIdentifierOffTheListOnceItsWrongHoldersAreErased() {
     settleOnABase();
-    List<Mention> own = some(8, i -> person("o" + i, i < 4 ? "Maria Okafor" : "Maria Lindqvist", Map.of("identifier", "QX7741203")));
+    List<Mention> own =
+        some(
+            8,
+            i ->
+                person(
+                    "o" + i,
+                    i < 4 ? "Maria Okafor" : "Maria Lindqvist",
+                    Map.of("identifier", "QX7741203")));
     resolver.resolve(send(own));
     List<Mention> wrong = some(200, i -> withPlaceholderNumber("n" + i));
     resolver.resolve(send(wrong));

@@ -27,8 +27,19 @@ final class LateEvidenceTest {
   /** The old mentions come in so many epochs, and the men are identified on one day or on two. */
   @ParameterizedTest
   @CsvSource({
-    "5,5,1,1", "2,13,1,1", "13,2,1,2", "20,20,1,1", "20,20,1,2", "60,8,4,1", "300,300,1,1",
-    "300,300,5,2", "100,10,10,1", "100,10,10,2", "240,12,12,1", "240,12,12,2", "600,30,1,2"
+    "5,5,1,1",
+    "2,13,1,1",
+    "13,2,1,2",
+    "20,20,1,1",
+    "20,20,1,2",
+    "60,8,4,1",
+    "300,300,1,1",
+    "300,300,5,2",
+    "100,10,10,1",
+    "100,10,10,2",
+    "240,12,12,1",
+    "240,12,12,2",
+    "600,30,1,2"
   })
   void theyArePartedAtAnySize(int ofFather, int ofSon, int epochs, int days) {
     List<List<Mention>> batches = new ArrayList<>();

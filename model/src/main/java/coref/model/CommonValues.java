@@ -1,7 +1,5 @@
 package coref.model;
 
-import java.util.Arrays;
-import java.util.List;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -10,7 +8,9 @@ import coref.model.features.Features;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
+import java.util.Arrays;
 import java.util.Comparator;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -55,7 +55,8 @@ public final class CommonValues {
     if (all.size() > MAX_VALUES) {
       // Among equals the listed ones stay, so that they do not take turns.
       List<Long> dropped =
-          all.keySet().longStream()
+          all.keySet()
+              .longStream()
               .boxed()
               .sorted(
                   Comparator.<Long>comparingLong(value -> all.get((long) value))

@@ -3,11 +3,11 @@ package coref.model;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeLimit;
 import coref.model.fitting.SourceClustering;
 import coref.model.fitting.SourceProfile;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -50,25 +50,13 @@ public final class SourceClassifier {
 
   /** Finds the sources of a sample. The result depends on the order of its mentions. */
   static SourceClassifier of(List<Mention> sample) {
-    SourceClassifier sources = new SourceClassifier(commonestKeys(sample));
+    SourceClassifier sources =
+        new SourceClassifier(AttributeKeys.commonest(sample.stream(), Long.SIZE - FIRST_KEY));
     for (Mention.Type type : Mention.Type.values()) {
       List<Mention> mentions = sample.stream().filter(mention -> mention.type() == type).toList();
       sources.profiles.add(SourceClustering.profiles(mentions, sources::layout));
     }
     return sources;
-  }
-
-  private static List<String> commonestKeys(List<Mention> sample) {
-    Map<String, Integer> counts = new HashMap<>();
-    for (Mention mention : sample) {
-      mention
-          .attrs()
-          .forEach((key, value) -> counts.merge(AttributeKeys.identity(key), 1, Integer::sum));
-    }
-    return counts.keySet().stream()
-        .sorted(Comparator.<String>comparingInt(key -> -counts.get(key)).thenComparing(key -> key))
-        .limit(Long.SIZE - FIRST_KEY)
-        .toList();
   }
 
   /** How many sources the type with the most has. */
@@ -110,7 +98,7 @@ public final class SourceClassifier {
 
   private long layout(Mention mention) {
     long layout = 0;
-    for (String key : mention.attrs().keySet()) {
+    for (String key : AttributeLimit.apply(mention.attrs()).keySet()) {
       Integer bit = bits.get(key);
       layout |=
           1L << (bit != null ? bit : bits.getOrDefault(AttributeKeys.identity(key), OTHER_KEY));

@@ -191,7 +191,8 @@ public final class Summary {
 
   /**
    * What the other set would earn for values that it shares with a minority of these mentions: one
-   * so small that none of them need have the name, date or identifier that it conflicts with. Neither may be empty.
+   * so small that none of them need have the name, date or identifier that it conflicts with.
+   * Neither may be empty.
    */
   public long sharedWithMinority(Summary other) {
     long most = size / 2;

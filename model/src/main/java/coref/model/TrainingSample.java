@@ -4,6 +4,8 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.factors.Weights;
+import coref.model.features.AttributeKeys;
+import coref.model.features.AttributeLimit;
 import coref.model.features.Features;
 import coref.model.features.ParsedName;
 import coref.model.features.WordNormalizer;
@@ -15,8 +17,10 @@ import coref.model.fitting.WordCounts;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
 
@@ -41,10 +45,13 @@ public final class TrainingSample {
    */
   private static final int SPARSE_RATIO = 50;
 
-  /** Larger mentions are counted but not kept, so that the sample's bytes are bounded too. */
-  private static final int MAX_BYTES = 1 << 13;
-
+  // In characters.
   private static final int MAX_CONTEXT = 2500;
+  private static final int MAX_NAME = 1000;
+  private static final int MAX_ID = 200;
+
+  /** The fit reads the attributes under so many keys, the commonest. It learns about far fewer. */
+  private static final int MAX_KEYS = 512;
 
   private final long[] offered = new long[Mention.Type.values().length];
   private final GroupReservoir uniform;
@@ -91,16 +98,14 @@ public final class TrainingSample {
     if (uniform.wants(id) || surnameBlocks.wants(surnameBlock)) {
       ByteWriter out = new ByteWriter(512);
       trimmed(whole.get()).writeTo(out);
-      if (out.size() <= MAX_BYTES) {
-        byte[] bytes = out.toBytes();
-        uniform.offer(id, 0, bytes);
-        // A surname block that is too large is subsampled by whole names, so that its entities stay
-        // whole.
-        long words =
-            WordNormalizer.phoneticCode(
-                name.words().get(0) + name.words().get(name.words().size() - 1));
-        surnameBlocks.offer(surnameBlock, Hashes.of(surnameBlock, words) << 32 | id >>> 32, bytes);
-      }
+      byte[] bytes = out.toBytes();
+      uniform.offer(id, 0, bytes);
+      // A surname block that is too large is subsampled by whole names, so that its entities stay
+      // whole.
+      long words =
+          WordNormalizer.phoneticCode(
+              name.words().get(0) + name.words().get(name.words().size() - 1));
+      surnameBlocks.offer(surnameBlock, Hashes.of(surnameBlock, words) << 32 | id >>> 32, bytes);
     }
   }
 
@@ -119,14 +124,19 @@ public final class TrainingSample {
     return surnameBlocks.limit();
   }
 
-  /** Only what the features are read from. */
+  /** Only what the features are read from, so that its size is bounded. */
   private static Mention trimmed(Mention mention) {
-    String context = mention.context();
-    if (context != null && context.length() > MAX_CONTEXT) {
-      context = context.substring(0, MAX_CONTEXT);
-    }
     return new Mention(
-        mention.id(), mention.doc(), mention.type(), mention.name(), mention.attrs(), context);
+        shortId(mention.id()),
+        mention.doc() == null ? null : shortId(mention.doc()),
+        mention.type(),
+        AttributeLimit.cut(mention.name(), MAX_NAME),
+        AttributeLimit.apply(mention.attrs()),
+        mention.context() == null ? null : AttributeLimit.cut(mention.context(), MAX_CONTEXT));
+  }
+
+  private static String shortId(String id) {
+    return id.length() <= MAX_ID ? id : Long.toHexString(Hashes.of(id));
   }
 
   /** Adds the sample of a disjoint share, as written by {@link #toBytes}. */
@@ -188,12 +198,13 @@ public final class TrainingSample {
    * corpus.
    */
   public List<Mention> surnameBlocks(Mention.Type type) {
-    return List.copyOf(new TreeMap<>(mentions(surnameBlocks, type)).values());
+    return new TreeMap<>(mentions(surnameBlocks, type))
+        .values().stream().map(TrainingSample::decode).toList();
   }
 
   /** The mentions that were drawn uniformly. */
   public List<Mention> uniformMentions() {
-    return uniform.items().stream().map(bytes -> Mention.readFrom(new ByteReader(bytes))).toList();
+    return uniform.items().stream().map(TrainingSample::decode).toList();
   }
 
   /** The sources that it shows. */
@@ -210,30 +221,40 @@ public final class TrainingSample {
 
   /** The fit of one type's weights to this sample. */
   WeightEstimator fit(Mention.Type type) {
-    Map<Long, Mention> drawn = mentions(uniform, type);
-    Map<Long, Mention> bySurnameBlock = mentions(surnameBlocks, type);
-    Map<Long, Mention> all = new TreeMap<>(drawn);
+    Map<Long, byte[]> drawn = mentions(uniform, type);
+    Map<Long, byte[]> bySurnameBlock = mentions(surnameBlocks, type);
+    Map<Long, byte[]> all = new TreeMap<>(drawn);
     all.putAll(bySurnameBlock);
+    // Mentions are decoded one at a time, since all of them together may have millions of keys.
+    Set<String> keys =
+        new HashSet<>(
+            AttributeKeys.commonest(all.values().stream().map(TrainingSample::decode), MAX_KEYS));
+    keys.add("context");
     List<SampledMention> observations = new ArrayList<>();
     all.forEach(
         (id, mention) ->
             observations.add(
                 new SampledMention(
-                    Features.of(mention),
+                    Features.of(decode(mention)).withFieldsUnder(keys),
                     drawn.containsKey(id),
                     uniform.isComplete() || bySurnameBlock.containsKey(id))));
     return new WeightEstimator(
         type == Mention.Type.PERSON, offered[type.ordinal()], observations, variants);
   }
 
-  private static Map<Long, Mention> mentions(GroupReservoir reservoir, Mention.Type type) {
-    Map<Long, Mention> mentions = new HashMap<>();
+  /** In their binary form, by the hashes of their ids. */
+  private static Map<Long, byte[]> mentions(GroupReservoir reservoir, Mention.Type type) {
+    Map<Long, byte[]> mentions = new HashMap<>();
     for (byte[] bytes : reservoir.items()) {
-      Mention mention = Mention.readFrom(new ByteReader(bytes));
-      if (mention.type() == type) {
-        mentions.put(Hashes.of(mention.id()), mention);
+      Mention head = Mention.readHead(new ByteReader(bytes));
+      if (head.type() == type) {
+        mentions.put(Hashes.of(head.id()), bytes);
       }
     }
     return mentions;
+  }
+
+  private static Mention decode(byte[] mention) {
+    return Mention.readFrom(new ByteReader(mention));
   }
 }

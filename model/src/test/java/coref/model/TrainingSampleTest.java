@@ -3,9 +3,12 @@ package coref.model;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.codec.Hashes;
+import coref.model.features.Features;
+import coref.model.features.TokenizedField;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import org.junit.jupiter.api.Test;
@@ -37,6 +40,40 @@ class TrainingSampleTest {
       sample.offer(new Mention(mention.id(), null, mention.type(), mention.name(), Map.of(), text));
     }
     assertThat(sample.toBytes().length).isBetween(10 << 20, 64 << 20);
+  }
+
+  @Test
+  void aMentionOfAnySizeIsKeptWithWhatTheModelReadsOfIt() {
+    Map<String, String> attrs = new HashMap<>(Map.of("postcode", "LS1 4AP", "identifier", "4711"));
+    attrs.put("a_scan", "\u00e9\ud83d\ude00 x".repeat(9_000));
+    for (int i = 0; i < 2_000; i++) {
+      attrs.put("column" + i, "value " + i);
+    }
+    Mention wide = new Mention("w", "d".repeat(9_000), Mention.Type.PERSON, "Al Bo", attrs, null);
+
+    TrainingSample sample = TestRegister.sample(List.of(wide));
+
+    assertThat(sample.toBytes().length).isLessThan(2 * 7_000);
+    assertThat(sample.uniformMentions()).hasSize(1);
+    Features kept = Features.of(sample.uniformMentions().get(0));
+    assertThat(kept.identifier()).isEqualTo("4711");
+    assertThat(kept.fields()).map(TokenizedField::key).contains("postcode", "ascan");
+    assertThat(kept.fields()).usingRecursiveComparison().isEqualTo(Features.of(wide).fields());
+  }
+
+  @Test
+  void theFitHoldsTheValuesOfBoundedlyManyKeys() {
+    TrainingSample sample = new TrainingSample(1);
+    for (int i = 0; i < 3_000; i++) {
+      sample.offer(TestRegister.person("Al Bo", "key" + i, "value", "city", "Leeds"));
+    }
+    assertThat(
+            sample.fit(Mention.Type.PERSON).observations().stream()
+                .flatMap(one -> one.features().fields().stream())
+                .map(TokenizedField::key)
+                .distinct())
+        .contains("city")
+        .hasSizeLessThan(1_000);
   }
 
   @Test

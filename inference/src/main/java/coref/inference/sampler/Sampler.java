@@ -1,6 +1,5 @@
 package coref.inference.sampler;
 
-import coref.inference.schema.EntityIds;
 import coref.inference.moves.CandidateSampler;
 import coref.inference.moves.LocalBlockingIndex;
 import coref.inference.moves.MentionMoves;
@@ -11,6 +10,7 @@ import coref.inference.moves.OwnedEntities.OwnedEntity;
 import coref.inference.moves.SplitMergeMoves;
 import coref.inference.moves.SubEntityMoves;
 import coref.inference.moves.WorkCounter;
+import coref.inference.schema.EntityIds;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import it.unimi.dsi.fastutil.ints.IntArrayList;

@@ -1,6 +1,5 @@
 package coref.inference.subentities;
 
-import java.util.Arrays;
 import coref.inference.schema.EntityMembers.MemberPage;
 import coref.model.Model;
 import coref.model.Summary;
@@ -9,6 +8,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.ToLongFunction;
@@ -17,9 +17,10 @@ import java.util.function.ToLongFunction;
  * Collapses a large entity into a few sub-entities, so that moving or changing it does not cost
  * time in its size.
  *
- * <p>It is leader clustering from a few {@linkplain #takeSeeds seeds}: each unit joins the sub-entity that it suits best, and one that suits
- * none by a wide margin starts another. So the boundaries between sub-entities lie where the entity
- * is weakest, and later evidence can still split it there.
+ * <p>It is leader clustering from a few {@linkplain #takeSeeds seeds}: each unit joins the
+ * sub-entity that it suits best, and one that suits none by a wide margin starts another. So the
+ * boundaries between sub-entities lie where the entity is weakest, and later evidence can still
+ * split it there.
  */
 public final class SubEntityCollapser {
   /** An entity of up to this many units is left as it is. */
@@ -158,7 +159,9 @@ public final class SubEntityCollapser {
     return seeds.stream().mapToLong(seed -> seed.summary().gain(mention)).max().orElseThrow();
   }
 
-  /** The mention that the others would gain most by having as a seed, or -1 if that is too little. */
+  /**
+   * The mention that the others would gain most by having as a seed, or -1 if that is too little.
+   */
   private static int explainingMost(long[][] gains, long[] explained, long least) {
     int best = -1;
     long most = least;

@@ -1,12 +1,10 @@
 package coref.inference.updates;
 
-import coref.inference.schema.EntityIds;
-import coref.model.comparison.FixedPoint;
-import coref.model.Summary;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.entities.StoredEntity;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers.MemberPage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
@@ -14,6 +12,8 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.SubEntityCollapser;
 import coref.inference.subentities.UnpackedEntity;
+import coref.model.Summary;
+import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
@@ -53,8 +53,8 @@ public final class SubEntityExpander {
   private SubEntityExpander() {}
 
   /**
-   * Whether the unit is collapsed, and some of its mentions may belong with an outsider: that
-   * has telling values that most of the unit's mentions lack.
+   * Whether the unit is collapsed, and some of its mentions may belong with an outsider: that has
+   * telling values that most of the unit's mentions lack.
    */
   public static boolean isDividedBy(MoveUnit unit, Summary outsider) {
     return unit.isCollapsed()
@@ -71,7 +71,8 @@ public final class SubEntityExpander {
             && after.stream()
                 .filter(other -> !other.units().contains(unit))
                 .flatMap(other -> other.units().stream())
-                .anyMatch(one -> one.entity() == EntityIds.NONE && isDividedBy(unit, one.summary()))) {
+                .anyMatch(
+                    one -> one.entity() == EntityIds.NONE && isDividedBy(unit, one.summary()))) {
           divided.add(unit);
         }
       }

@@ -61,7 +61,7 @@ public final class TokenWeighting {
   private double rarest;
 
   /** What sharing all of the field would tell, were it the only one. */
-  private final double fieldWeight;
+  private double fieldWeight;
 
   private TokenWeighting(TokenizedField field, FieldWeights anywhere, Weights weights) {
     this.field = field;
@@ -105,6 +105,7 @@ public final class TokenWeighting {
       all[f] = new TokenWeighting(fields.get(f), anywhere, weights);
       tokens += 1 + Math.min(MAX_TOKENS, all[f].tokens.length);
     }
+    countUnseenAsOne(all);
     double independent = independentShare(all);
     LongArrayList entries = new LongArrayList(tokens);
     for (TokenWeighting field : all) {
@@ -130,6 +131,27 @@ public final class TokenWeighting {
     Arrays.sort(sorted);
     for (int t = 0; t < ranks.length; t++) {
       tokenWeights[t] = ranks[t] < sorted[MAX_TOKENS] ? tokenWeights[t] : 0;
+    }
+  }
+
+  /**
+   * Nothing tells which of the keys that the fit never saw come together, so all of them are worth
+   * what one value is: never enough by themselves, however many they are.
+   */
+  private static void countUnseenAsOne(TokenWeighting[] all) {
+    double apart = Double.MIN_NORMAL;
+    double together = 0;
+    for (TokenWeighting field : all) {
+      if (field.learned.number() == 0) {
+        apart += field.fieldWeight;
+        together = Math.max(together, MAX_FIELD_WEIGHT_RATIO * field.rarest);
+      }
+    }
+    for (TokenWeighting field : all) {
+      if (field.learned.number() == 0 && together < apart) {
+        field.fieldWeight *= together / apart;
+        field.rarest *= together / apart;
+      }
     }
   }
 

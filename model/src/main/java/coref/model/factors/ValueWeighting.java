@@ -77,7 +77,8 @@ public final class ValueWeighting {
     for (ParsedName other : features.otherNames()) {
       alias = words(other, alias, weights);
     }
-    return WeightedValue.of(words(features.name(), alias, weights));
+    WeightedValue name = WeightedValue.of(words(features.name(), alias, weights));
+    return features.name().isMissing() ? name.atMost(0) : name;
   }
 
   private static ValueWords words(ParsedName name, ValueWords alias, Weights weights) {

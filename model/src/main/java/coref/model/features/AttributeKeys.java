@@ -1,10 +1,15 @@
 package coref.model.features;
 
+import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
+import java.util.Comparator;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.TreeMap;
 import java.util.regex.Pattern;
+import java.util.stream.Stream;
 
 /**
  * What an attribute's key means. Mentions are stored and returned with their keys as they were
@@ -62,6 +67,21 @@ public final class AttributeKeys {
     }
     String words = PUNCTUATION.matcher(key.toLowerCase(Locale.ROOT)).replaceAll(" ");
     return words.strip().replace(' ', '_');
+  }
+
+  /**
+   * At most so many of the mentions' keys, as {@linkplain #identity identities}, the commonest
+   * first.
+   */
+  public static List<String> commonest(Stream<Mention> mentions, int most) {
+    Object2IntOpenHashMap<String> counts = new Object2IntOpenHashMap<>();
+    mentions.forEach(
+        mention -> mention.attrs().forEach((key, value) -> counts.addTo(identity(key), 1)));
+    return counts.keySet().stream()
+        .sorted(
+            Comparator.<String>comparingInt(key -> -counts.getInt(key)).thenComparing(key -> key))
+        .limit(most)
+        .toList();
   }
 
   /** Nearly all keys are, and this runs for every attribute of every mention. */

@@ -3,6 +3,7 @@ package coref.model.features;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
@@ -12,7 +13,7 @@ final class DeclaredNames {
   private static final int MAX_NAMES = 4;
 
   /** By their {@link AttributeKeys#identity}. */
-  private static final Set<String> KEYS =
+  static final Set<String> KEYS =
       Set.of(
           "alias",
           "aliases",
@@ -43,7 +44,7 @@ final class DeclaredNames {
   }
 
   /** The other names, from the mention's name and its attributes. */
-  static List<ParsedName> others(Mention mention, ParsedName main) {
+  static List<ParsedName> others(Mention mention, Map<String, String> attrs, ParsedName main) {
     List<ParsedName> names = new ArrayList<>(0);
     Matcher marker = marker(mention);
     if (marker != null) {
@@ -52,17 +53,15 @@ final class DeclaredNames {
         add(name, marker.group(1) != null, mention.type(), main, names);
       }
     }
-    mention
-        .attrs()
-        .forEach(
-            (key, value) -> {
-              String canonical = AttributeKeys.identity(key);
-              if (KEYS.contains(canonical) && !Features.isBlank(value)) {
-                for (String name : value.split(";", MAX_NAMES + 1)) {
-                  add(name, canonical.equals("maidenname"), mention.type(), main, names);
-                }
-              }
-            });
+    attrs.forEach(
+        (key, value) -> {
+          String canonical = AttributeKeys.identity(key);
+          if (KEYS.contains(canonical) && !Features.isBlank(value)) {
+            for (String name : value.split(";", MAX_NAMES + 1)) {
+              add(name, canonical.equals("maidenname"), mention.type(), main, names);
+            }
+          }
+        });
     return names;
   }
 

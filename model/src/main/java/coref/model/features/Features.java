@@ -24,7 +24,7 @@ public record Features(
     String gender,
     List<TokenizedField> fields,
     String document) {
-  private static final int MAX_FIELDS = 48;
+  static final int MAX_FIELDS = 48;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
@@ -46,9 +46,10 @@ public record Features(
     String birthDate = null;
     String identifier = null;
     String gender = name.gender();
-    List<TokenizedField> fields = new ArrayList<>(Math.min(MAX_FIELDS, mention.attrs().size()) + 1);
+    Map<String, String> attrs = AttributeLimit.apply(mention.attrs());
+    List<TokenizedField> fields = new ArrayList<>(Math.min(MAX_FIELDS, attrs.size()) + 1);
     FieldTokenizer reader = new FieldTokenizer();
-    for (Map.Entry<String, String> attribute : mention.attrs().entrySet()) {
+    for (Map.Entry<String, String> attribute : attrs.entrySet()) {
       String key = AttributeKeys.identity(attribute.getKey());
       String value = attribute.getValue();
       if (isBlank(value)) {
@@ -80,12 +81,12 @@ public record Features(
     }
     return new Features(
         name,
-        DeclaredNames.others(mention, name),
+        DeclaredNames.others(mention, attrs, name),
         birthDate == null || NO_DATES.contains(birthDate) ? null : birthDate,
         identifier,
         gender,
         fields,
-        person ? mention.doc() : null);
+        person && !name.isMissing() ? mention.doc() : null);
   }
 
   static boolean isBlank(String value) {
@@ -99,6 +100,13 @@ public record Features(
     if (field.tokens().length > 0) {
       fields.add(field);
     }
+  }
+
+  /** The same without the fields of other keys. */
+  public Features withFieldsUnder(Set<String> keys) {
+    List<TokenizedField> kept =
+        fields.stream().filter(field -> keys.contains(field.key())).toList();
+    return new Features(name, otherNames, birthDate, identifier, gender, kept, document);
   }
 
   /** How many distinct words its running texts have. */

@@ -7,6 +7,7 @@ import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
@@ -62,10 +63,53 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
           .map(form -> List.of(form.split("_")))
           .collect(Collectors.groupingBy(phrase -> phrase.get(0)));
 
+  /** What registers write for a name that they lack, without spaces and punctuation. */
+  private static final Set<String> NO_NAMES =
+      Set.of(
+          "",
+          "na",
+          "none",
+          "null",
+          "nan",
+          "nil",
+          "unknown",
+          "unknownunknown",
+          "notknown",
+          "noname",
+          "notavailable",
+          "notapplicable",
+          "notgiven",
+          "notprovided",
+          "notstated",
+          "withheld",
+          "redacted",
+          "undisclosed",
+          "tbd");
+
+  private static final ParsedName MISSING =
+      new ParsedName(List.of("0"), null, null, NameForm.PLAIN);
+
   public static ParsedName of(Mention mention) {
+    if (isMissing(mention.name())) {
+      return MISSING;
+    }
     return mention.type() == Mention.Type.PERSON
         ? ofPerson(DeclaredNames.main(mention))
         : ofCompany(DeclaredNames.main(mention));
+  }
+
+  /** Whether it stands for no name at all, as "-" and "N/A" do. */
+  public boolean isMissing() {
+    return words.equals(MISSING.words);
+  }
+
+  private static boolean isMissing(String text) {
+    StringBuilder letters = new StringBuilder();
+    text.codePoints()
+        .filter(Character::isLetterOrDigit)
+        .limit(16)
+        .forEach(letter -> letters.appendCodePoint(Character.toLowerCase(letter)));
+    return NO_NAMES.contains(letters.toString());
   }
 
   /** The word that relatives, or the companies of a group, have in common. */

@@ -43,18 +43,29 @@ public final class SourceClustering {
    */
   private static final double MIN_EXPLAINED = 2;
 
+  /**
+   * A side with fewer names is a few entities that file in their own way, and no source. Fitted
+   * alone, their names and values would seem to be everyone's.
+   */
+  private static final int MIN_NAMES = 16;
+
   private final SourceProfile whole;
 
   /** For each name of several of the whole's mentions, their layouts. */
   private final List<long[]> layoutsByName;
+
+  /** The layouts of each name of the sample, also of those with one mention. */
+  private final List<LongList> names;
 
   /** The larger side first, and the gain in the log likelihood of the layouts. */
   private record LayoutSplit(SourceProfile one, SourceProfile other, double explained) {}
 
   private SourceClustering(SourceProfile whole, List<LongList> names) {
     this.whole = whole;
+    this.names = names;
     layoutsByName =
         names.stream()
+            .filter(name -> name.size() > 1)
             .map(name -> name.longStream().filter(whole.layouts()::containsKey).toArray())
             .filter(name -> name.length > 1)
             .toList();
@@ -72,7 +83,7 @@ public final class SourceClustering {
       layouts.addTo(layout, 1);
       byName.computeIfAbsent(name, absent -> new LongArrayList(1)).add(layout);
     }
-    List<LongList> names = byName.values().stream().filter(name -> name.size() > 1).toList();
+    List<LongList> names = List.copyOf(byName.values());
     List<SourceProfile> profiles = new ArrayList<>(List.of(new SourceProfile(layouts)));
     for (int next = 0; next < profiles.size() && profiles.size() < MAX_SOURCES; ) {
       LayoutSplit split = new SourceClustering(profiles.get(next), names).bestSplit();
@@ -112,13 +123,23 @@ public final class SourceClustering {
       LayoutSplit split = split(start);
       for (int i = 1; split != null; i++) {
         if ((best == null || split.explained > best.explained)
-            && separation(split.other) > MIN_SEPARATION) {
+            && separation(split.other) > MIN_SEPARATION
+            && hasManyNames(split.one)
+            && hasManyNames(split.other)) {
           best = split;
         }
         split = i < ITERATIONS ? refine(split) : null;
       }
     }
     return best;
+  }
+
+  private boolean hasManyNames(SourceProfile side) {
+    return names.stream()
+            .filter(name -> name.longStream().anyMatch(side.layouts()::containsKey))
+            .limit(MIN_NAMES)
+            .count()
+        == MIN_NAMES;
   }
 
   /** Each bit, and the layouts that are most in excess of what one source would have. */

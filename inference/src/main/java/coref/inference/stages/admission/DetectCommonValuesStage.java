@@ -1,7 +1,5 @@
 package coref.inference.stages.admission;
 
-import java.util.function.BiPredicate;
-import java.util.function.Function;
 import coref.inference.context.ModelStore;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -29,6 +27,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalLong;
+import java.util.function.BiPredicate;
+import java.util.function.Function;
 import java.util.stream.Stream;
 
 /**
@@ -48,7 +48,8 @@ import java.util.stream.Stream;
  * @param mentions its size with this epoch
  * @param growth that size over the one that the model was made for, or 1 if that is more
  */
-public record DetectCommonValuesStage(ModelToCheck modelToCheck, long before, long mentions, double growth) implements Stage {
+public record DetectCommonValuesStage(
+    ModelToCheck modelToCheck, long before, long mentions, double growth) implements Stage {
 
   /** One mention in this many is sampled. A value is found at about 64 mentions. */
   private static final int SAMPLING_INTERVAL = 4;
@@ -164,7 +165,8 @@ public record DetectCommonValuesStage(ModelToCheck modelToCheck, long before, lo
   }
 
   /** The model is null before the first fit. */
-  public static DetectCommonValuesStage of(ModelToCheck modelToCheck, ModelRef model, long before, long mentions) {
+  public static DetectCommonValuesStage of(
+      ModelToCheck modelToCheck, ModelRef model, long before, long mentions) {
     double growth = model == null ? 1 : Math.max(1, (double) mentions / model.madeFor());
     return new DetectCommonValuesStage(modelToCheck, before, mentions, growth);
   }
@@ -188,7 +190,10 @@ public record DetectCommonValuesStage(ModelToCheck modelToCheck, long before, lo
             common.add(new long[] {value, (long) Math.ceil(uses / growth)});
           }
           byte[] row =
-              new History(sample, underrated ? OptionalLong.of(lowest) : OptionalLong.empty(), expected == 0)
+              new History(
+                      sample,
+                      underrated ? OptionalLong.of(lowest) : OptionalLong.empty(),
+                      expected == 0)
                   .toRow();
           if (!Arrays.equals(row, stored)) {
             shard.put(InferenceTables.VALUE_SKETCHES, value, row);

@@ -76,6 +76,10 @@ final class ValueSketch {
   }
 
   private long bearers() {
-    return entries.longStream().map(entry -> entry & ((1 << ENTITY_HINT_BITS) - 1)).distinct().count();
+    return entries
+        .longStream()
+        .map(entry -> entry & ((1 << ENTITY_HINT_BITS) - 1))
+        .distinct()
+        .count();
   }
 }

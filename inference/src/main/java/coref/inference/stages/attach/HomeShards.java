@@ -17,8 +17,8 @@ import java.util.List;
  *
  * <p>Ids fall on shards at random, so each shard's mentions are a fair sample of the epoch's, and a
  * shard can detect a hot name by counting its own. A hot name is divided by a further key, and at
- * random if that key is hot too. It gets few and large pieces, and not one for each key: that key may
- * be unique to each mention, and no round pairs thousands of lone mentions. Shards may judge
+ * random if that key is hot too. It gets few and large pieces, and not one for each key: that key
+ * may be unique to each mention, and no round pairs thousands of lone mentions. Shards may judge
  * differently, which is harmless: the rounds merge entities that were formed apart.
  */
 final class HomeShards {

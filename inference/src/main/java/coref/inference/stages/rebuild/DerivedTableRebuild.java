@@ -1,7 +1,5 @@
 package coref.inference.stages.rebuild;
 
-import coref.inference.stages.admission.DetectCommonValuesStage;
-import coref.inference.stages.admission.RecountCommonValues;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.inference.context.CounterNames;
@@ -19,6 +17,8 @@ import coref.inference.schema.ResolutionState.QuarantineCounts;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.admission.DetectCommonValuesStage;
+import coref.inference.stages.admission.RecountCommonValues;
 import coref.inference.stages.admission.UpdateQuarantineStage;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.fitting.ModelFitter;
@@ -145,8 +145,8 @@ public final class DerivedTableRebuild {
   }
 
   /**
-   * The same under a model that is fitted anew. It takes over only the old one's common values
-   * that many entities still have: without those, a placeholder would count as evidence again.
+   * The same under a model that is fitted anew. It takes over only the old one's common values that
+   * many entities still have: without those, a placeholder would count as evidence again.
    */
   public ResolutionState refit(ResolutionState previous) {
     predecessor = previous.model();

@@ -1,6 +1,5 @@
 package coref.inference.stages.refit;
 
-import coref.inference.stages.admission.RecountCommonValues;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -16,6 +15,7 @@ import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.DetectCommonValuesStage;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.admission.RecountCommonValues;
 import coref.inference.stages.fitting.CollectTrainingSampleStage;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.inference.stages.fitting.NewSourceDetector;
@@ -194,7 +194,8 @@ public final class RefitController {
   /** Takes the values that are no longer common off the list of the model in use. */
   public ModelState recountCommonValues(Workers workers, ModelState state) {
     String address = state.model.address();
-    return amend(state, models.load(address).withOnly(RecountCommonValues.of(workers, models, address)));
+    return amend(
+        state, models.load(address).withOnly(RecountCommonValues.of(workers, models, address)));
   }
 
   private ModelState amend(ModelState state, Model model) {

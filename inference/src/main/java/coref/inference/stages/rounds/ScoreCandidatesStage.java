@@ -1,7 +1,5 @@
 package coref.inference.stages.rounds;
 
-import coref.inference.updates.SubEntityExpander;
-import coref.inference.subentities.SubEntityCollapser;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
@@ -12,8 +10,10 @@ import coref.inference.entities.StoredEntity;
 import coref.inference.moves.WorkCounter;
 import coref.inference.schema.MessageChannels;
 import coref.inference.subentities.MoveUnit;
+import coref.inference.subentities.SubEntityCollapser;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.CandidateEdge;
+import coref.inference.updates.SubEntityExpander;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.comparison.FixedPoint;
@@ -40,7 +40,9 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
   /** How many sub-entities of each side are tried for one pair. */
   private static final int SUB_ENTITIES = 3;
 
-  /** In a larger entity only one unit moves at a time, since adding their summaries is expensive. */
+  /**
+   * In a larger entity only one unit moves at a time, since adding their summaries is expensive.
+   */
   private static final int MAX_SUMMED_MENTIONS = 4096;
 
   /**

@@ -1,10 +1,10 @@
 package coref.inference.stages.admission;
 
-import coref.inference.TestPopulation;
-import coref.inference.context.InMemoryModelStore;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.TestPopulation;
+import coref.inference.context.InMemoryModelStore;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.model.mentions.Mention;
@@ -78,7 +78,8 @@ final class DetectCommonValuesStageTest {
             source(strangers),
             Long.MAX_VALUE,
             new DetectCommonValuesStage.ModelToCheck(null, null)));
-    Counters counters = workers.run(new DetectCommonValuesStage(model, corpus, corpus + mentions, 1));
+    Counters counters =
+        workers.run(new DetectCommonValuesStage(model, corpus, corpus + mentions, 1));
     corpus += mentions;
     return !DetectCommonValuesStage.reported(counters).isEmpty();
   }

@@ -1,0 +1,106 @@
+package coref.inference;
+
+import static coref.inference.TestPopulation.source;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.InferenceSettings;
+import coref.inference.stages.fitting.ModelFitter;
+import coref.model.Model;
+import coref.model.TrainingSample;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Inputs whose right answer is plain to anyone. */
+final class AbsurdResolutionsTest {
+  private final SplittableRandom random = new SplittableRandom(1);
+
+  @Test
+  void aHotNameWhoseHeaviestValuesNeverRecurIsOneEntity() {
+    List<Mention> filings =
+        some(5000, i -> person("f" + i, "Quorra Zyxwell", Map.of("address", "9 " + word())));
+    assertThat(entitiesOf(filings, filings, TestPopulation.MODEL)).isOne();
+  }
+
+  @Test
+  void aPersonWhoFilesOftenIsNotTakenForManyNamesakes() {
+    List<Mention> corpus = new ArrayList<>(new TestPopulation(1).mentions("m", 3000, 700));
+    corpus.addAll(
+        some(300, i -> person("e" + i, word() + " " + word(), Map.of("org", word() + " Ltd"))));
+    List<Mention> filings =
+        some(
+            900,
+            i ->
+                person(
+                    "f" + i,
+                    "Quorra Zyxwell",
+                    Map.of("org", "Vantrex Ltd", "associates", word() + " " + word())));
+    corpus.addAll(filings);
+    assertThat(entitiesOf(filings, corpus, null)).isOne();
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"-", "???", "N/A", "Unknown", "not available"})
+  void aMissingNameIsNoEvidence(String name) {
+    List<Mention> filings =
+        some(
+            20,
+            i ->
+                new Mention(
+                    "f" + i,
+                    null,
+                    Mention.Type.values()[i % 2],
+                    name,
+                    Map.of("city", word()),
+                    null));
+    List<Mention> corpus = new ArrayList<>(new TestPopulation(1).mentions("m", 1000, 300));
+    corpus.addAll(
+        some(500, i -> new Mention("c" + i, null, Mention.Type.COMPANY, word(), Map.of(), null)));
+    TrainingSample sample = new TrainingSample(1);
+    corpus.forEach(sample::offer);
+    assertThat(entitiesOf(filings, filings, ModelFitter.fit(sample))).isEqualTo(20);
+  }
+
+  @Test
+  void columnsThatTheFitNeverSawDoNotAddUpPastDifferentNames() {
+    Map<String, String> columns = new HashMap<>();
+    IntStream.range(0, 12).forEach(i -> columns.put("column" + i, word()));
+    columns.put("committees", String.join("; ", some(6, i -> word())));
+    List<Mention> table = some(10, i -> person("c" + i, word() + " " + word(), columns));
+    assertThat(entitiesOf(table, table, TestPopulation.MODEL)).isEqualTo(10);
+  }
+
+  /** With a null model, one is fitted to the corpus. */
+  private static long entitiesOf(List<Mention> some, List<Mention> corpus, Model model) {
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(2, 2, InferenceSettings.STANDARD, model)) {
+      resolver.resolve(source(corpus));
+      Map<String, Long> entityOf = new HashMap<>();
+      resolver.forEachAssignment(entityOf::put);
+      return some.stream().map(mention -> entityOf.get(mention.id())).distinct().count();
+    }
+  }
+
+  private static Mention person(String id, String name, Map<String, String> attrs) {
+    return new Mention(id, null, Mention.Type.PERSON, name, attrs, null);
+  }
+
+  private static <T> List<T> some(int count, IntFunction<T> maker) {
+    return IntStream.range(0, count).mapToObj(maker).toList();
+  }
+
+  private String word() {
+    StringBuilder word = new StringBuilder();
+    random.ints(9, 'a', 'z' + 1).forEach(word::appendCodePoint);
+    return word.toString();
+  }
+}
