@@ -6,7 +6,7 @@ import time
 from collections.abc import Iterable, Iterator, Mapping
 from typing import Any
 
-from .errors import BadInput, Unavailable
+from .errors import BadInput, CorefError, Unavailable
 from .records import Mention, Snapshot, parse
 from .transport import Transport
 
@@ -20,10 +20,14 @@ class Feed:
         self._transport = transport
         self._gateways: set[tuple[str, str]] = set()
         self._repeat: bytes | None = None
+        self._salvaged_before = 0
+        self._has_waited = True
 
     def send(self, mentions: Iterable[Mention | Mapping[str, Any]]) -> int:
         acknowledged = 0
         for lines in _portions(mentions):
+            if self._has_waited:
+                self._salvaged_before, self._has_waited = self._last_salvage(), False
             try:
                 answer = self._transport.send("POST", "/v1/mentions", body=b"\n".join(lines))
             except BadInput as refusal:
@@ -43,6 +47,7 @@ class Feed:
             if snapshot.settled:
                 held = snapshot.epoch >= certain or self._is_held_by(snapshot.epoch)
                 if held:
+                    self._require_no_salvage()
                     return snapshot
                 if held is None and prompted != snapshot.epoch:
                     self._transport.send("POST", "/v1/mentions", body=self._repeat)
@@ -54,6 +59,15 @@ class Feed:
                 self._warn_of_failing_epochs()
             time.sleep(_POLL_SECONDS)
             snapshot = self._latest()
+
+    def _last_salvage(self) -> int:
+        last = self._transport.send("GET", "/v1/salvage").json()["lost"]["last_salvage"]
+        return last["epoch"] if last else 0
+
+    def _require_no_salvage(self) -> None:
+        epoch, self._has_waited = self._last_salvage(), True
+        if self._repeat is not None and epoch != self._salvaged_before:
+            raise CorefError(f"The salvage at epoch {epoch} may have given up acknowledged mentions. Send them again.")
 
     def _warn_of_failing_epochs(self) -> None:
         epochs = self._transport.send("GET", "/v1/status/epochs").json()["epochs"]

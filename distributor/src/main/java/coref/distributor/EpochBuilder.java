@@ -213,6 +213,7 @@ final class EpochBuilder {
 
     BuildAttempt(Manifest base, Cut cut, long refitRequests, long expectedCorpus)
         throws IOException {
+      models.setIdSalt(base.provenance().idSalt());
       this.base = base;
       this.cut = cut;
       this.refitRequests = refitRequests;

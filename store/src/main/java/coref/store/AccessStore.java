@@ -22,7 +22,7 @@ public interface AccessStore {
     /** The entry that stands where records were lost. It sorts first by time, which is unknown. */
     public static AuditRecord inPlaceOfLost(long number) {
       String entry =
-          "{\"id\":\"lost-%d\",\"time\":\"1970-01-01T00:00:00Z\",\"user\":null,\"token\":\"\","
+          "{\"id\":\"lost-%d\",\"time\":\"1970-01-01T00:00:00Z\",\"user\":null,\"token\":\"coref\","
               + "\"action\":\"entries_lost\",\"details\":{}}\n";
       return new AuditRecord(number, String.format(Locale.ROOT, entry, number).getBytes(UTF_8));
     }

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.store.BlobStore;
 import coref.store.Storage;
+import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
@@ -124,6 +125,9 @@ public final class GarbageCollector implements AutoCloseable {
     Manifest latest = newest;
     if (latest == null) {
       return;
+    }
+    if (expired > retired && storage.pointer().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
+      expired = retired; // A salvage finds rows of a lost segment in the snapshot before it.
     }
     if (expired > retired || dated > stripped) {
       if (expired > retired && expired > storage.pointer().oldest()) {

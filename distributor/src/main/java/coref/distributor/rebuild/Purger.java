@@ -63,7 +63,7 @@ public final class Purger {
     base.segments().forEach(stack -> records.put(records.size(), Segment.recordOf(stack)));
     try (EpochWorkers running = workers.begin(base, settings.sliceMentions())) {
       DiskBudget.requireRoomForCopy(running, base, blobs().replicationFactor());
-      return new RewriteRecordStage(base.epoch() + 1, records, Set.of(), OMITTED).runOn(running);
+      return new RewriteRecordStage(base.epoch() + 1, records, Map.of(), OMITTED).runOn(running);
     }
   }
 

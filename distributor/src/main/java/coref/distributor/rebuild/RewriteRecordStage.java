@@ -6,8 +6,16 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.dataflow.Workers;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LossList;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import coref.store.compaction.LostSegment;
 import coref.store.compaction.SurvivingRowRewriter;
+import coref.store.compaction.SurvivingRows;
+import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.WriteSegmentsStage;
@@ -18,15 +26,22 @@ import java.util.Map;
 import java.util.Set;
 
 /**
- * Writes the record of some shards anew.
+ * Writes the record of some shards anew. Each leaves its segments as a note, and after them a part
+ * of a {@link LossList}.
  *
  * @param records the segments of each shard that is rewritten, oldest first
  * @param lost the blobs among those that cannot be read
  * @param omitted tables that are left out
  */
 record RewriteRecordStage(
-    long epoch, Map<Integer, List<Segment>> records, Set<Long> lost, Set<Table> omitted)
+    long epoch,
+    Map<Integer, List<Segment>> records,
+    Map<Long, LostSegment> lost,
+    Set<Table> omitted)
     implements Stage {
+  /** The list passes through the distributor's memory. */
+  private static final long MAX_LISTED = 2_000_000;
+
   /** For each shard, the segments that replace its record, or none if it is not rewritten. */
   List<List<Segment>> runOn(Workers workers) {
     return WriteSegmentsStage.stacks(workers.run(this));
@@ -35,20 +50,42 @@ record RewriteRecordStage(
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ByteWriter payload = new ByteWriter();
-    try {
+    SegmentCache folder = TaskEnvironment.current().segments();
+    try (SurvivingRows rows =
+        new SurvivingRows(records.getOrDefault(shard.index(), List.of()), lost, omitted, folder)) {
       Segment.write(
-          SurvivingRowRewriter.rewrite(
-              records.getOrDefault(shard.index(), List.of()),
-              lost,
-              omitted,
-              TaskEnvironment.current().segments(),
-              epoch,
-              shard.sharding(),
-              shard.index()),
+          SurvivingRowRewriter.rewrite(rows, folder, epoch, shard.sharding(), shard.index()),
           payload);
+      payload.bytes(listInDoubt(rows, shard.index()));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
     counters.addPayload(payload.toBytes());
+  }
+
+  private byte[] listInDoubt(SurvivingRows rows, int shard) {
+    LossList list = new LossList();
+    long most = MAX_LISTED / Math.max(1, records.size());
+    long[] found = {0};
+    rows.scanInDoubt(
+        InferenceTables.MENTIONS,
+        (handle, body) -> {
+          if (found[0]++ < most) {
+            Mention mention = ShardLookup.mentionOf(body);
+            list.add("maybe-older", mention.id(), mention.revision());
+          }
+          return true;
+        });
+    if (found[0] > most) {
+      list.add("more-maybe-older", shard, found[0] - most);
+    }
+    return list.toBytes();
+  }
+
+  /** The part of the list in a shard's note. */
+  static byte[] listIn(byte[] note) {
+    ByteReader in = new ByteReader(note);
+    var unusedSegments = Segment.read(in);
+    return in.bytes();
   }
 }

@@ -6,28 +6,40 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.DecisionStore;
+import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
+import coref.model.mentions.Mention;
+import coref.store.Orders;
+import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DataLoss.Kind;
+import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
+import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -75,9 +87,13 @@ public final class Salvager {
       return rebuilder.rebuild(published, lostBlobs::contains);
     }
     Counters parts = new Counters();
+    Orders orders = Orders.read(environment.storage().access());
+    // After the orders, each of which is therefore in this cut or in the snapshot.
+    Cut cut = environment.storage().log().cut(published.cut());
+    dropWaiting(orders, published.cut(), cut, dataLoss);
     Manifest base = published;
     if (dataLoss.count(Kind.RECORD) > 0) {
-      base = repairRecord(base, lostBlobs, parts);
+      base = repairRecord(base, dataLoss, lostBlobs, orders, parts);
     }
     if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
       base = rebuilder.rebuild(base, lostBlobs::contains);
@@ -85,7 +101,6 @@ public final class Salvager {
     ResolutionState resolution = base.resolution();
 
     LossList ledgers = new LossList();
-    Cut cut = environment.storage().log().cut(published.cut());
     SortedMap<Long, Cut.StreamPosition> taken = new TreeMap<>(published.cut().streams());
     long unpublished = 0;
     for (DataLoss.LostLedger ledger : dataLoss.irreplaceable()) {
@@ -98,10 +113,17 @@ public final class Salvager {
         ledgers.add("segment", ledger.id(), ledger.shard());
       }
     }
+    if (dataLoss.count(Kind.LOG) > 0) {
+      appendAgain(orders);
+    }
     Counters list = new Counters();
     ledgers.addTo(list);
     list.add(parts);
 
+    // Their bodies were written anew, so a purge is due for them again.
+    ErasureState erasures =
+        base.erasures()
+            .afterEpoch(parts.get(ErasureRepair.REVIVED), 0, 0, System.currentTimeMillis());
     ResolutionState before = published.resolution();
     Provenance.SalvageInfo salvage =
         new Provenance.SalvageInfo(
@@ -118,7 +140,38 @@ public final class Salvager {
         base.refitRequests(),
         base.stacks(),
         base.report(),
-        base.provenance().after(salvage));
+        base.provenance().after(salvage).with(erasures));
+  }
+
+  /** Leaves out the decision events that the next epoch reads anyway, with their notes. */
+  private void dropWaiting(Orders orders, Cut published, Cut cut, DataLoss dataLoss)
+      throws IOException {
+    IngestLog log = environment.storage().log();
+    Set<DecisionEvent> waiting = new HashSet<>();
+    for (long stream : orders.decisions().isEmpty() ? Set.<Long>of() : cut.streams().keySet()) {
+      long first = published.of(stream).entries();
+      long end = cut.of(stream).entries();
+      if (first < end) {
+        log.readSurvivors(
+            stream,
+            first,
+            end,
+            dataLoss.awaitedNodes(),
+            batch -> batch.forEach(mention -> {}, it -> waiting.add(it.withoutText())));
+      }
+    }
+    orders.decisions().removeIf(waiting::contains);
+    waiting.forEach(event -> orders.requestedDecisions().remove(event.decision().id()));
+  }
+
+  /** Which of them were in the lost entries is not known, and a repeat changes nothing. */
+  private void appendAgain(Orders orders) throws IOException {
+    List<LogEntry> entries =
+        new ArrayList<>(LogEntry.of(orders.erasures().stream().map(Mention::tombstone).toList()));
+    orders.decisions().forEach(event -> entries.add(LogEntry.of(event)));
+    try (IngestLog.Appender appender = environment.storage().log().appender()) {
+      entries.stream().map(appender::append).toList().forEach(CompletableFuture::join);
+    }
   }
 
   /** Returns how many of the stream's waiting mentions did not survive. */
@@ -145,8 +198,10 @@ public final class Salvager {
     return gone[0];
   }
 
-  private Manifest repairRecord(Manifest published, Set<Long> lost, Counters listParts)
+  private Manifest repairRecord(
+      Manifest published, DataLoss dataLoss, Set<Long> lost, Orders orders, Counters listParts)
       throws IOException {
+    boolean allEntitiesSurvive = true;
     Map<Integer, List<Segment>> damaged = new TreeMap<>();
     List<List<Segment>> stacks = new ArrayList<>();
     for (List<Segment> stack : published.segments()) {
@@ -156,6 +211,7 @@ public final class Salvager {
               .filter(it -> lost.contains(it.blob()))
               .map(Segment::family)
               .collect(toSet());
+      allEntitiesSurvive &= broken.stream().noneMatch(TableFamily::isGeneration);
       if (broken.contains(TableFamily.RECORD)) {
         damaged.put(stacks.size(), Segment.recordOf(stack));
       }
@@ -165,8 +221,12 @@ public final class Salvager {
     Manifest readable = published.withSegments(stacks);
     List<List<Segment>> rewritten;
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
-      rewritten =
-          new RewriteRecordStage(published.epoch() + 1, damaged, lost, Set.of()).runOn(running);
+      Counters notes =
+          running.run(
+              new RewriteRecordStage(
+                  published.epoch() + 1, damaged, lostSegments(published, dataLoss), Set.of()));
+      rewritten = WriteSegmentsStage.stacks(notes);
+      notes.payloads().forEach(note -> listParts.addPayload(RewriteRecordStage.listIn(note)));
     }
     List<List<Segment>> whole =
         IntStream.range(0, stacks.size())
@@ -180,9 +240,45 @@ public final class Salvager {
 
     RebuildPassExecutor passes =
         new RebuildPassExecutor(environment, workers, settings, published.withSegments(whole));
-    listParts.add(
-        passes.run(new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()))::run));
+    RecordRepair repair = new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()));
+    Set<String> requested = new TreeSet<>(orders.requestedErasures());
+    requested.removeAll(orders.erasures());
+    ErasureRepair erasures = new ErasureRepair(orders.erasures(), requested, allEntitiesSurvive);
+    boolean decisionsDamaged =
+        damaged.containsKey(published.sharding().shardOf(DecisionStore.FIRST_KEY));
+    List<DecisionEvent> decisions = decisionsDamaged ? orders.decisions() : List.of();
+    Map<String, Boolean> asked = decisionsDamaged ? orders.requestedDecisions() : Map.of();
+    listParts.add(passes.run(pipeline -> repair.run(pipeline, erasures, decisions, asked)));
     return passes.result(published.resolution(), published.provenance());
+  }
+
+  /**
+   * Looks back for the last snapshot without each lost segment. Not past a purge or a salvage,
+   * which have left out on purpose what those before them hold.
+   */
+  private Map<Long, LostSegment> lostSegments(Manifest published, DataLoss dataLoss)
+      throws IOException {
+    Provenance.SalvageInfo last = published.provenance().salvage();
+    long earliest =
+        Math.max(published.erasures().rewrittenEpoch(), last == null ? 0 : last.epoch());
+    List<DataLoss.LostLedger> sought =
+        new ArrayList<>(dataLoss.only(Kind.RECORD::equals).ledgers());
+    Map<Long, LostSegment> lost = new TreeMap<>();
+    sought.forEach(it -> lost.put(it.id(), new LostSegment(it.downNodes(), List.of())));
+    for (long epoch = published.epoch() - 1; epoch >= earliest && !sought.isEmpty(); epoch--) {
+      Manifest older = environment.storage().pointer().at(epoch).orElse(null);
+      if (older == null || !older.provenance().format().equals(published.provenance().format())) {
+        break;
+      }
+      for (DataLoss.LostLedger ledger : List.copyOf(sought)) {
+        List<Segment> record = Segment.recordOf(older.segments().get(ledger.shard()));
+        if (record.stream().noneMatch(segment -> segment.blob() == ledger.id())) {
+          lost.put(ledger.id(), new LostSegment(ledger.downNodes(), record));
+          sought.remove(ledger);
+        }
+      }
+    }
+    return lost;
   }
 
   private long store(List<byte[]> parts, long epoch) throws IOException {

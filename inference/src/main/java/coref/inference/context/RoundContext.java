@@ -2,11 +2,13 @@ package coref.inference.context;
 
 import coref.inference.dataflow.RowReader;
 import coref.inference.entities.StoredEntity;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.codec.Hashes;
 import java.io.Serializable;
+import java.util.function.LongPredicate;
 
 /** The parameters that every stage of a round is given. */
 public record RoundContext(
@@ -81,6 +83,13 @@ public record RoundContext(
    */
   public long seed(long key) {
     return Hashes.of(Hashes.of(settings.seed(), key), Hashes.of(epoch, round));
+  }
+
+  /** A new id in the neighbour's bucket, drawn with the key's {@link #seed}. */
+  public long allocateId(long neighbour, long key, LongPredicate claim) {
+    return models.idSalt() == 0
+        ? EntityIds.allocate(neighbour, seed(key), claim)
+        : EntityIds.allocateLong(neighbour, Hashes.of(seed(key), models.idSalt()), claim);
   }
 
   public StoredEntity entity(long id, byte[] row, Model model) {

@@ -26,7 +26,16 @@ public final class EntityIds {
 
   /** Draws random ids in the neighbour's bucket, and returns the first that can be claimed. */
   public static long allocate(long neighbour, long seed, LongPredicate claim) {
-    for (int attempt = 0; ; attempt++) {
+    return allocate(neighbour, seed, 0, claim);
+  }
+
+  /** The same with all of their random bits, where ids were given out that are no longer known. */
+  public static long allocateLong(long neighbour, long seed, LongPredicate claim) {
+    return allocate(neighbour, seed, SHORT_ATTEMPTS, claim);
+  }
+
+  private static long allocate(long neighbour, long seed, int firstAttempt, LongPredicate claim) {
+    for (int attempt = firstAttempt; ; attempt++) {
       long hash = Hashes.of(seed, attempt);
       long id = Sharding.colocatedKey(neighbour, attempt < SHORT_ATTEMPTS ? hash << ZEROS : hash);
       if (claim.test(id)) {

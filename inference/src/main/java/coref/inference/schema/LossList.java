@@ -34,11 +34,18 @@ public final class LossList {
 
   /** Ends the part, and leaves it as a note. That grows with what was lost, not with the corpus. */
   public void addTo(Counters counters) {
+    if (gzip != null) {
+      counters.addPayload(toBytes());
+    }
+  }
+
+  /** Ends the part. Without a line it has no bytes. */
+  public byte[] toBytes() {
     try {
       if (gzip != null) {
         gzip.close();
-        counters.addPayload(bytes.toByteArray());
       }
+      return bytes.toByteArray();
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }

@@ -290,9 +290,9 @@ public final class SuperEntityWorker {
   /** An id on this shard that is not in use and was never retired. */
   public long allocateId(long center, MoveUnit first) {
     long name = first.isCollapsed() ? first.pages().get(0).id() : first.handle();
-    return EntityIds.allocate(
+    return context.allocateId(
         center,
-        context.seed(name),
+        name,
         id ->
             shard.get(tables.entities(), id) == null
                 && shard.get(InferenceTables.REDIRECTS, id) == null

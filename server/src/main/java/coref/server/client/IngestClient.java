@@ -51,6 +51,9 @@ public final class IngestClient {
   private final Set<AcknowledgingGateway> acknowledgers = ConcurrentHashMap.newKeySet();
   private volatile byte[] repeat;
 
+  /** The epoch of the last salvage before anything was sent, or 0. */
+  private volatile long salvagedBefore;
+
   /** Keeps this many requests under way. */
   public IngestClient(CorefClient client, int parallel) {
     this.client = client;
@@ -72,6 +75,9 @@ public final class IngestClient {
 
   public void send(List<Path> files, LineFormat format) throws IOException, InterruptedException {
     requireReadable(files);
+    if (repeat == null) {
+      salvagedBefore = lastSalvage();
+    }
     forEachBatch(files, format, parallel, batch -> () -> send(batch));
   }
 
@@ -176,6 +182,7 @@ public final class IngestClient {
       if (snapshot.path("settled").asBoolean()) {
         Coverage coverage = epoch >= certain ? Coverage.HELD : coverage(epoch);
         if (coverage == Coverage.HELD) {
+          requireNoSalvage();
           return snapshot;
         }
         boolean still = System.nanoTime() - seenAt > STALL_TIMEOUT.toNanos();
@@ -188,6 +195,19 @@ public final class IngestClient {
       Thread.sleep(POLL_INTERVAL.toMillis());
       snapshot = client.latest();
       seenAt = epoch(snapshot) == epoch ? seenAt : System.nanoTime();
+    }
+  }
+
+  private long lastSalvage() throws IOException, InterruptedException {
+    return epoch(client.get("/v1/salvage").path("lost").path("last_salvage"));
+  }
+
+  private void requireNoSalvage() throws IOException, InterruptedException {
+    long salvaged = lastSalvage();
+    if (repeat != null && salvaged != salvagedBefore) {
+      throw new IOException(
+          "The salvage at epoch %d may have given up mentions that were acknowledged. Send them again."
+              .formatted(salvaged));
     }
   }
 

@@ -8,14 +8,16 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.schema.ShardLookup;
+import coref.model.Decision;
+import coref.server.client.IngestClient;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.ListenAddress;
 import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
-import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -147,8 +149,8 @@ class SalvageTest {
     decide("different", lost, kept.get(1));
     decide("same", kept.get(0), kept.get(1));
     fixture.resolve(people("m", 1, 3));
-    Map<String, String> apart = assignment();
-    assertThat(apart.get(kept.get(0))).isNotEqualTo(apart.get(kept.get(1)));
+    before = assignment();
+    assertThat(before.get(kept.get(0))).isNotEqualTo(before.get(kept.get(1)));
     fixture.close();
     try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
       newest = files.pointer().latest();
@@ -191,15 +193,15 @@ class SalvageTest {
         .toList();
   }
 
-  private void decide(String kind, String one, String other) throws Exception {
+  private String decide(String kind, String one, String other) throws Exception {
     String body = "{\"kind\":\"%s\",\"mentions\":[\"%s\",\"%s\"]}".formatted(kind, one, other);
-    fixture.client().post("/v1/decisions", body);
+    return fixture.client().post("/v1/decisions", body).path("id").asText();
   }
 
   /** The entities' rows still say where each mention is, and the first bodies are of people. */
   @Test
   void olderRowsThatALostSegmentHadReplacedMixNoTypes() throws Exception {
-    loseAllSinceTheFirstEpoch();
+    loseAllSinceTheFirstEpoch(1);
     lose(1, segment -> false);
     List<List<String>> list = salvage();
 
@@ -216,7 +218,7 @@ class SalvageTest {
 
   @Test
   void withTheEntitiesLostTooMentionsKeepTheirLastAssignment() throws Exception {
-    loseAllSinceTheFirstEpoch();
+    loseAllSinceTheFirstEpoch(1);
     lose(1, segment -> segment.family() != TableFamily.RECORD);
     salvage();
 
@@ -227,16 +229,90 @@ class SalvageTest {
     assertThatSendingAgainMendsIt();
   }
 
-  /** Publishes a snapshot in which shard 1 has the first epoch's record, beneath a lost segment. */
-  private void loseAllSinceTheFirstEpoch() throws Exception {
-    List<Segment> stack = new ArrayList<>(Segment.recordOf(first.segments().get(1)));
-    long[] keys = {newest.sharding().firstKey(1), newest.sharding().lastKey(1)};
+  @Test
+  void erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed() throws Exception {
+    List<String> ids = idsOnShard(0);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    String unsent =
+        IntStream.range(0, 100)
+            .mapToObj(i -> "unsent" + i)
+            .filter(id -> newest.sharding().shardOf(ShardLookup.keyOf(id)) == 0)
+            .findFirst()
+            .orElseThrow();
+    String revoked = decide("same", ids.get(0), ids.get(10));
+    fixture.resolve(people("m", 1, 3));
+    first = fixture.files.pointer().latest();
+    fixture.client().delete("/v1/decisions/" + revoked);
+    String made = decide("different", ids.get(20), ids.get(21));
+    fixture.client().erase(ids.get(30));
+    fixture.resolve(mention(ids.get(40), 7, "\"type\":\"person\",\"revision\":1"));
+    String refused =
+        "{\"action\":\"erase\",\"details\":{\"mention\":\"%s\"}}\n".formatted(ids.get(50));
+    fixture.files.access().appendAudit(refused.getBytes(UTF_8));
+    fixture.files.access().appendAudit(refused.replace(ids.get(50), unsent).getBytes(UTF_8));
+    Decision unconfirmed = new Decision(Decision.Kind.SAME, ids.get(60), ids.get(61));
+    String entry = "{\"action\":\"decide\",\"details\":{\"decision\":\"%s\"}}\n";
+    fixture.files.access().appendAudit(entry.formatted(unconfirmed.id()).getBytes(UTF_8));
+    newest = fixture.files.pointer().latest();
+    fixture.close();
+
+    loseAllSinceTheFirstEpoch(0);
+    lose(0, segment -> false);
+    List<List<String>> list = salvage();
+
+    assertThat(fixture.get("/v1/mentions/" + ids.get(30)).status()).isEqualTo(410);
+    assertThat(fixture.get("/v1/mentions/" + ids.get(50)).status()).isEqualTo(200);
+    assertThat(fixture.get("/v1/mentions/" + unsent).status()).isEqualTo(404);
+    assertThat(statusOf(revoked)).isEqualTo("revoked");
+    assertThat(statusOf(made)).isEqualTo("held");
+    assertThat(fixture.get("/v1/decisions/" + unconfirmed.id()).status()).isEqualTo(404);
+    assertThat(lines(list, "maybe-undone"))
+        .containsExactly(List.of("maybe-undone", "decide", unconfirmed.id()));
+    assertThat(list).contains(List.of("maybe-older", ids.get(40), "0"));
+    assertThat(lost().at("/last_salvage/mentions").asLong()).isZero();
+    assertThat(lost().at("/last_salvage/decisions").asLong()).isZero();
+    assertThat(assignment()).hasSize(before.size() - 1);
+  }
+
+  @Test
+  void ordersOutlastTheLogAndAWaitingFeedHearsThatItsMentionsDidNot() throws Exception {
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    fixture.epochsHeld = true;
+    IngestClient feed = new IngestClient(fixture.client(), 1);
+    feed.send(List.of(Files.writeString(folder.resolve("day.ndjson"), people("gone", 5, 1))));
+    fixture.client().erase("m100");
+    String made = decide("different", "m200", "m201");
+    ListenAddress same =
+        new ListenAddress(fixture.url.getHost(), fixture.url.getPort(), null, null);
+    fixture.close();
+    try (Stream<Path> logs = Files.list(folder.resolve("data/log"))) {
+      logs.filter(it -> it.toString().endsWith(".log")).forEach(it -> it.toFile().delete());
+    }
+
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT, same);
+    salvage();
+
+    assertThat(fixture.get("/v1/mentions/m100").status()).isEqualTo(410);
+    assertThat(statusOf(made)).isEqualTo("held");
+    assertThatThrownBy(feed::awaitSettled).hasMessageContaining("salvage");
+  }
+
+  private String statusOf(String decision) throws Exception {
+    return fixture.get("/v1/decisions/" + decision).json().path("status").asText();
+  }
+
+  /**
+   * Publishes a snapshot in which the shard has the first epoch's record, beneath a lost segment.
+   */
+  private void loseAllSinceTheFirstEpoch(int shard) throws Exception {
+    List<Segment> stack = new ArrayList<>(Segment.recordOf(first.segments().get(shard)));
+    long[] keys = {newest.sharding().firstKey(shard), newest.sharding().lastKey(shard)};
     stack.add(new Segment(TableFamily.RECORD, 1_000_000, 100, 0, keys[0], keys[1]));
-    newest.segments().get(1).stream()
+    newest.segments().get(shard).stream()
         .filter(it -> it.family() != TableFamily.RECORD)
         .forEach(stack::add);
     List<List<Segment>> stacks = new ArrayList<>(newest.segments());
-    stacks.set(1, stack);
+    stacks.set(shard, stack);
     newest =
         new Manifest(
             newest.epoch() + 1, 0, newest.cut(), newest.resolution(), stacks, newest.report());
@@ -245,8 +321,8 @@ class SalvageTest {
     }
   }
 
-  /** Deletes those segments of the shard, and starts the service. */
-  private void lose(int shard, Predicate<Segment> which) throws IOException {
+  /** Deletes those segments of the shard and the older snapshots, and starts the service. */
+  private void lose(int shard, Predicate<Segment> which) throws Exception {
     Path data = folder.resolve("data");
     try (LocalStorage files = LocalStorage.open(data, GatewayFixture.SHARDS);
         Stream<Path> copies = Files.list(data.resolve("segments"))) {
@@ -254,6 +330,7 @@ class SalvageTest {
           .blobs()
           .deleteAll(
               newest.segments().get(shard).stream().filter(which).map(Segment::blob).toList());
+      files.pointer().retireBefore(newest.epoch());
       copies.forEach(copy -> copy.toFile().delete());
     }
     fixture = new GatewayFixture(data, GatewayLimits.DEFAULT);
@@ -302,6 +379,9 @@ class SalvageTest {
     fixture.resolve(everything());
     Map<String, String> after = assignment();
     assertThat(after.keySet()).isEqualTo(before.keySet());
+    assertThat(after.values())
+        .as("a new id has too many random bits to be one that was lost")
+        .allMatch(entity -> before.containsValue(entity) || entity.length() > 10);
     assertThat(fixture.get("/v1/entities/" + after.get("large0")).json().path("size").asInt())
         .isGreaterThanOrEqualTo(LARGE);
     assertThat(fixture.get("/v1/changes?from=0").status()).isEqualTo(200);

@@ -52,7 +52,7 @@ final class LocalSegment implements SegmentBytes {
         .isPresent();
   }
 
-  private static Optional<Path> blobOf(Segment segment, BlobStore blobs) {
+  static Optional<Path> blobOf(Segment segment, BlobStore blobs) {
     return blobs.folderOnThisNode().map(folder -> folder.resolve(Long.toString(segment.blob())));
   }
 

@@ -5,6 +5,9 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
 import coref.store.ThreadPools;
+import coref.store.segment.CorruptSegmentException;
+import coref.store.segment.DamagedSegment;
+import coref.store.segment.FileBytes;
 import coref.store.segment.Layer;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Manifest;
@@ -12,6 +15,7 @@ import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -26,6 +30,7 @@ import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
 import java.util.function.LongSupplier;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +43,7 @@ import org.slf4j.LoggerFactory;
 public final class SegmentCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentCache.class);
   private static final int SWEEP_SECONDS = 10;
+  private static final int COPY_BYTES = 64 << 10;
 
   /** An executor opens the same files for every task, and should not check them anew each time. */
   private static final int SWEEPS_UNTIL_CLOSED = 3;
@@ -105,6 +111,69 @@ public final class SegmentCache implements AutoCloseable {
       release(held);
       throw e;
     }
+  }
+
+  /**
+   * Opens what is left of a segment whose blob is lost: this node's own copy if that is intact, or
+   * else the blob's readable parts, with that copy in the gaps.
+   *
+   * @param isGone as {@link BlobStore#readSurvivors} takes it
+   */
+  public DamagedSegment openSurvivors(Segment segment, Predicate<String> isGone)
+      throws IOException {
+    Path pieced = temporary();
+    synchronized (this) {
+      writing.add(pieced);
+    }
+    try (RandomAccessFile out = new RandomAccessFile(pieced.toFile(), "rw")) {
+      out.setLength(segment.bytes());
+      FileBytes file = new FileBytes(pieced);
+      try {
+        List<Path> copies = new ArrayList<>(List.of(fileOf(segment)));
+        LocalSegment.blobOf(segment, blobs).ifPresent(copies::add);
+        boolean intact = false;
+        for (Path own : copies) {
+          intact = intact || (copyStart(own, out) && file.checksum() == segment.checksum());
+        }
+        if (!intact) {
+          blobs.readSurvivors(
+              segment.blob(),
+              isGone,
+              (offset, bytes) -> {
+                out.seek(offset);
+                out.write(bytes);
+              });
+        }
+        return new DamagedSegment(file, segment.firstKey(), segment.lastKey());
+      } catch (IOException | RuntimeException e) {
+        file.close();
+        throw e;
+      }
+    } finally {
+      synchronized (this) {
+        writing.remove(pieced);
+      }
+      Files.deleteIfExists(pieced);
+    }
+  }
+
+  /** Copies as much of the file as can be read, and says whether there is one. */
+  private static boolean copyStart(Path file, RandomAccessFile target) throws IOException {
+    if (!Files.isReadable(file)) {
+      return false;
+    }
+    FileBytes source = new FileBytes(file);
+    try {
+      target.seek(0);
+      for (long at = 0; at < source.length(); at += COPY_BYTES) {
+        target.write(source.copy(at, (int) Math.min(COPY_BYTES, source.length() - at)));
+      }
+    } catch (CorruptSegmentException badSector) {
+      LOG.warn("{} cannot be read to its end: {}", file, badSector.getMessage());
+    } finally {
+      source.close();
+    }
+    return true;
   }
 
   /**

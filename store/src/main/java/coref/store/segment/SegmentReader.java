@@ -6,6 +6,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ChunkReader;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.function.Function;
 
@@ -25,7 +26,10 @@ public final class SegmentReader implements Layer {
   private final TableReader[] readers = new TableReader[Table.MAX_TABLES];
 
   public SegmentReader(SegmentBytes bytes) {
-    int version = version(bytes);
+    this(bytes, version(bytes));
+  }
+
+  SegmentReader(SegmentBytes bytes, int version) {
     ByteReader contents = new ByteReader(contents(bytes, version));
     List<Table> found = new ArrayList<>();
     try {
@@ -115,6 +119,10 @@ public final class SegmentReader implements Layer {
   @Override
   public long bytes(int table, long first, long last) {
     return readers[table] == null ? 0 : readers[table].bytes(first, last);
+  }
+
+  NavigableMap<Long, Long> damagedKeys(int table) {
+    return readers[table].damagedKeys();
   }
 
   /** Gives up the dictionaries, once. Nobody may be reading, now or later. */

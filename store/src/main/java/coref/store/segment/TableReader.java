@@ -4,7 +4,9 @@ import coref.model.codec.ChunkReader;
 import coref.store.segment.SegmentBytes.Window;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
 
@@ -89,6 +91,26 @@ final class TableReader {
     long from = first <= header.firstKey() ? header.start() : startOfBlockWith(first);
     long to = last >= header.lastKey() ? header.index() : startOfBlockWith(last + 1);
     return (long) (header.bytes() * ((double) (to - from) / (header.index() - header.start())));
+  }
+
+  /** Reads every block. Gives the first key of each that is damaged, and its last. */
+  NavigableMap<Long, Long> damagedKeys() {
+    NavigableMap<Long, Long> damaged = new TreeMap<>();
+    TableIndex index;
+    try {
+      index = index();
+    } catch (CorruptSegmentException e) {
+      damaged.put(header.firstKey(), header.lastKey());
+      return damaged;
+    }
+    for (int number = 1; number <= header.blocks(); number++) {
+      byte[] block =
+          bytes.copy(index.end(number - 1), (int) (index.end(number) - index.end(number - 1)));
+      if (!RowBlock.isIntact(block, 0, block.length - Integer.BYTES)) {
+        damaged.put(index.lastKey(number - 1) + 1, index.lastKey(number));
+      }
+    }
+    return damaged;
   }
 
   Optional<byte[]> trainedDictionary() {

@@ -1,5 +1,7 @@
 package coref.store.snapshot;
 
+import java.security.SecureRandom;
+
 /**
  * Where a snapshot's data comes from, and what was taken out of it.
  *
@@ -16,8 +18,14 @@ public record Provenance(
    * @param emptyEpoch the last epoch of the service while it was empty
    * @param epoch the first that holds the export. No epoch between the two was published here
    * @param lastTicket the highest that a restored decision has. New tickets are counted from it
+   * @param salt random, since the service that was exported may have gone on with the same seeds
    */
-  public record RestoreInfo(String export, long emptyEpoch, long epoch, long lastTicket) {}
+  public record RestoreInfo(
+      String export, long emptyEpoch, long epoch, long lastTicket, long salt) {
+    public RestoreInfo(String export, long emptyEpoch, long epoch, long lastTicket) {
+      this(export, emptyEpoch, epoch, lastTicket, new SecureRandom().nextLong());
+    }
+  }
 
   /**
    * What was given up with ledgers that had lost every copy.
@@ -67,6 +75,11 @@ public record Provenance(
     return restore == null
         || epoch >= restore.epoch
         || restore.export.startsWith("epoch " + epoch + ",");
+  }
+
+  /** As {@link coref.inference.context.ModelStore#idSalt} has it. */
+  public long idSalt() {
+    return restore != null ? restore.salt | 1 : salvage != null ? 1 : 0;
   }
 
   /** The same, once this build has written the derived tables. */

@@ -29,6 +29,7 @@ public final class BlobModelStore implements ModelStore {
   private long epoch;
   private transient Supplier<RefitDiskSpace> diskSpace;
   private boolean refitImmediately;
+  private long idSalt;
 
   public BlobModelStore() {}
 
@@ -38,6 +39,15 @@ public final class BlobModelStore implements ModelStore {
     this.refitImmediately = refitImmediately;
     this.epoch = base.epoch() + 1;
     this.diskSpace = diskSpace;
+  }
+
+  public void setIdSalt(long idSalt) {
+    this.idSalt = idSalt;
+  }
+
+  @Override
+  public long idSalt() {
+    return idSalt;
   }
 
   @Override

@@ -14,6 +14,7 @@ import coref.store.segment.RowCursor;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Iterator;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -44,17 +46,54 @@ class SurvivingRowRewriterTest {
       write(Map.of(2L, "new", 3L, "new " + LONG + " mid", 4L, "new " + LONG, 6L, "one " + LONG));
       write(Map.of(6L, "two " + LONG));
 
-      List<Segment> rewritten =
-          SurvivingRowRewriter.rewrite(
-              stack, Set.of(stack.get(1).blob()), Set.of(), folder, 2, new Sharding(1), 0);
+      Segment lost = stack.get(1);
+      storage.blobs().delete(lost.blob());
+      assertThat(salvage(lost, List.of())).containsEntry(1L, "lost").containsEntry(5L, "lost");
 
-      Map<Long, String> rows = new TreeMap<>();
-      try (ShardView view = folder.open(rewritten)) {
-        view.scan(TABLE, (key, row) -> rows.put(key, new String(row, UTF_8)) == null);
-      }
-      assertThat(rows)
+      Files.delete(cachedCopyOf(lost, dir));
+      assertThat(salvage(lost, List.of()))
           .isEqualTo(Map.of(1L, "old", 2L, "new", 3L, "old " + LONG + " old", 6L, "two " + LONG));
     }
+  }
+
+  @Test
+  void aFlippedBitCostsOneBlockAndTheSnapshotBeforeFillsThat(@TempDir Path dir) throws IOException {
+    try (LocalStorage storage = LocalStorage.open(dir, 1);
+        SegmentCache segments = new SegmentCache(dir.resolve("segments"), storage.blobs())) {
+      folder = segments;
+      Map<Long, String> rows = new TreeMap<>();
+      LongStream.range(0, 2_000).forEach(key -> rows.put(key, key + LONG));
+      write(rows);
+      List<Segment> before = List.copyOf(stack);
+      stack.clear();
+      rows.remove(0L);
+      write(rows); // As a merge does, which has dropped a deleted row.
+      Segment merged = stack.get(0);
+      byte[] bytes = Files.readAllBytes(cachedCopyOf(merged, dir));
+      bytes[0] ^= 1;
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(cachedCopyOf(merged, dir), bytes);
+
+      Map<Long, String> left = salvage(merged, List.of());
+      assertThat(left).hasSizeBetween(1_900, rows.size() - 1);
+      assertThat(rows).containsAllEntriesOf(left);
+      assertThat(salvage(merged, before)).isEqualTo(rows);
+    }
+  }
+
+  private static Path cachedCopyOf(Segment segment, Path dir) {
+    return dir.resolve("segments/%d-%x.segment".formatted(segment.blob(), segment.checksum()));
+  }
+
+  private Map<Long, String> salvage(Segment lost, List<Segment> before) throws IOException {
+    Map<Long, LostSegment> loss = Map.of(lost.blob(), new LostSegment(List.of(), before));
+    Map<Long, String> rows = new TreeMap<>();
+    try (SurvivingRows left = new SurvivingRows(stack, loss, Set.of(), folder);
+        ShardView view =
+            folder.open(SurvivingRowRewriter.rewrite(left, folder, 2, new Sharding(1), 0))) {
+      view.scan(TABLE, (key, row) -> rows.put(key, new String(row, UTF_8)) == null);
+    }
+    return rows;
   }
 
   /** Adds a segment to the stack, with patches where they pay. */

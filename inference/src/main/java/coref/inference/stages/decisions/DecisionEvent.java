@@ -25,6 +25,12 @@ public record DecisionEvent(Decision decision, boolean revokes, Attribution attr
     }
   }
 
+  /** The same without its author and note, as it is kept for a salvage. */
+  public DecisionEvent withoutText() {
+    return new DecisionEvent(
+        decision, revokes, new Attribution(attribution.ticket, attribution.time, "", ""));
+  }
+
   public void writeTo(ByteWriter out) {
     decision.writeTo(out);
     attribution.writeTo(out.varint(revokes ? 1 : 0));

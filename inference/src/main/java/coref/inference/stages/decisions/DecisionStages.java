@@ -4,7 +4,11 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
+import coref.model.codec.ByteWriter;
+import java.util.Comparator;
 import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
 
 /** Runs the stages that bring the {@link DecisionStore} up to date, and names their counters. */
 public final class DecisionStages {
@@ -82,6 +86,21 @@ public final class DecisionStages {
     }
     writer.finish();
     return highest;
+  }
+
+  /**
+   * Enters events that a damaged record may have lost. {@link #dropOrphans} must follow.
+   *
+   * @param requested by their ids, other decisions of which it is only known whether somebody last
+   *     asked that they should stand. The notes list those of which the record says otherwise
+   */
+  public static Counters repeat(
+      Workers workers, List<DecisionEvent> events, Map<String, Boolean> requested) {
+    ByteWriter out = new ByteWriter();
+    events.stream()
+        .sorted(Comparator.comparingLong(event -> event.attribution().ticket()))
+        .forEach(event -> event.writeTo(out));
+    return workers.run(new RepeatDecisionsStage(out.toBytes(), new TreeMap<>(requested)));
   }
 
   /**

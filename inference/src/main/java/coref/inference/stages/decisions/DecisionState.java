@@ -69,7 +69,7 @@ public record DecisionState(
     events.add(new DecisionEvent(decision, false, made));
     events.add(new DecisionEvent(decision, true, revoked));
     events.removeIf(one -> one.attribution().equals(Attribution.NONE));
-    if (events.contains(event)) {
+    if (events.stream().anyMatch(one -> one.equals(event) || one.withoutText().equals(event))) {
       return this;
     }
     events.add(event);

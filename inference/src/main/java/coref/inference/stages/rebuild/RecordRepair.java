@@ -17,6 +17,7 @@ import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.codec.ByteReader;
@@ -50,14 +51,24 @@ import java.util.TreeMap;
 public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     implements Serializable {
 
-  /** Returns counters whose notes are the parts of a {@link LossList}. */
-  public Counters run(Workers workers) {
+  /**
+   * Returns counters whose notes are the parts of a {@link LossList}.
+   *
+   * @param decisions events that were acknowledged, and that the record may have lost
+   * @param requested as {@link DecisionStages#repeat} takes it
+   */
+  public Counters run(
+      Workers workers,
+      ErasureRepair erasures,
+      List<DecisionEvent> decisions,
+      Map<String, Boolean> requested) {
     Counters lost =
         workers.run(new RequestPagesStage(this).then(new PromoteOlderBodiesStage(this)));
     lost.add(workers.run(new SendMembersStage(this)));
-    lost.add(workers.run(new RepairAssignmentsStage(this)));
+    lost.add(workers.run(new RepairAssignmentsStage(this, erasures)));
     lost.add(workers.run(new CheckEntitiesStage()));
     lost.add(workers.run(new EvictMentionsStage(this)));
+    lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
     return lost;
   }
@@ -132,6 +143,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
             });
         keys.forEach(key -> shard.delete(table, key));
       }
+      orphans.keySet().removeIf(id -> lookup.isErased(lookup.handleOf(id)));
       LossList lost = new LossList();
       orphans.forEach(
           (id, bodies) -> {
@@ -167,13 +179,16 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
   }
 
   /** Also tells each entity's home the types of its mentions, and how many it has lost. */
-  private record RepairAssignmentsStage(RecordRepair repair) implements Stage {
+  private record RepairAssignmentsStage(RecordRepair repair, ErasureRepair erasures)
+      implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       ShardLookup lookup = new ShardLookup(shard, repair.tables());
+      LongSet members = new LongOpenHashSet();
       exchange.forEach(
           MessageChannels.REPAIR_MEMBERS,
           (handle, in) -> {
+            members.add(handle);
             long entity = in.fixed64();
             Assignment stored = lookup.assignment(handle);
             if (stored == null || stored.entity() != entity) {
@@ -184,11 +199,12 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
             }
           });
       boolean damaged = repair.damaged.contains(shard.index());
+      LossList lost = new LossList();
       if (damaged) {
+        erasures.apply(shard, lookup, members, lost, counters);
         shard.clear(InferenceTables.UNSETTLED); // A lost segment may have deleted these rows.
         SubEntityExpander.clear(shard); // The marked mentions may be lost.
       }
-      LossList lost = new LossList();
       LongSet told = new LongOpenHashSet();
       shard.scan(
           InferenceTables.MENTIONS,

@@ -14,6 +14,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import org.junit.jupiter.api.Test;
@@ -21,6 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecordRepairTest {
+  private static final ErasureRepair NO_ERASURES = new ErasureRepair(Set.of(), Set.of(), true);
+
   /** Either may be out of date: the assignment of the one, or the quarantine of the other. */
   @ParameterizedTest
   @ValueSource(ints = {0, 1})
@@ -43,7 +46,8 @@ final class RecordRepairTest {
             }
           });
 
-      new RecordRepair(ResolutionState.EMPTY, Set.of(damagedShard)).run(workers);
+      new RecordRepair(ResolutionState.EMPTY, Set.of(damagedShard))
+          .run(workers, NO_ERASURES, List.of(), Map.of());
 
       workers.run(
           (shard, exchange, counters) -> {
@@ -67,7 +71,8 @@ final class RecordRepairTest {
             assertThat(SubEntityExpander.marked(shard)).hasSize(1);
           });
 
-      new RecordRepair(ResolutionState.EMPTY, Set.of(0)).run(workers);
+      new RecordRepair(ResolutionState.EMPTY, Set.of(0))
+          .run(workers, NO_ERASURES, List.of(), Map.of());
 
       workers.run(
           (shard, exchange, counters) -> {

@@ -85,7 +85,9 @@ public final class ErasureEndpoints implements AutoCloseable {
                     .exceptionallyCompose(
                         failure ->
                             failure.getCause() instanceof MentionErasedException
-                                ? record(request).thenApply(recorded -> reply(id, "erased"))
+                                ? record(request)
+                                    .thenCompose(recorded -> ingest.keepAsOrder(tombstoneOf(id)))
+                                    .thenApply(kept -> reply(id, "erased"))
                                 : failedFuture(failure)));
   }
 
@@ -124,9 +126,13 @@ public final class ErasureEndpoints implements AutoCloseable {
     return audit.record(request, "erase", Map.of("mention", request.argument()));
   }
 
+  private static LogEntry tombstoneOf(String id) {
+    return LogEntry.of(List.of(Mention.tombstone(id))).get(0);
+  }
+
   private CompletableFuture<ApiResponse> store(String id) {
     return ingest
-        .storeOne(LogEntry.of(List.of(Mention.tombstone(id))).get(0), reply(id, "pending"))
+        .storeOne(tombstoneOf(id), reply(id, "pending"))
         .thenCompose(
             reply ->
                 blocking.call(

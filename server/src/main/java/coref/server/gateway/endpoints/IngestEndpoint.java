@@ -12,6 +12,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.Orders;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.restore.RestoreStaging;
@@ -52,6 +53,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private final IngestLog.Appender appender;
   private final IngestBacklog backlog;
   private final RestoreStaging staging;
+  private final BoundedThreadPool orders = new BoundedThreadPool("orders", 4);
   private final BoundedThreadPool parsers =
       BoundedThreadPool.lowPriority("parser", Math.min(BoundedThreadPool.CORES, 8));
 
@@ -161,7 +163,17 @@ public final class IngestEndpoint implements AutoCloseable {
   CompletableFuture<ApiResponse> storeOne(LogEntry batch, ApiResponse reply) {
     requireEpochsLeft(EpochNumbers.LAST_FOR_DECISIONS);
     return admit(ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM)
-        .thenApply(stored -> reply.withHeader(GATEWAY, gateway));
+        .thenCompose(stored -> keepAsOrder(batch))
+        .thenApply(kept -> reply.withHeader(GATEWAY, gateway));
+  }
+
+  /** Has an erasure or a decision event that is certain to take effect outlast a salvage. */
+  CompletableFuture<Void> keepAsOrder(LogEntry batch) {
+    return orders.call(
+        () -> {
+          deployment.access().appendAudit(Orders.recordOf(batch));
+          return null;
+        });
   }
 
   private void requireEpochsLeft(long last) {
@@ -250,6 +262,7 @@ public final class IngestEndpoint implements AutoCloseable {
   @Override
   public void close() {
     parsers.close();
+    orders.close();
     appender.close();
   }
 }

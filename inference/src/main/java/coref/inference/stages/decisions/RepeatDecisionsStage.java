@@ -1,0 +1,72 @@
+package coref.inference.stages.decisions;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LossList;
+import coref.model.Decision;
+import coref.model.codec.ByteReader;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * Enters decision events that a damaged record may lack. One that it has changes nothing. Only the
+ * states are read and written, since any index of them may be out of date. A rebuild must follow.
+ *
+ * @param events one after the other, by ticket
+ */
+@SuppressWarnings("ArrayRecordComponent")
+record RepeatDecisionsStage(byte[] events, Map<String, Boolean> requested) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    if (shard.sharding().shardOf(DecisionStore.FIRST_KEY) != shard.index()) {
+      return;
+    }
+    Map<Decision, Long> keys = new HashMap<>();
+    shard.scan(
+        InferenceTables.DECISION_STATES,
+        (key, row) -> {
+          keys.putIfAbsent(DecisionState.fromRow(row).decision(), key);
+          return true;
+        });
+    DecisionStore store = new DecisionStore(shard);
+    for (ByteReader in = new ByteReader(events); in.hasMore(); ) {
+      DecisionEvent event = DecisionEvent.readFrom(in);
+      Long key = keys.get(event.decision());
+      DecisionState before = key == null ? DecisionState.none(event.decision()) : store.state(key);
+      DecisionState after = before.apply(event);
+      if (after.lastMade() > before.lastMade()
+          || after.revoked().ticket() > before.revoked().ticket()) {
+        if (after.isActive() != before.isActive()) {
+          after = after.withOutcome(after.isActive(), List.of());
+        }
+        key = key == null ? freeKey(event.attribution().ticket(), shard) : key;
+        keys.put(event.decision(), key);
+        shard.put(InferenceTables.DECISION_STATES, key, after.toRow());
+      }
+    }
+    LossList lost = new LossList();
+    requested.forEach(
+        (id, stands) -> {
+          Optional<Decision> decision = Decision.withId(id);
+          boolean active =
+              decision.map(keys::get).map(store::state).filter(DecisionState::isActive).isPresent();
+          if (decision.isPresent() && active != stands) {
+            lost.add("maybe-undone", stands ? "decide" : "revoke_decision", id);
+          }
+        });
+    lost.addTo(counters);
+  }
+
+  private static long freeKey(long ticket, Shard shard) {
+    long key = DecisionStore.LAST_KEY - ticket;
+    while (shard.get(InferenceTables.DECISION_STATES, key) != null) {
+      key--;
+    }
+    return key;
+  }
+}

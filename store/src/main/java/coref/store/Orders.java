@@ -1,0 +1,103 @@
+package coref.store;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.model.Decision;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.AccessStore.AuditRecord;
+import coref.store.log.LogEntry;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * The erasures, decisions and revocations that were acknowledged, so that they outlast the loss of
+ * the log or the record. A gateway copies each to the audit trail's store, after the log has it and
+ * before it answers. An entry of the trail would not do: that is written first, also for a request
+ * that is then refused. Like the trail, an order has ids and no text.
+ *
+ * @param erasures the ids of mentions
+ * @param requestedErasures those that the trail's entries name, whatever became of the request
+ * @param requestedDecisions for the id of each decision that has entries and no order, whether the
+ *     last one asked that it should stand
+ */
+public record Orders(
+    Set<String> erasures,
+    Set<String> requestedErasures,
+    List<DecisionEvent> decisions,
+    Map<String, Boolean> requestedDecisions) {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  /** The record for an entry of the log that holds one tombstone, or one decision event. */
+  public static byte[] recordOf(LogEntry entry) {
+    ByteWriter out = new ByteWriter().varint(0);
+    entry.forEach(
+        tombstone -> out.bytes(entry.bytes()),
+        event -> out.bytes(LogEntry.of(event.withoutText()).bytes()));
+    return out.toBytes();
+  }
+
+  /** Such a record is no part of the trail that users see. No line of JSON begins as it does. */
+  public static boolean isOrder(AuditRecord record) {
+    return record.bytes().length > 0 && record.bytes()[0] == 0;
+  }
+
+  /** Reads the whole trail. */
+  public static Orders read(AccessStore store) throws IOException {
+    Orders orders =
+        new Orders(new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>());
+    for (List<AuditRecord> some = store.readAudit(0);
+        !some.isEmpty();
+        some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
+      some.forEach(orders::add);
+    }
+    orders.decisions.forEach(event -> orders.requestedDecisions.remove(event.decision().id()));
+    // An erasure has deleted those.
+    orders
+        .requestedDecisions
+        .keySet()
+        .removeIf(
+            id ->
+                Decision.withId(id).stream()
+                    .flatMap(it -> it.mentions().stream())
+                    .anyMatch(orders.requestedErasures::contains));
+    return orders;
+  }
+
+  private void add(AuditRecord record) {
+    if (isOrder(record)) {
+      ByteReader in = new ByteReader(record.bytes());
+      var unusedZero = in.varint();
+      new LogEntry(1, in.bytes())
+          .forEach(tombstone -> erasures.add(tombstone.id()), decisions::add);
+    } else {
+      new String(record.bytes(), UTF_8)
+          .lines()
+          .filter(line -> line.contains("\"erase\"") || line.contains("\"decision\""))
+          .forEach(this::addRequest);
+    }
+  }
+
+  private void addRequest(String line) {
+    try {
+      JsonNode entry = JSON.readTree(line);
+      JsonNode details = entry.path("details");
+      String action = entry.path("action").asText();
+      if (action.equals("erase") && details.path("mention").isTextual()) {
+        requestedErasures.add(details.path("mention").textValue());
+      } else if (action.equals("decide") || action.equals("revoke_decision")) {
+        requestedDecisions.put(details.path("decision").asText(), action.equals("decide"));
+      }
+    } catch (IOException e) {
+      // An imported line that cannot be read must not stop a salvage.
+    }
+  }
+}

@@ -1,0 +1,124 @@
+package coref.store.segment;
+
+import coref.inference.dataflow.Table;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.Iterator;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+
+/**
+ * The blocks of a segment that pass their checks. The others are <em>holes</em>: keys of which it
+ * is not known what the segment said. Without its list of tables, it is one hole.
+ */
+public final class DamagedSegment implements Layer, AutoCloseable {
+  /** From the first key of a hole to its last, by table. */
+  private final Map<Integer, NavigableMap<Long, Long>> holes = new HashMap<>();
+
+  private final FileBytes file;
+  private final long firstKey;
+  private final long lastKey;
+
+  /** Null if nothing can be read. */
+  private final SegmentReader reader;
+
+  /** Reads the whole file, which it closes in the end. Only these keys count. */
+  public DamagedSegment(FileBytes file, long firstKey, long lastKey) {
+    this.file = file;
+    this.firstKey = firstKey;
+    this.lastKey = lastKey;
+    this.reader = open(file);
+    tables().forEach(table -> holes.put(table.id(), reader.damagedKeys(table.id())));
+  }
+
+  /** The start of the file may be gone, but the list of tables is checked with the version. */
+  private static SegmentReader open(FileBytes file) {
+    for (int version = SegmentWriter.VERSION; version >= SegmentReader.OLDEST_VERSION; version--) {
+      try {
+        return new SegmentReader(file, version);
+      } catch (CorruptSegmentException e) {
+        // It may be of an older version.
+      }
+    }
+    return null;
+  }
+
+  /** From the first key of each of the table's holes to its last, among the keys that count. */
+  public NavigableMap<Long, Long> holes(int table) {
+    NavigableMap<Long, Long> within = new TreeMap<>();
+    (reader == null ? Map.of(firstKey, lastKey) : holes.getOrDefault(table, new TreeMap<>()))
+        .forEach(
+            (first, last) -> {
+              if (first <= lastKey && last >= firstKey) {
+                within.put(Math.max(first, firstKey), Math.min(last, lastKey));
+              }
+            });
+    return within;
+  }
+
+  public boolean isHole(int table, long key) {
+    if (key < firstKey || key > lastKey) {
+      return false;
+    }
+    Map.Entry<Long, Long> hole = holes.containsKey(table) ? holes.get(table).floorEntry(key) : null;
+    return reader == null || (hole != null && key <= hole.getValue());
+  }
+
+  @Override
+  public long firstKey() {
+    return firstKey;
+  }
+
+  @Override
+  public long lastKey() {
+    return lastKey;
+  }
+
+  @Override
+  public List<Table> tables() {
+    return reader == null ? List.of() : reader.tables();
+  }
+
+  @Override
+  public long cleared() {
+    return reader == null ? 0 : reader.cleared();
+  }
+
+  @Override
+  public LayerRow get(int table, long key) {
+    return key < firstKey || key > lastKey || isHole(table, key) ? null : reader.get(table, key);
+  }
+
+  @Override
+  public RowCursor cursor(int table, long first, long last) {
+    List<long[]> stretches = new ArrayList<>();
+    long from = firstKey;
+    for (Map.Entry<Long, Long> hole : holes(table).entrySet()) {
+      stretches.add(new long[] {from, hole.getKey() - 1});
+      from = hole.getValue() + 1;
+    }
+    stretches.add(new long[] {from, lastKey});
+    // The key after the highest is negative.
+    Iterator<RowCursor> cursors =
+        stretches.stream()
+            .filter(it -> it[0] >= 0 && Math.max(first, it[0]) <= Math.min(last, it[1]))
+            .map(it -> reader.cursor(table, Math.max(first, it[0]), Math.min(last, it[1])))
+            .iterator();
+    return new FilteredCursor(cursors, row -> true);
+  }
+
+  @Override
+  public long bytes(int table, long first, long last) {
+    return 0;
+  }
+
+  @Override
+  public void close() {
+    if (reader != null) {
+      reader.close();
+    }
+    file.close();
+  }
+}
