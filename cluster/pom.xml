@@ -36,7 +36,7 @@
     <dependency>
       <groupId>org.bouncycastle</groupId>
       <artifactId>bcpkix-jdk18on</artifactId>
-      <version>1.84</version>
+      <version>1.86</version>
     </dependency>
     <dependency>
       <groupId>org.apache.zookeeper</groupId>

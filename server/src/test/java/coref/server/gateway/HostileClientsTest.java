@@ -43,6 +43,13 @@ class HostileClientsTest {
     assertThat(statusLine(connect(HEALTH + "a:\r\n".repeat(200)))).endsWith("431");
   }
 
+  /** A proxy could read them as another request (CVE-2026-50020). */
+  @Test
+  void controlBytesBeforeARequestAreRefused() throws Exception {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    assertThat(statusLine(connect("\1" + HEALTH + "\r\n"))).endsWith("400");
+  }
+
   @Test
   void requestsThatAreSentAheadAreAllAnsweredInOrder() throws Exception {
     fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
