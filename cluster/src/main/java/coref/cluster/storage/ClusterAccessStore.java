@@ -33,7 +33,7 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The table of users is one znode, and each new record of the audit trail is a sequential znode.
+ * The table of users is one {@link ChunkedZnode}, and each new record of the audit trail is a sequential znode.
  * ZooKeeper keeps its tree in memory, so old records are moved to archives: blobs that are never
  * collected. One transaction names an archive and deletes its records' znodes.
  */
@@ -64,7 +64,7 @@ final class ClusterAccessStore implements AccessStore {
   private final BlobStore blobs;
   private final AtomicBoolean archiving = new AtomicBoolean();
   private volatile boolean parentsExist;
-  private volatile Versioned lastRead = Versioned.NONE;
+  private volatile ChunkedZnode lastRead = ChunkedZnode.absent(USERS);
 
   ClusterAccessStore(CuratorFramework curator, EpochPointerReader latest, BlobStore blobs) {
     this.curator = curator;
@@ -79,8 +79,12 @@ final class ClusterAccessStore implements AccessStore {
 
   @Override
   public Versioned readUsers() throws IOException {
-    Versioned known = lastRead;
-    Versioned read = latest.sessions().call(session -> readUsers(session, known));
+    return readNewest().document();
+  }
+
+  private ChunkedZnode readNewest() throws IOException {
+    ChunkedZnode known = lastRead;
+    ChunkedZnode read = latest.sessions().call(session -> readUsers(session, known));
     lastRead = read;
     return read;
   }
@@ -89,43 +93,33 @@ final class ClusterAccessStore implements AccessStore {
    * A quorum must log the check, even one that fails. So it is never answered from an old tree, and
    * neither is a read that follows it. The table is fetched only if it has changed.
    */
-  private static CompletableFuture<Versioned> readUsers(ZooKeeper session, Versioned known) {
-    return HedgedSessions.commit(session, Op.check(USERS, Math.max(0, known.version())))
+  private static CompletableFuture<ChunkedZnode> readUsers(ZooKeeper session, ChunkedZnode known) {
+    int version = known.document().version();
+    return HedgedSessions.commit(session, Op.check(USERS, Math.max(0, version)))
         .thenCompose(
             code ->
                 switch (code) {
-                  case NONODE -> completedFuture(Versioned.NONE);
-                  case OK -> known.version() >= 0 ? completedFuture(known) : fetchUsers(session);
-                  case BADVERSION -> fetchUsers(session);
+                  case NONODE -> completedFuture(ChunkedZnode.absent(USERS));
+                  case OK -> version >= 0 ? completedFuture(known) : known.fetch(session);
+                  case BADVERSION -> known.fetch(session);
                   default -> failedFuture(KeeperException.create(code));
                 });
-  }
-
-  private static CompletableFuture<Versioned> fetchUsers(ZooKeeper session) {
-    CompletableFuture<Versioned> result = new CompletableFuture<>();
-    session.getData(
-        USERS,
-        false,
-        (code, path, context, bytes, stat) -> {
-          if (Code.get(code) == Code.OK) {
-            result.complete(new Versioned(stat.getVersion(), bytes));
-          } else {
-            result.completeExceptionally(KeeperException.create(Code.get(code), path));
-          }
-        },
-        null);
-    return result;
   }
 
   @Override
   public boolean replaceUsers(int expectedVersion, byte[] users, byte[] auditRecord)
       throws IOException {
-    Op replace =
-        expectedVersion < 0
-            ? EpochPointerReader.create(USERS, users)
-            : Op.setData(USERS, users, expectedVersion);
+    ChunkedZnode base = lastRead;
+    if (base.document().version() != expectedVersion) {
+      base = readNewest();
+    }
+    if (base.document().version() != expectedVersion) {
+      return false;
+    }
+    ChunkedZnode.Replacement replacement = base.replaceBy(users);
     try {
-      append(auditRecord, replace);
+      append(auditRecord, replacement.ops().toArray(Op[]::new));
+      lastRead = replacement.next();
       return true;
     } catch (IOException e) {
       if (isRefusal(e)) {

@@ -1,5 +1,8 @@
 package coref.cluster.storage;
 
+import org.apache.zookeeper.data.Stat;
+import com.google.common.primitives.Bytes;
+import java.nio.file.attribute.PosixFilePermissions;
 import static coref.store.log.NamePartitioner.PARTITIONS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -138,6 +141,36 @@ class ClusterStorageTest extends StorageContract {
     }
     assertThat(auditTrail(there).stream().skip(end))
         .containsExactly(new byte[] {-1}, new byte[] {0}, new byte[] {1}, new byte[] {2});
+    assertThatAChangeToALargeTableWritesLittle(here, there);
+  }
+
+  private static void assertThatAChangeToALargeTableWritesLittle(AccessStore here, AccessStore there)
+      throws Exception {
+    byte[] large = new byte[2 << 20];
+    new Random(1).nextBytes(large);
+    byte[] changed = Bytes.concat(new byte[] {7}, large);
+    changed[1 << 20]++;
+    List<byte[]> tables = List.of(large, changed, new byte[] {1});
+    long[] written = new long[tables.size()];
+    for (int i = 0; i < tables.size(); i++) {
+      AccessStore writer = i % 2 == 0 ? here : there;
+      assertThat(writer.replaceUsers(3 + i, tables.get(i), new byte[1])).isTrue();
+      assertThat((i % 2 == 0 ? there : here).readUsers().bytes()).isEqualTo(tables.get(i));
+      written[i] = bytesOfLastChange("/coref/users");
+    }
+    assertThat(written[1]).isLessThan(150_000);
+    assertThat(curator.getChildren().forPath("/coref/users")).isEmpty();
+  }
+
+  private static long bytesOfLastChange(String path) throws Exception {
+    curator.transaction().forOperations(curator.transactionOp().check().forPath(path)); // Catches up.
+    Stat parent = curator.checkExists().forPath(path);
+    long bytes = parent.getDataLength();
+    for (String child : curator.getChildren().forPath(path)) {
+      Stat stat = curator.checkExists().forPath(path + "/" + child);
+      bytes += stat.getMzxid() == parent.getMzxid() ? stat.getDataLength() : 0;
+    }
+    return bytes;
   }
 
   @Test
@@ -520,6 +553,14 @@ class ClusterStorageTest extends StorageContract {
         socket.getOutputStream().write("srvr".getBytes(US_ASCII));
         assertThat(socket.getInputStream().readAllBytes()).as("%s", port).isEmpty();
       }
+    }
+  }
+
+  @Test
+  void noOtherAccountCanEnterANodesFolders() throws IOException {
+    for (String name : List.of("bookie", "voter", "logs", "tmp")) {
+      assertThat(Files.getPosixFilePermissions(fixture.node(0).path(name)))
+          .isEqualTo(PosixFilePermissions.fromString("rwx------"));
     }
   }
 
