@@ -118,6 +118,12 @@ public final class DurableFiles {
     return folder;
   }
 
+  /** The same, and no other account can enter it, even if it was there before. */
+  public static Path createPrivateFolder(Path folder) throws IOException {
+    return Files.setPosixFilePermissions(
+        createFolder(folder), PosixFilePermissions.fromString("rwx------"));
+  }
+
   /** The names in a folder that match a pattern. */
   public static List<String> names(Path folder, String pattern) throws IOException {
     try (Stream<Path> files = Files.list(folder)) {

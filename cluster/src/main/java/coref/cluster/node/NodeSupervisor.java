@@ -110,6 +110,11 @@ public final class NodeSupervisor {
       JvmOptions.logLikeChild(config, "node");
       claimFormat(config.path("format"));
       leadProcessGroup();
+      keepFromOtherAccounts(config);
+      if (!config.secret().looksRandom()) {
+        LoggerFactory.getLogger(NodeSupervisor.class)
+            .warn("The secret does not look random. Replace it with `openssl rand -hex 32`");
+      }
       if (tls.isPresent()) {
         tls.get().save();
         warnHourlyOfExpiry(tls.get());
@@ -168,6 +173,22 @@ public final class NodeSupervisor {
     } catch (LinkageError e) {
       LoggerFactory.getLogger(NodeSupervisor.class)
           .warn("Cannot lead a process group: {}", e.toString());
+    }
+  }
+
+  /** The children inherit the umask. The node's folder itself may be one that others need. */
+  private static void keepFromOtherAccounts(NodeConfig config) throws IOException {
+    for (String name : List.of("bookie", "voter", "segments", "spark", "tmp", "logs")) {
+      if (Files.isDirectory(config.path(name))) {
+        DurableFiles.createPrivateFolder(config.path(name));
+      }
+    }
+    try {
+      NativeLibrary.getInstance(Platform.C_LIBRARY_NAME)
+          .getFunction("umask")
+          .invokeInt(new Object[] {0077});
+    } catch (LinkageError e) {
+      DurableFiles.createPrivateFolder(Path.of(config.dir()));
     }
   }
 

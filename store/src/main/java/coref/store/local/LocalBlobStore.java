@@ -34,6 +34,9 @@ final class LocalBlobStore implements BlobStore {
 
   LocalBlobStore(Path folder) throws IOException {
     this.folder = folder;
+    for (String leftByAKill : DurableFiles.names(folder, ".*\\.writing")) {
+      Files.delete(folder.resolve(leftByAKill));
+    }
     for (String name : DurableFiles.names(folder, "[0-9]+-[0-9]+\\.blob")) {
       String[] parts = name.split("[-.]", -1);
       ListedBlob blob = new ListedBlob(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
@@ -58,13 +61,33 @@ final class LocalBlobStore implements BlobStore {
     return blob.id();
   }
 
+  /** Not through the system's temporary folder, where a kill would leave the bytes for good. */
+  @Override
+  public long write(byte[] bytes, long epoch) throws IOException {
+    Path file = Files.createTempFile(folder, null, ".writing");
+    try {
+      return put(Files.write(file, bytes), epoch);
+    } finally {
+      Files.deleteIfExists(file);
+    }
+  }
+
+  @Override
+  public byte[] read(long id) throws IOException {
+    return Files.readAllBytes(fileOf(id));
+  }
+
   @Override
   public void fetch(long id, Path file) throws IOException {
+    linkOrCopy(fileOf(id), file);
+  }
+
+  private Path fileOf(long id) throws IOException {
     ListedBlob blob = blobs.get(id);
     if (blob == null) {
       throw new IOException("there is no blob " + id + " in " + folder);
     }
-    linkOrCopy(fileOf(blob), file);
+    return fileOf(blob);
   }
 
   @Override

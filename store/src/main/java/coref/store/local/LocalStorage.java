@@ -27,11 +27,11 @@ public final class LocalStorage implements Storage {
 
   private LocalStorage(Path folder, int shards, FolderLock lock) throws IOException {
     this.lock = lock;
-    this.access = new LocalAccessStore(DurableFiles.createFolder(folder.resolve("access")));
-    this.blobs = new LocalBlobStore(DurableFiles.createFolder(folder.resolve("blobs")));
+    this.access = new LocalAccessStore(DurableFiles.createPrivateFolder(folder.resolve("access")));
+    this.blobs = new LocalBlobStore(DurableFiles.createPrivateFolder(folder.resolve("blobs")));
     this.pointer =
         new LocalEpochPointer(
-            DurableFiles.createFolder(folder.resolve("epochs")),
+            DurableFiles.createPrivateFolder(folder.resolve("epochs")),
             shards,
             blobs.list().isEmpty(),
             new LocalPurgeTracker(folder, blobs));
@@ -40,7 +40,7 @@ public final class LocalStorage implements Storage {
         pointer.latest().cut().streams().keySet().stream().mapToLong(id -> id + 1).max().orElse(0);
     this.log =
         new LocalIngestLog(
-            DurableFiles.createFolder(folder.resolve("log")), firstUnused, LOG_FILE_BYTES);
+            DurableFiles.createPrivateFolder(folder.resolve("log")), firstUnused, LOG_FILE_BYTES);
   }
 
   /**

@@ -1,5 +1,6 @@
 package coref.store.lsm;
 
+import coref.store.DurableFiles;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.BlobStore;
@@ -84,7 +85,7 @@ public final class SegmentCache implements AutoCloseable {
   @SuppressWarnings("FutureReturnValueIgnored")
   public SegmentCache(Path folder, BlobStore blobs, LongSupplier freeBytes) throws IOException {
     this.freeBytes = freeBytes;
-    this.folder = Files.createDirectories(folder);
+    this.folder = DurableFiles.createPrivateFolder(folder);
     this.blobs = blobs;
     this.sweeper = new UnusedFileSweeper(folder);
     this.timer =

@@ -37,6 +37,8 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
       return environment.host(() -> run(view.layers(), earlier, received, start));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    } catch (RuntimeException e) {
+      throw RedactedException.ifNeeded(e);
     }
   }
 

@@ -1,0 +1,39 @@
+package coref.store.worker;
+
+import coref.model.mentions.BadInputException;
+import java.util.concurrent.CancellationException;
+
+/**
+ * A stage's failure without its message. Failures go to logs and to the record of attempts, where
+ * no erasure reaches, and a library's message may quote the text that it failed on. Ours never do,
+ * unless they are about bad input.
+ */
+final class RedactedException extends RuntimeException {
+  private static final long serialVersionUID = 1L;
+
+  private RedactedException(Throwable original) {
+    super(
+        original.getClass().getName() + " (its message is left out, as it may quote a mention)",
+        original.getCause() == null ? null : new RedactedException(original.getCause()));
+    setStackTrace(original.getStackTrace());
+  }
+
+  /** The failure itself if it quotes nothing, or is a machine's, which callers have to recognise. */
+  static RuntimeException ifNeeded(RuntimeException failure) {
+    boolean mayQuote = false;
+    for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
+      if (!(cause instanceof RuntimeException) || cause instanceof CancellationException) {
+        return failure;
+      }
+      mayQuote |= cause instanceof BadInputException || isALibrarys(cause);
+    }
+    return mayQuote ? new RedactedException(failure) : failure;
+  }
+
+  private static boolean isALibrarys(Throwable failure) {
+    StackTraceElement[] frames = failure.getStackTrace();
+    return failure.getMessage() != null
+        && frames.length > 0
+        && !frames[0].getClassName().startsWith("coref.");
+  }
+}
