@@ -151,6 +151,7 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
       in.skipNBytes(8);
       assertThat(in.readInt()).isEqualTo(BookieProtocol.EUA);
     }
+    assertThat(untilHungUp(out -> out.writeInt(1 << 20))).as("a long frame").isEmpty();
   }
 
   /** Whoever deserializes it has run a stranger's code. */
@@ -195,17 +196,7 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
           out -> sparkFrame(out, streamRequest, sized(name.getBytes(ISO_8859_1))), streamFailure);
     }
 
-    // Spark waits for the rest of a frame of any length, so it is the stranger who hangs up.
-    Attack endlessFrame =
-        out -> {
-          out.writeLong(1 << 30);
-          out.write(new byte[16 << 10]);
-        };
-    try (Socket socket = send(endlessFrame)) {
-      sparkReply(out -> sparkFrame(out, chunkRequest, new byte[12]), chunkFailure);
-      socket.shutdownOutput();
-      assertThat(socket.getInputStream().readAllBytes()).isEmpty();
-    }
+    assertThat(untilHungUp(out -> out.writeLong(1 << 30))).as("a long frame").isEmpty();
   }
 
   private String sparkReply(Attack request, int expectedType) throws IOException {

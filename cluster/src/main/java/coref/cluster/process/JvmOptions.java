@@ -58,6 +58,7 @@ public final class JvmOptions {
     options.add("-XX:ActiveProcessorCount=" + node.cores());
     options.add("--enable-native-access=ALL-UNNAMED");
     ADD_OPENS.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
+    options.add("-Dio.netty.bootstrap.extensions=serviceload"); // For LoginGuards.
     options.add("-Dio.netty.tryReflectionSetAccessible=true");
     options.add("-D" + NodeTls.HOST_NAME_CHECK_PROPERTY + "=NONE");
     options.add("-Djava.net.preferIPv4Stack=true");

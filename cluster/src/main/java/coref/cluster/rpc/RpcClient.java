@@ -131,6 +131,7 @@ public final class RpcClient {
       socket.closeHandler(closed -> fail(trusted == null ? refused("it hung up") : "hung up"));
       RpcConnection rpcConnection = new RpcConnection(loop, socket, secret);
       rpcConnection.handshakeAsClient(
+          peer.host + ":" + peer.port,
           () -> {
             silence = 0;
             trusted = rpcConnection;

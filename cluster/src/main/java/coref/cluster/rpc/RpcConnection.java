@@ -19,7 +19,8 @@ import java.util.function.Consumer;
 /**
  * One end of a connection between peers. Each end first proves that it knows the secret, by signing
  * both ends' random challenges; the secret itself is never sent. Frames follow. All of it runs
- * inside TLS, unless that is switched off.
+ * inside TLS, unless that is switched off. Then the proofs also name the address that was called, so
+ * that whoever listens in a stopped node's place cannot pass a handshake on to another.
  *
  * <pre>
  * caller: "coref/1 " challenge      called: challenge
@@ -60,27 +61,27 @@ final class RpcConnection {
     return NodeTls.hasNativeEngine() ? new OpenSSLEngineOptions() : new JdkSSLEngineOptions();
   }
 
-  /** The caller's side of the handshake. */
-  void handshakeAsClient(Runnable trusted) {
+  /** The caller's side of the handshake, with the peer at this host and port. */
+  void handshakeAsClient(String called, Runnable trusted) {
     String ours = challenge();
     socket.write(GREETING + ours);
     expect(
         CHALLENGE_CHARS,
         theirs -> {
-          String both = ours + theirs.toString(ISO_8859_1);
+          String both = ours + theirs.toString(ISO_8859_1) + unlessTls(called);
           socket.write(proof("caller", both));
           expectExactly(proof("called", both), trusted);
         });
   }
 
   /** The other side. A stranger is sent nothing that depends on the secret. */
-  void handshakeAsServer(Runnable trusted) {
-    expectExactly(GREETING, () -> expect(CHALLENGE_CHARS, theirs -> challenge(theirs, trusted)));
+  void handshakeAsServer(String called, Runnable trusted) {
+    expectExactly(GREETING, () -> expect(CHALLENGE_CHARS, theirs -> challenge(theirs, called, trusted)));
   }
 
-  private void challenge(Buffer theirs, Runnable trusted) {
+  private void challenge(Buffer theirs, String called, Runnable trusted) {
     String ours = challenge();
-    String both = theirs.toString(ISO_8859_1) + ours;
+    String both = theirs.toString(ISO_8859_1) + ours + unlessTls(called);
     socket.write(ours);
     expectExactly(
         proof("caller", both),
@@ -88,6 +89,10 @@ final class RpcConnection {
           socket.write(proof("called", both));
           trusted.run();
         });
+  }
+
+  private String unlessTls(String called) {
+    return socket.isSsl() ? "" : called;
   }
 
   private static String challenge() {

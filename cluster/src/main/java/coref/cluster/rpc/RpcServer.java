@@ -55,15 +55,16 @@ public final class RpcServer {
                 vertx
                     .createNetServer(options)
                     .exceptionHandler(failedHandshake -> {}) // The caller logs it.
-                    .connectHandler(this::accept)
+                    .connectHandler(socket -> accept(socket, address.getHostString()))
                     .listen(address.getPort(), address.getHostString()))
         .actualPort();
   }
 
-  private void accept(NetSocket socket) {
+  private void accept(NetSocket socket, String host) {
     long timer = loop.vertx().setTimer(HANDSHAKE_MILLIS, late -> socket.close());
     RpcConnection rpcConnection = new RpcConnection(loop, socket, secret);
     rpcConnection.handshakeAsServer(
+        host + ":" + socket.localAddress().port(),
         () -> {
           loop.vertx().cancelTimer(timer);
           rpcConnection.receive(call -> answer(call, rpcConnection));

@@ -76,7 +76,7 @@ class RpcClientTest {
           };
         };
     return new PeerAddress(
-        HOST, new RpcServer(on, node, service).listen(new InetSocketAddress(LOOPBACK, port)));
+        HOST, new RpcServer(on, node, service).listen(new InetSocketAddress(HOST, port)));
   }
 
   private byte[] call(PeerAddress whom, RpcMethod call, byte[] payload) throws Exception {
@@ -169,6 +169,23 @@ class RpcClientTest {
             .doesNotContain("hello");
       }
       assertThatThrownBy(() -> reply.get(1, MINUTES)).hasCauseInstanceOf(IOException.class);
+    }
+  }
+
+  @Test
+  void withoutTlsAHandshakeCannotBePassedOnToAnotherServer() throws Exception {
+    node = nodeOfNewCluster("plain", "off");
+    PeerAddress live = listen(loop, 0);
+    try (ServerSocket impostor = new ServerSocket(0, 1, LOOPBACK)) {
+      var unused =
+          client(node).call(new PeerAddress(HOST, impostor.getLocalPort()), RpcMethod.READ, HELLO);
+      try (Socket caller = impostor.accept();
+          Socket server = new Socket(LOOPBACK, live.port())) {
+        server.getOutputStream().write(caller.getInputStream().readNBytes(40));
+        caller.getOutputStream().write(server.getInputStream().readNBytes(32));
+        server.getOutputStream().write(caller.getInputStream().readNBytes(64));
+        assertThat(server.getInputStream().read()).as("no proof").isNegative();
+      }
     }
   }
 }

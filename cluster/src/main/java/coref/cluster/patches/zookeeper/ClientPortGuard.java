@@ -1,5 +1,6 @@
 package coref.cluster.patches.zookeeper;
 
+import coref.cluster.rpc.LoginGuard;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.config.ClusterSecret;
@@ -31,11 +32,6 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
  * public function of its id. Clients now get a password that takes the secret.
  */
 final class ClientPortGuard {
-  /** A login takes about 400 bytes. */
-  private static final int MAX_BYTES_BEFORE_LOGIN = 2048;
-
-  private static final int MAX_LOGINS = 2048;
-
   private static final AttributeKey<ServerCnxn> CONNECTION =
       AttributeKey.valueOf("NettyServerCnxn");
 
@@ -47,7 +43,6 @@ final class ClientPortGuard {
 
   private final ClusterSecret secret;
   private final long loginMillis;
-  private final Set<Channel> loggingIn = new LinkedHashSet<>();
 
   ClientPortGuard(ClusterSecret secret, long loginMillis) {
     this.secret = secret;
@@ -72,41 +67,8 @@ final class ClientPortGuard {
             channel.pipeline().addLast(usual);
             channel.pipeline().addBefore("servercnxnfactory", null, new FirstResponse());
             channel.pipeline().addBefore("servercnxnfactory", null, new UntilLogin());
-            await(channel);
           }
         });
-  }
-
-  private synchronized void await(Channel channel) {
-    loggingIn.add(channel);
-    var deadline = channel.eventLoop().schedule(() -> giveUp(channel), loginMillis, MILLISECONDS);
-    var unused =
-        channel
-            .closeFuture()
-            .addListener(
-                closed -> {
-                  deadline.cancel(false);
-                  forget(channel);
-                });
-    if (loggingIn.size() > MAX_LOGINS) {
-      giveUp(loggingIn.iterator().next());
-    }
-  }
-
-  private void giveUp(Channel channel) {
-    if (forget(channel) && !hasLoggedIn(channel)) {
-      var unused = channel.close();
-    }
-  }
-
-  private synchronized boolean forget(Channel channel) {
-    return loggingIn.remove(channel);
-  }
-
-  private static boolean hasLoggedIn(Channel channel) {
-    ServerCnxn connection = channel.attr(CONNECTION).get();
-    return connection != null
-        && connection.getAuthInfo().stream().anyMatch(id -> id.getScheme().equals("sasl"));
   }
 
   private byte[] passwordOf(long session) {
@@ -120,42 +82,21 @@ final class ClientPortGuard {
     return password;
   }
 
-  /** Passes on whole, short messages, and takes itself out after the login. */
-  private final class UntilLogin extends ByteToMessageDecoder {
-    private int passed;
-
-    @Override
-    protected void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
-      if (hasLoggedIn(context.channel())) {
-        forget(context.channel());
-        context.pipeline().remove(this);
-        return;
-      }
-      if (in.readableBytes() < Integer.BYTES) {
-        return;
-      }
-      long length = Integer.BYTES + in.getUnsignedInt(in.readerIndex());
-      if (passed + length > MAX_BYTES_BEFORE_LOGIN) {
-        refuse(context, in);
-      } else if (in.readableBytes() >= length) {
-        ByteBuf message = in.readSlice((int) length);
-        if (passed > 0 || admitsConnectRequest(message)) {
-          passed += (int) length;
-          out.add(message.copy());
-        } else {
-          refuse(context, in);
-        }
-      }
+  private final class UntilLogin extends LoginGuard {
+    UntilLogin() {
+      super(loginMillis);
     }
 
-    private void refuse(ChannelHandlerContext context, ByteBuf in) {
-      passed = MAX_BYTES_BEFORE_LOGIN;
-      in.skipBytes(in.readableBytes());
-      var unused = context.close();
+    @Override
+    protected boolean hasLoggedIn(Channel channel) {
+      ServerCnxn connection = channel.attr(CONNECTION).get();
+      return connection != null
+          && connection.getAuthInfo().stream().anyMatch(id -> id.getScheme().equals("sasl"));
     }
 
     /** ZooKeeper would close the session's present connection before it looks at the password. */
-    private boolean admitsConnectRequest(ByteBuf request) {
+    @Override
+    protected boolean admitsFirst(ByteBuf request) {
       int at = SESSION_IN_REQUEST + PASSWORD_AFTER_SESSION;
       if (request.readableBytes() < at + PASSWORD_BYTES
           || request.getInt(at - Integer.BYTES) != PASSWORD_BYTES) {
