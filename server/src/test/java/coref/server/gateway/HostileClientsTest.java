@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import java.util.concurrent.CompletableFuture;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -100,6 +101,43 @@ class HostileClientsTest {
     assertThat(GatewayFixture.send(request).status()).isEqualTo(200);
     request.POST(BodyPublishers.ofString(form.formatted("1,".repeat(1000))));
     problem(GatewayFixture.send(request), 413);
+  }
+
+  @Test
+  void oneCallerLeavesStreamsToTheOthers() throws Exception {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    fixture.shardsWaitFor = new CompletableFuture<>();
+    String stream = "GET /v1/snapshots/0/mentions HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n";
+    for (int i = 0; i < 32; i++) {
+      connect(stream.formatted(TOKENS.of(TokenRole.READ)));
+    }
+    GatewayFixture.await(() -> fixture.unansweredReads.get() == 32);
+    assertThat(statusLine(connect(stream.formatted(TOKENS.of(TokenRole.READ))))).endsWith("429");
+    Socket admin = connect(stream.formatted(TOKENS.of(TokenRole.ADMIN)));
+    GatewayFixture.await(() -> fixture.unansweredReads.get() == 33);
+    fixture.shardsWaitFor.complete(null);
+    assertThat(statusLine(admin)).endsWith("200");
+  }
+
+  @Test
+  void oneCallersQueriesLeaveMemoryToTheFeeds() throws Exception {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    int most = 256 << 10;
+    for (int i = 0; i < 33; i++) {
+      connect(head("/v1/reconcile", TokenRole.READ, most) + "\r\n" + "x".repeat(most - 1));
+    }
+    GatewayFixture.await(() -> firstAnswered() != null);
+    assertThat(statusLine(firstAnswered())).endsWith("429");
+    assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(200);
+  }
+
+  private Socket firstAnswered() throws IOException {
+    for (Socket socket : sockets) {
+      if (socket.getInputStream().available() > 0) {
+        return socket;
+      }
+    }
+    return null;
   }
 
   private Socket awaitingBody(String path, TokenRole role) throws IOException {

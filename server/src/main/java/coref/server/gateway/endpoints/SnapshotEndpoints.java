@@ -1,5 +1,7 @@
 package coref.server.gateway.endpoints;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -38,7 +40,10 @@ public final class SnapshotEndpoints {
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final BoundedThreadPool blocking;
-  private final Semaphore streams = new Semaphore(MAX_STREAMS);
+
+  /** By their callers' accounts. Used on the event loop only. */
+  private final Multiset<String> streams = HashMultiset.create();
+
 
   public SnapshotEndpoints(
       Deployment deployment, SnapshotSelector epochs, BoundedThreadPool blocking) {
@@ -129,11 +134,14 @@ public final class SnapshotEndpoints {
     if (request.http().version() == HttpVersion.HTTP_1_0) {
       throw new ProblemException(505, "In HTTP/1.0 a stream that fails looks whole; use HTTP/1.1.");
     }
-    if (!streams.tryAcquire()) {
+    String account = request.caller().account();
+    // Each caller leaves as many to the others as it has.
+    if (streams.count(account) >= MAX_STREAMS - streams.size()) {
       throw ProblemException.overloaded(
           "Too many streams are open here; try again, or ask another node.");
     }
-    request.finished().onComplete(status -> streams.release());
+    streams.add(account);
+    request.finished().onComplete(status -> streams.remove(account));
     return read(
         request,
         snapshot ->

@@ -13,6 +13,11 @@ import java.util.Set;
  */
 public record Caller(
     String user, Set<Right> rights, String token, String proxy, boolean logSearches) {
+  /** Whose share of a gateway the request takes. No user's name has a space. */
+  public String account() {
+    return user == null ? "shared " + token : user;
+  }
+
   /** What a revision has corrected is for administrators only. */
   public boolean seesReplacedBodies() {
     return rights.contains(Right.ADMIN);

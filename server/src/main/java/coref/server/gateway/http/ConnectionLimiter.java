@@ -74,7 +74,7 @@ public final class ConnectionLimiter {
   public void admit(HttpServerRequest request, Caller caller) {
     PacedRequestDecoder decoder = open.get(request.connection());
     if (decoder != null) {
-      String who = caller == null ? "" : caller.user() == null ? caller.token() : caller.user();
+      String who = caller == null ? "" : caller.account();
       admitted.put(request.connection(), new Admitted(request, who));
       decoder.admitted();
     }

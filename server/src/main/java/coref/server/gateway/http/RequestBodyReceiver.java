@@ -1,5 +1,7 @@
 package coref.server.gateway.http;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import io.vertx.core.Context;
 import io.vertx.core.Future;
 import io.vertx.core.Promise;
@@ -28,8 +30,12 @@ public final class RequestBodyReceiver {
   private static final Duration SLOW_UPLOAD_TIME = Duration.ofSeconds(2);
   private static final int PIECE_BYTES = 32 << 10;
 
+  /** What one caller's small bodies may hold. They wait whole, and cannot be evicted then. */
+  private static final int SMALL_BYTES_PER_ACCOUNT = 8 << 20;
+
   private final GatewayLimits limits;
   private final Set<Upload> arriving = new LinkedHashSet<>();
+  private final Multiset<String> smallBytesByAccount = HashMultiset.create();
   private long held;
 
   public RequestBodyReceiver(GatewayLimits limits) {
@@ -38,7 +44,7 @@ public final class RequestBodyReceiver {
 
   /** Succeeds with the whole body, which the caller has to release. */
   public Future<Upload> receive(ApiRequest request) {
-    return receiveIfAllowed(request, limits.requestBytes());
+    return receiveIfAllowed(request, new Upload(limits.requestBytes(), null));
   }
 
   /**
@@ -46,7 +52,7 @@ public final class RequestBodyReceiver {
    * request is answered.
    */
   public CompletableFuture<byte[]> receiveSmall(ApiRequest request, int most) {
-    return receiveIfAllowed(request, most)
+    return receiveIfAllowed(request, new Upload(most, request.caller().account()))
         .onSuccess(upload -> request.finished().onComplete(sent -> upload.release()))
         .map(Upload::drain)
         .toCompletionStage()
@@ -54,9 +60,9 @@ public final class RequestBodyReceiver {
   }
 
   /** The sender may have lost the right while holding the body back. */
-  private Future<Upload> receiveIfAllowed(ApiRequest request, long most) {
+  private Future<Upload> receiveIfAllowed(ApiRequest request, Upload empty) {
     Context loop = Vertx.currentContext();
-    return receive(request.http(), most)
+    return receive(request.http(), empty)
         .compose(
             upload ->
                 Future.fromCompletionStage(request.standing().stillAllowed(), loop)
@@ -64,16 +70,15 @@ public final class RequestBodyReceiver {
                     .map(upload));
   }
 
-  private Future<Upload> receive(HttpServerRequest request, long most) {
+  private Future<Upload> receive(HttpServerRequest request, Upload upload) {
     String length = request.getHeader("Content-Length");
-    if (length != null && Long.parseLong(length) > most) {
-      throw tooLarge(most);
+    if (length != null && Long.parseLong(length) > upload.maxBytes) {
+      throw tooLarge(upload.maxBytes);
     }
     String encoding = request.getHeader("Content-Encoding");
     if (encoding != null && !encoding.equalsIgnoreCase("identity")) {
       throw new ProblemException(415, "The body is encoded; send it as it is. Nothing was stored.");
     }
-    Upload upload = new Upload(most);
     arriving.add(upload);
     request.handler(upload::add);
     request.endHandler(end -> upload.complete());
@@ -105,11 +110,13 @@ public final class RequestBodyReceiver {
   private void evictSlowUploads(Upload growing) {
     while (held > limits.bytesInFlight() && arriving.contains(growing)) {
       Upload oldest = arriving.iterator().next();
-      (oldest.isOlderThan(SLOW_UPLOAD_TIME) ? oldest : growing)
-          .refuse(
-              ProblemException.overloaded(
-                  "Too many bytes are on their way in; send this again shortly. Nothing was stored."));
+      (oldest.isOlderThan(SLOW_UPLOAD_TIME) ? oldest : growing).refuse(tooManyBytes());
     }
+  }
+
+  private static ProblemException tooManyBytes() {
+    return ProblemException.overloaded(
+        "Too many bytes are on their way in; send this again shortly. Nothing was stored.");
   }
 
   /** One body. */
@@ -119,9 +126,14 @@ public final class RequestBodyReceiver {
     private final Deque<byte[]> pieces = new ArrayDeque<>();
     private Buffer last = Buffer.buffer();
     private final long maxBytes;
+
+    /** Null unless the body is a small one. */
+    private final String account;
+
     private long bytes;
 
-    private Upload(long maxBytes) {
+    private Upload(long maxBytes, String account) {
+      this.account = account;
       this.maxBytes = maxBytes;
     }
 
@@ -136,8 +148,13 @@ public final class RequestBodyReceiver {
       }
       bytes += more.length();
       held += more.length();
+      if (account != null) {
+        smallBytesByAccount.add(account, more.length());
+      }
       if (bytes > maxBytes) {
         refuse(tooLarge(maxBytes));
+      } else if (smallBytesByAccount.count(account) > SMALL_BYTES_PER_ACCOUNT) {
+        refuse(tooManyBytes());
       }
       evictSlowUploads(this);
     }
@@ -188,6 +205,7 @@ public final class RequestBodyReceiver {
 
     public void release() {
       held -= bytes;
+      smallBytesByAccount.remove(account, (int) bytes);
       bytes = 0;
       pieces.clear();
     }
