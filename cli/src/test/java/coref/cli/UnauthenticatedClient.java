@@ -50,7 +50,7 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
     this(address, false);
   }
 
-  /** Where the port speaks TLS, it tries that too: the handshake needs no secret. */
+  /** Where the port speaks TLS, it tries that too: most handshakes need no secret. */
   void attack(NodePort port) throws Throwable {
     switch (port) {
       case HTTP, BOOKIE, MASTER_PAGES, WORKER_PAGES, DRIVER_PAGES -> speakItsProtocol(port);
@@ -245,28 +245,38 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
   /** What the port sent before it closed the connection. Times out if it keeps it open. */
   private byte[] untilHungUp(Attack request) throws IOException {
     ByteArrayOutputStream reply = new ByteArrayOutputStream();
-    try (Socket socket = send(request)) {
+    try (Socket socket = connect()) {
       try {
+        send(request, socket);
         socket.getInputStream().transferTo(reply);
       } catch (SocketException | SSLException reset) {
-        // It hung up without reading to the end.
+        // It hung up without reading to the end; a voter does so for want of the certificate.
       }
     }
     return reply.toByteArray();
   }
 
   private Socket send(Attack request) throws IOException {
-    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-    request.writeTo(new DataOutputStream(bytes));
+    Socket socket = connect();
+    send(request, socket);
+    return socket;
+  }
+
+  private Socket connect() throws IOException {
     SocketFactory sockets =
         tls ? new TrustingContext().get().getSocketFactory() : SocketFactory.getDefault();
     Socket socket = sockets.createSocket(address.getAddress(), address.getPort());
     socket.setSoTimeout(TIMEOUT_MILLIS);
+    return socket;
+  }
+
+  private static void send(Attack request, Socket socket) throws IOException {
+    ByteArrayOutputStream bytes = new ByteArrayOutputStream();
+    request.writeTo(new DataOutputStream(bytes));
     if (socket instanceof SSLSocket secure) {
       secure.startHandshake();
     }
     bytes.writeTo(socket.getOutputStream());
-    return socket;
   }
 
   /** Accepts any certificate. */

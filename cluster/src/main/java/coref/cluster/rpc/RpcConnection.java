@@ -19,8 +19,8 @@ import java.util.function.Consumer;
 /**
  * One end of a connection between peers. Each end first proves that it knows the secret, by signing
  * both ends' random challenges; the secret itself is never sent. Frames follow. All of it runs
- * inside TLS, unless that is switched off. Then the proofs also name the address that was called, so
- * that whoever listens in a stopped node's place cannot pass a handshake on to another.
+ * inside TLS, unless that is switched off. Then the proofs also name the address that was called,
+ * so that whoever listens in a stopped node's place cannot pass a handshake on to another.
  *
  * <pre>
  * caller: "coref/1 " challenge      called: challenge
@@ -76,7 +76,8 @@ final class RpcConnection {
 
   /** The other side. A stranger is sent nothing that depends on the secret. */
   void handshakeAsServer(String called, Runnable trusted) {
-    expectExactly(GREETING, () -> expect(CHALLENGE_CHARS, theirs -> challenge(theirs, called, trusted)));
+    expectExactly(
+        GREETING, () -> expect(CHALLENGE_CHARS, theirs -> challenge(theirs, called, trusted)));
   }
 
   private void challenge(Buffer theirs, String called, Runnable trusted) {

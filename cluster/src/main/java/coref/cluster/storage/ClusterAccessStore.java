@@ -33,9 +33,9 @@ import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * The table of users is one {@link ChunkedZnode}, and each new record of the audit trail is a sequential znode.
- * ZooKeeper keeps its tree in memory, so old records are moved to archives: blobs that are never
- * collected. One transaction names an archive and deletes its records' znodes.
+ * The table of users is one {@link ChunkedZnode}, and each new record of the audit trail is a
+ * sequential znode. ZooKeeper keeps its tree in memory, so old records are moved to archives: blobs
+ * that are never collected. One transaction names an archive and deletes its records' znodes.
  */
 final class ClusterAccessStore implements AccessStore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterAccessStore.class);

@@ -25,7 +25,9 @@ class LoginGuardTest {
     node.writeInbound(Unpooled.copyInt(4, 7));
     loggedIn = true;
     node.writeInbound(Unpooled.copyInt(1 << 20));
-    assertThat(node.inboundMessages()).map(it -> ((ByteBuf) it).getInt(0)).containsExactly(4, 1 << 20);
+    assertThat(node.inboundMessages())
+        .map(it -> ((ByteBuf) it).getInt(0))
+        .containsExactly(4, 1 << 20);
     assertThat(node.finishAndReleaseAll()).isTrue();
   }
 

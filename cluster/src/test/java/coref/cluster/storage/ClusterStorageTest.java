@@ -1,14 +1,12 @@
 package coref.cluster.storage;
 
-import org.apache.zookeeper.data.Stat;
-import com.google.common.primitives.Bytes;
-import java.nio.file.attribute.PosixFilePermissions;
 import static coref.store.log.NamePartitioner.PARTITIONS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import com.google.common.primitives.Bytes;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.LedgerIds;
@@ -41,6 +39,7 @@ import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -66,6 +65,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.Tag;
@@ -144,8 +144,8 @@ class ClusterStorageTest extends StorageContract {
     assertThatAChangeToALargeTableWritesLittle(here, there);
   }
 
-  private static void assertThatAChangeToALargeTableWritesLittle(AccessStore here, AccessStore there)
-      throws Exception {
+  private static void assertThatAChangeToALargeTableWritesLittle(
+      AccessStore here, AccessStore there) throws Exception {
     byte[] large = new byte[2 << 20];
     new Random(1).nextBytes(large);
     byte[] changed = Bytes.concat(new byte[] {7}, large);
@@ -163,7 +163,9 @@ class ClusterStorageTest extends StorageContract {
   }
 
   private static long bytesOfLastChange(String path) throws Exception {
-    curator.transaction().forOperations(curator.transactionOp().check().forPath(path)); // Catches up.
+    curator
+        .transaction()
+        .forOperations(curator.transactionOp().check().forPath(path)); // Catches up.
     Stat parent = curator.checkExists().forPath(path);
     long bytes = parent.getDataLength();
     for (String child : curator.getChildren().forPath(path)) {

@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import java.util.concurrent.CompletableFuture;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -16,6 +15,7 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;

@@ -1,10 +1,10 @@
 package coref.store.lsm;
 
-import coref.store.DurableFiles;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
+import coref.store.DurableFiles;
 import coref.store.ThreadPools;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.DamagedSegment;

@@ -18,7 +18,9 @@ final class RedactedException extends RuntimeException {
     setStackTrace(original.getStackTrace());
   }
 
-  /** The failure itself if it quotes nothing, or is a machine's, which callers have to recognise. */
+  /**
+   * The failure itself if it quotes nothing, or is a machine's, which callers have to recognise.
+   */
   static RuntimeException ifNeeded(RuntimeException failure) {
     boolean mayQuote = false;
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {

@@ -1,10 +1,10 @@
 package coref.server.gateway.endpoints;
 
-import com.google.common.collect.HashMultiset;
-import com.google.common.collect.Multiset;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import coref.inference.schema.ResolutionState;
 import coref.model.mentions.BadInputException;
 import coref.query.SnapshotReader;
@@ -24,7 +24,6 @@ import io.vertx.core.http.HttpVersion;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.Semaphore;
 import java.util.function.BiFunction;
 
 /** A snapshot as a whole: its figures, its model, and its contents as streams. */
@@ -43,7 +42,6 @@ public final class SnapshotEndpoints {
 
   /** By their callers' accounts. Used on the event loop only. */
   private final Multiset<String> streams = HashMultiset.create();
-
 
   public SnapshotEndpoints(
       Deployment deployment, SnapshotSelector epochs, BoundedThreadPool blocking) {
