@@ -42,6 +42,7 @@ public final class ClusterStorage implements Storage {
   private final LedgerIngestLog log;
   private final UnderReplicatedCount underReplicated = new UnderReplicatedCount();
   private final Optional<String> leaderZnode;
+  private final EpochPointer pointer;
   private UnreadableLedgerDetector unreadable;
 
   private ClusterStorage(
@@ -56,6 +57,9 @@ public final class ClusterStorage implements Storage {
     this.latest = latest;
     this.log = new LedgerIngestLog(ledgers);
     this.leaderZnode = leaderZnode;
+    this.pointer =
+        new ZooKeeperEpochPointer(
+            curator, latest, blobs(), leaderZnode, new ZooKeeperPurgeTracker(ledgers::get));
   }
 
   /**
@@ -63,12 +67,10 @@ public final class ClusterStorage implements Storage {
    * A new cluster is at epoch 0. Closing the storage leaves the given client open.
    */
   public static ClusterStorage open(NodeConfig node, CuratorFramework curator) throws IOException {
-    return new ClusterStorage(
-        node,
-        curator,
-        new LazyLedgerClient(node, curator),
-        new EpochPointerReader(node),
-        Optional.empty());
+    LazyLedgerClient ledgers = new LazyLedgerClient(node, curator);
+    EpochPointerReader latest =
+        new EpochPointerReader(node, new LedgerBlobStore(node, ledgers), null);
+    return new ClusterStorage(node, curator, ledgers, latest, Optional.empty());
   }
 
   /**
@@ -96,8 +98,7 @@ public final class ClusterStorage implements Storage {
 
   @Override
   public EpochPointer pointer() {
-    return new ZooKeeperEpochPointer(
-        curator, latest, leaderZnode, new ZooKeeperPurgeTracker(ledgers::get));
+    return pointer;
   }
 
   @Override

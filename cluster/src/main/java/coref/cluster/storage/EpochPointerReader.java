@@ -10,6 +10,7 @@ import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.zookeeper.ThreeDisks;
+import coref.store.BlobStore;
 import coref.store.LeaseClock;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
@@ -61,6 +62,7 @@ final class EpochPointerReader implements AutoCloseable {
   private final NodeConfig node;
   private final Duration leaseDuration;
   private final EpochFloor floor;
+  private final ManifestZnodes stored;
 
   private final ExecutorService thread =
       Executors.newSingleThreadExecutor(ThreadUtils.newGenericThreadFactory("latest-epoch"));
@@ -81,12 +83,11 @@ final class EpochPointerReader implements AutoCloseable {
    */
   private long leaseEpoch;
 
-  EpochPointerReader(NodeConfig node) {
-    this(node, null);
-  }
-
   /** With sessions that are open already, or null. */
-  EpochPointerReader(NodeConfig node, HedgedSessions sessions) {
+  EpochPointerReader(NodeConfig node, BlobStore blobs, HedgedSessions sessions) {
+    this.stored =
+        new ManifestZnodes(
+            znode -> sessions().call(session -> HedgedSessions.read(session, znode)), blobs);
     this.sessions = sessions;
     this.node = node;
     this.floor = new EpochFloor(node);
@@ -122,7 +123,15 @@ final class EpochPointerReader implements AutoCloseable {
   /** A manifest that is known to have been published. */
   Manifest manifest(long epoch) throws IOException {
     Manifest cached = manifests.getIfPresent(epoch);
-    return cached != null ? cached : sessions().call(session -> manifest(session, epoch));
+    if (cached != null) {
+      return cached;
+    }
+    byte[] outline = stored.outline(epoch);
+    try {
+      return manifests.get(epoch, absent -> parse(epoch, outline));
+    } catch (UncheckedIOException e) {
+      throw e.getCause();
+    }
   }
 
   /** Why the last epoch that ZooKeeper named was refused, if it was. */
@@ -240,6 +249,7 @@ final class EpochPointerReader implements AutoCloseable {
     }
   }
 
+  /** Of the newest epoch, which is not archived. */
   private CompletableFuture<Manifest> manifest(ZooKeeper session, long epoch) {
     Manifest cached = manifests.getIfPresent(epoch);
     if (cached != null) {
@@ -283,9 +293,7 @@ final class EpochPointerReader implements AutoCloseable {
   }
 
   private SegmentStacks stacksOf(long epoch) throws IOException {
-    String znode = EpochPointerState.manifestZnode(epoch);
-    return Manifest.fromBytes(sessions().call(session -> HedgedSessions.read(session, znode)))
-        .stacks();
+    return Manifest.fromBytes(stored.manifest(epoch)).stacks();
   }
 
   /** Opened on first use: executors never read the pointer. */

@@ -1,6 +1,7 @@
 package coref.cluster.storage;
 
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.BlobStore;
 import coref.store.LeaseClock;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
@@ -12,32 +13,49 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
- * The epoch pointer is a znode, and each retained manifest is two: whole, and in outline. Every
- * change is one transaction, which checks that the caller still leads and that the pointer is as it
- * was read. Only the last step of a publish needs no leader: see {@link StagedEpoch}.
+ * The epoch pointer is a znode, and each retained manifest is two: see {@link ManifestZnodes}.
+ * Every change is one transaction, which checks that the caller still leads and that the pointer is
+ * as it was read. Only the last step of a publish needs no leader: see {@link StagedEpoch}.
  */
 final class ZooKeeperEpochPointer implements EpochPointer {
+  private static final Logger LOG = LoggerFactory.getLogger(ZooKeeperEpochPointer.class);
   private static final int RETIRE_BATCH_SIZE = 500;
+
+  /** With each publish. More than one, so as to catch up. */
+  private static final int MAX_ARCHIVED = 4;
 
   private final CuratorFramework curator;
   private final EpochPointerReader latest;
   private final Optional<String> leaderZnode;
   private final PurgeTracker purges;
+  private final ManifestZnodes manifests;
+
+  /** By epoch, as far as they have been looked up. It has its own lock: that may take long. */
+  private final NavigableMap<Long, Long> archives = new TreeMap<>();
 
   ZooKeeperEpochPointer(
       CuratorFramework curator,
       EpochPointerReader latest,
+      BlobStore blobs,
       Optional<String> leaderZnode,
       PurgeTracker purges) {
+    this.manifests =
+        new ManifestZnodes(
+            znode -> ZooKeeperClients.call(() -> curator.getData().forPath(znode)), blobs);
     this.purges = purges;
     this.curator = curator;
     this.latest = latest;
@@ -84,27 +102,86 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     Stat stat = new Stat();
     EpochPointerState now = readAsLeader(stat);
     byte[] manifest = next.toBytes();
+    byte[] value = ManifestZnodes.valueOf(manifest);
     String znode = EpochPointerState.manifestZnode(next.epoch());
     if (now.epoch() == next.epoch()
-        && Arrays.equals(manifest, ZooKeeperClients.call(() -> curator.getData().forPath(znode)))) {
+        && Arrays.equals(value, ZooKeeperClients.call(() -> curator.getData().forPath(znode)))) {
       return; // An earlier call, whose outcome was unknown, went through.
     }
     if (now.epoch() != next.previousEpoch()) {
       throw new DeposedException(
           "epoch %d cannot follow epoch %d".formatted(next.epoch(), now.epoch()));
     }
+    byte[] outline = next.toOutline();
+    List<String> parts = ManifestZnodes.partsOf(next.epoch(), value);
+    storeParts(parts, manifest, now);
+    List<Op> staging = archiveOld(now, next.epoch(), manifest.length + outline.length);
     // First, so that readers keep their leases while a voter is away.
     long durable = latest.disks().await(session());
     commitAsLeader(set(new EpochPointerState(now.epoch(), now.oldest(), true), stat.getVersion()));
     awaitEndOfLeases(stat.getVersion() + 1);
-    commitAsLeader(
+    staging.add(
         set(
             new EpochPointerState(now.epoch(), now.oldest(), true, next.epoch(), durable),
-            stat.getVersion() + 1),
-        EpochPointerReader.create(znode, manifest),
-        EpochPointerReader.create(EpochPointerState.outlineZnode(next.epoch()), next.toOutline()));
+            stat.getVersion() + 1));
+    staging.add(EpochPointerReader.create(znode, value));
+    staging.add(EpochPointerReader.create(EpochPointerState.outlineZnode(next.epoch()), outline));
+    commitAsLeader(staging.toArray(Op[]::new));
     StagedEpoch.complete(session(), latest.disks());
     latest.published(next);
+  }
+
+  /** It first deletes the parts of archived or retired epochs, and those of failed attempts. */
+  private void storeParts(List<String> parts, byte[] manifest, EpochPointerState now)
+      throws IOException, DeposedException {
+    if (read(ManifestZnodes.PARTS).isPresent()) {
+      long first = Math.max(now.oldest(), manifests.firstUnarchived());
+      for (String name :
+          ZooKeeperClients.call(() -> curator.getChildren().forPath(ManifestZnodes.PARTS))) {
+        long epoch = ManifestZnodes.epochOfPart(name);
+        if (epoch < first || epoch > now.epoch()) {
+          commitAsLeader(Op.delete(ManifestZnodes.PARTS + "/" + name, -1));
+        }
+      }
+    } else if (!parts.isEmpty()) {
+      ZooKeeperClients.ensure(curator, ManifestZnodes.PARTS);
+    }
+    for (int index = 0; index < parts.size(); index++) {
+      commitAsLeader(
+          EpochPointerReader.create(parts.get(index), ManifestZnodes.part(manifest, index)));
+    }
+  }
+
+  /** The changes that move old manifests out of ZooKeeper. An epoch does not fail for them. */
+  private List<Op> archiveOld(EpochPointerState now, long next, long bytesOfNext) {
+    List<Op> changes = new ArrayList<>();
+    long end = now.epoch() + 2 - ManifestZnodes.unarchivedEpochs(bytesOfNext);
+    try {
+      long first = end > now.oldest() ? Math.max(now.oldest(), manifests.firstUnarchived()) : end;
+      for (long epoch = first; epoch < Math.min(end, first + MAX_ARCHIVED); epoch++) {
+        changes.addAll(manifests.archive(epoch, next));
+      }
+    } catch (IOException e) {
+      LOG.warn("An old manifest stays in ZooKeeper for now: {}", e.toString());
+    }
+    return changes;
+  }
+
+  @Override
+  public Set<Long> manifestBlobs() throws IOException, DeposedException {
+    // The transaction brings this session's voter up to date.
+    commitAsLeader();
+    long end = manifests.firstUnarchived();
+    long oldest = end == 0 ? 0 : oldest();
+    synchronized (archives) {
+      archives.headMap(oldest).clear();
+      for (long epoch = archives.isEmpty() ? oldest : archives.lastKey() + 1;
+          epoch < end;
+          epoch++) {
+        archives.put(epoch, manifests.archiveOf(epoch));
+      }
+      return Set.copyOf(archives.values());
+    }
   }
 
   /** Never between the two steps of a publish, whose second step it would make fail. */

@@ -32,9 +32,12 @@ import coref.store.log.IngestLog;
 import coref.store.log.NamePartitioner;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.PurgeTracker;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.net.Socket;
 import java.nio.file.Files;
@@ -90,6 +93,43 @@ class ClusterStorageTest extends StorageContract {
   @AfterAll
   static void stopCluster() throws Exception {
     fixture.close();
+  }
+
+  /** One message of ZooKeeper's takes 16 MB. Random fields keep these from being compressed. */
+  @Test
+  void manifestsOfAnySizeArePublishedAndOnlyTheNewestStayInZooKeeper() throws Exception {
+    Random random = new Random(1);
+    try (Storage storage = open();
+        ClusterStorage reader = ClusterStorage.open(fixture.node(1), curator)) {
+      Manifest before = storage.pointer().latest();
+      List<Manifest> published = new ArrayList<>();
+      for (int segments : List.of(600_000, 250_000, 250_000, 1)) {
+        List<List<Segment>> stacks = new ArrayList<>(before.segments());
+        stacks.set(0, Stream.generate(() -> randomSegment(random)).limit(segments).toList());
+        long epoch = before.epoch() + published.size() + 1;
+        published.add(
+            new Manifest(epoch, 0, before.cut(), before.resolution(), stacks, EpochReport.NONE));
+        storage.pointer().retireBefore(before.epoch() + 1);
+        storage.pointer().publish(published.get(published.size() - 1));
+      }
+      assertThat(published.get(0).toBytes().length).isGreaterThan(16 << 20);
+      assertThat(curator.getChildren().forPath(ManifestZnodes.PARTS))
+          .noneMatch(part -> ManifestZnodes.epochOfPart(part) == published.get(0).epoch());
+      assertThat(storage.pointer().manifestBlobs()).hasSize(1);
+      for (Manifest manifest : published) {
+        Manifest read = reader.pointer().at(manifest.epoch()).orElseThrow();
+        assertThat(read.segments().equals(manifest.segments())).isTrue();
+      }
+
+      storage.pointer().retireBefore(published.get(3).epoch());
+      assertThat(storage.pointer().manifestBlobs()).isEmpty();
+    }
+  }
+
+  private static Segment randomSegment(Random random) {
+    long key = random.nextLong() >>> 2;
+    return new Segment(
+        TableFamily.RECORD, random.nextLong() >>> 2, 1, random.nextInt(), key, key + (key >>> 1));
   }
 
   @Override
@@ -330,7 +370,7 @@ class ClusterStorageTest extends StorageContract {
           return null;
         };
     try (InterceptingSessions rounds = new InterceptingSessions(fixture.node(0));
-        EpochPointerReader reader = new EpochPointerReader(fixture.node(0), rounds)) {
+        EpochPointerReader reader = new EpochPointerReader(fixture.node(0), null, rounds)) {
       reader.read();
       rounds.beforeTheNextRead(overtake);
       Manifest seen = reader.read().manifest();

@@ -229,13 +229,16 @@ public final class GarbageCollector implements AutoCloseable {
     referenced.retireBefore(oldest);
   }
 
-  private void deleteBlobs(Manifest latest) throws IOException {
+  private void deleteBlobs(Manifest latest) throws IOException, DeposedException {
+    Set<Long> manifests = storage.pointer().manifestBlobs();
     delete(
         storage.blobs().list(),
         blob ->
             blob.isStaged()
                 ? !latest.isEmpty()
-                : blob.epoch() <= latest.epoch() && !referenced.contains(blob.id()));
+                : blob.epoch() <= latest.epoch()
+                    && !referenced.contains(blob.id())
+                    && !manifests.contains(blob.id()));
   }
 
   @Override

@@ -2,6 +2,7 @@ package coref.store.snapshot;
 
 import java.io.IOException;
 import java.util.Optional;
+import java.util.Set;
 
 /** Which snapshot is the newest, and which older ones are retained. */
 public interface EpochPointer {
@@ -34,6 +35,16 @@ public interface EpochPointer {
    * @throws DeposedException unless the caller leads, even if there is nothing to retire
    */
   void retireBefore(long epoch) throws IOException, DeposedException;
+
+  /**
+   * The blobs in which the pointer keeps retained manifests. One that is written for an epoch is
+   * among them before that epoch is published.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  default Set<Long> manifestBlobs() throws IOException, DeposedException {
+    return Set.of();
+  }
 
   /** What the distributor last recorded. It may lag, and may be of an epoch that is published. */
   EpochAttempts attempts() throws IOException;
