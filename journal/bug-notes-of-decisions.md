@@ -7,6 +7,6 @@
 **Fix.** It keeps each distinct one. The API, the pages and exports show them as `also_made`, a restore reads them, and an erasure deletes them with the decision.
 Once a snapshot has 100, a further note gets a 409.
 
-**Test.** `DecisionsTest.aDecisionDependsOnItsEventsTicketsAloneAndKeepsEveryNote`.
+**Tests.** `AnalystEndpointsTest.everyNoteIsKeptAlsoByARestoreUntilTooManyAreRefused`, `DecisionsTest.aDecisionDependsOnItsEventsTicketsAloneAndKeepsEveryNote`.
 
 **Cost.** A new field in the API and in exports, and the record's format 5. Notes that were dropped before cannot be brought back.

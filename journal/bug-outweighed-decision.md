@@ -6,7 +6,8 @@
 
 **Fix.** A decision is a rule. `Sampler` refuses any move that joins a "different" or parts a "same", and so does `RegroupConstrainedStage`.
 `Summary.gainAbove` puts such a join below any floor, so it does not displace other candidates either. The score is as it was.
+A rebuild, as at an upgrade or a restore, has any decision that is broken already enforced by its epoch.
 
-**Test.** `SamplerTest.noMoveBreaksADecisionWhateverItWouldGain`.
+**Tests.** `SamplerTest.noMoveBreaksADecisionWhateverItWouldGain`, `SnapshotRebuilderTest.aDecisionThatAnOlderVersionBrokeIsEnforcedByTheUpgrade`.
 
 **Cost.** One more check for each accepted move out of an entity that has decisions.

@@ -6,6 +6,6 @@
 
 **Fix.** An epoch refuses nothing. It notes the size of each chain that it judges, and the gateway answers 409 to a new decision on a chain that is over the limit in the newest snapshot.
 
-**Test.** `DecisionsTest.everyDecisionStandsHoweverLongItsChainAndHoweverManyComeAtOnce`, which replaces the test of the revocation.
+**Tests.** `AnalystEndpointsTest.aChainThatIsOverItsLimitKeepsWhatWasAcknowledgedAndRefusesMore`, and `DecisionsTest.everyDecisionStandsHoweverLongItsChainAndHoweverManyComeAtOnce`, which replaces the test of the revocation.
 
 **Cost.** Two more reads for each request, and a row for each decided mention. A chain can pass the limit by what is acknowledged during an epoch or two, and then takes longer to judge.

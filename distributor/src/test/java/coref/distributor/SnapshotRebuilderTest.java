@@ -19,6 +19,8 @@ import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
+import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.Decision;
 import coref.model.Model;
@@ -143,6 +145,32 @@ final class SnapshotRebuilderTest {
     Manifest next = next(upgraded, LogEntry.of(List.of(mention("new", 50))));
     assertThat(entityOf("new", next)).isEqualTo(entityOf("m150", upgraded));
     assertThat(next.resolution().settled()).isTrue();
+  }
+
+  @Test
+  void aDecisionThatAnOlderVersionBrokeIsEnforcedByTheUpgrade() throws IOException {
+    assertThat(entityOf("m150", original)).isEqualTo(entityOf("m151", original));
+    DecisionState broken =
+        new DecisionState(
+            new Decision(Decision.Kind.DIFFERENT, "m150", "m151"),
+            new DecisionEvent.Attribution(4, 0, "", ""),
+            4,
+            DecisionEvent.Attribution.NONE,
+            true,
+            List.of());
+    RebuildPassExecutor edit =
+        new RebuildPassExecutor(local.environment, local.workers, SEARCH, original);
+    edit.run(
+        workers ->
+            workers.run(
+                (shard, exchange, counters) ->
+                    DecisionStages.restore(
+                        shard.index() == 0 ? List.of(broken) : List.of(), shard)));
+    original = edit.result(original.resolution(), original.provenance());
+
+    Manifest next = next(builder.rebuilder().rebuild(original, blob -> false), List.of());
+
+    assertThat(entityOf("m150", next)).isNotEqualTo(entityOf("m151", next));
   }
 
   /** An upgrade fails in the fit, and any other rebuild in a slice. */

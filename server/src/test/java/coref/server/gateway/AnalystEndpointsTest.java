@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
 import coref.model.Decision.Kind;
 import coref.model.Model;
@@ -14,10 +15,13 @@ import coref.model.Summary;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.MentionJson;
 import coref.server.client.ExportClient;
+import coref.server.client.RestoreClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
 import coref.store.export.ExportVerifier;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
 import java.io.IOException;
 import java.net.URLEncoder;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -31,6 +35,7 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -138,6 +143,51 @@ class AnalystEndpointsTest {
 
   private long verify(List<Path> slices) throws IOException {
     return new ExportVerifier(folder, 1, 1 << 20).verify(slices).score();
+  }
+
+  @Test
+  void everyNoteIsKeptAlsoByARestoreUntilTooManyAreRefused() throws Exception {
+    String body = "{\"kind\":\"different\",\"mentions\":[\"m1\",\"m2\"],\"note\":\"%s\"}";
+    fixture.epochsHeld = true;
+    for (int note = 0; note < 100; note++) {
+      assertThat(decide(body.formatted(note)).status()).isEqualTo(200);
+    }
+    fixture.epochsHeld = false;
+    settled();
+    assertThat(decide(body.formatted("one more")).status()).isEqualTo(409);
+    assertThat(decide(body.formatted(7)).status()).as("a repeat").isEqualTo(200);
+    settled();
+    JsonNode listed = fixture.get("/v1/decisions").json().path("decisions");
+    assertThat(listed.findValuesAsText("note"))
+        .isEqualTo(IntStream.range(0, 100).mapToObj(Integer::toString).toList());
+
+    ExportContents export = ExportContents.from(fixture.client(), folder);
+    fixture.close();
+    fixture = new GatewayFixture(folder.resolve("restored"), GatewayLimits.DEFAULT);
+    new RestoreClient(fixture.client(), progress -> {})
+        .restore(List.of(export.folder()), ExportContents.verifier(folder), 0);
+    assertThat(fixture.get("/v1/decisions").json().path("decisions")).isEqualTo(listed);
+  }
+
+  @Test
+  void aChainThatIsOverItsLimitKeepsWhatWasAcknowledgedAndRefusesMore() throws Exception {
+    fixture.epochsHeld = true;
+    List<CompletableFuture<Void>> appends = new ArrayList<>();
+    IngestLog.Appender log = fixture.files.log().appender();
+    for (int one = 0; one < 143; one++) {
+      for (int other = 0; other < one; other++) {
+        var signed = new DecisionEvent.Attribution(appends.size() + 1, 0, "", "");
+        Decision decision = new Decision(Kind.SAME, "m" + one, "m" + other);
+        appends.add(log.append(LogEntry.of(new DecisionEvent(decision, false, signed))));
+      }
+    }
+    appends.forEach(CompletableFuture::join);
+    fixture.epochsHeld = false;
+    assertThat(settled().path("decisions").asLong()).isEqualTo(10_153);
+
+    assertThat(decide(Kind.SAME, "m0", "m150").status()).isEqualTo(409);
+    assertThat(decide(Kind.SAME, "m0", "m1").status()).as("a repeat").isEqualTo(200);
+    assertThat(decide(Kind.SAME, "m150", "m151").status()).isEqualTo(200);
   }
 
   @Test

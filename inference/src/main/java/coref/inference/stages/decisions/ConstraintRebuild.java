@@ -4,16 +4,20 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.model.Decision.Kind;
+import coref.model.codec.ByteReader;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectRBTreeMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 
 /**
- * The two stages that derive the decision store's indexes and each mention's constraints from the
- * decision states. Nothing is judged again.
+ * The stages that derive the decision store's indexes and each mention's constraints from the
+ * decision states. Nothing is judged again, but a decision that the assignment breaks is left to
+ * the next pass as stale: older versions let strong evidence outweigh one.
  */
 final class ConstraintRebuild {
   private ConstraintRebuild() {}
@@ -32,7 +36,7 @@ final class ConstraintRebuild {
             writer.index(key, state);
             if (state.isActive()) {
 
-              state.decision().mentions().forEach(id -> send(id, state, exchange));
+              state.decision().mentions().forEach(id -> send(id, key, state, exchange));
             }
             return true;
           });
@@ -43,28 +47,54 @@ final class ConstraintRebuild {
      * A mention without constraints still gets a row, so that revising it has its decisions
      * rechecked.
      */
-    private static void send(String id, DecisionState state, Exchange exchange) {
+    private static void send(String id, long key, DecisionState state, Exchange exchange) {
       long[] constraints =
           state.inForce() ? new long[] {state.decision().constraintEnd(id)} : new long[0];
       exchange
           .send(MessageChannels.CONSTRAINTS, ShardLookup.keyOf(id))
           .string(id)
-          .longs(constraints);
+          .longs(constraints)
+          .fixed64(key);
     }
   }
 
-  record StoreConstraintsStage() implements Stage {
+  /** Also tells the decision store the entity at each end of a decision that is in force. */
+  record StoreConstraintsStage(int generation) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(0));
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
       Long2ObjectMap<LongArrayList> constraints = new Long2ObjectRBTreeMap<>();
       exchange.forEach(
           MessageChannels.CONSTRAINTS,
-          (key, in) ->
-              constraints
-                  .computeIfAbsent(lookup.handleOf(in.string()), absent -> new LongArrayList(1))
-                  .addAll(LongArrayList.wrap(in.longs())));
+          (key, in) -> {
+            long handle = lookup.handleOf(in.string());
+            long[] ends = in.longs();
+            constraints
+                .computeIfAbsent(handle, absent -> new LongArrayList(1))
+                .addAll(LongArrayList.wrap(ends));
+            Assignment assignment = lookup.assignment(handle);
+            if (ends.length > 0 && assignment != null) {
+              exchange
+                  .send(MessageChannels.LOCATED_MENTIONS, in.fixed64())
+                  .fixed64(assignment.entity());
+            }
+          });
       MentionConstraints.replaceAll(shard, constraints);
+    }
+  }
+
+  record MarkBrokenDecisionsStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEachKey(
+          MessageChannels.LOCATED_MENTIONS,
+          ByteReader::fixed64,
+          (key, entities) -> {
+            boolean same = new DecisionStore(shard).state(key).decision().kind() == Kind.SAME;
+            if (entities.size() == 2 && entities.get(0).equals(entities.get(1)) != same) {
+              shard.put(InferenceTables.STALE_DECISIONS, key, new byte[0]);
+            }
+          });
     }
   }
 }

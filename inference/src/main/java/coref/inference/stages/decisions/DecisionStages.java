@@ -67,9 +67,10 @@ public final class DecisionStages {
   }
 
   /** Derives the mentions' constraints from the decision states, and counts those that stand. */
-  public static Counters rebuild(Workers workers) {
+  public static Counters rebuild(Workers workers, int generation) {
     Counters counters = workers.run(new ConstraintRebuild.SendConstraintsStage());
-    workers.run(new ConstraintRebuild.StoreConstraintsStage());
+    workers.run(new ConstraintRebuild.StoreConstraintsStage(generation));
+    workers.run(new ConstraintRebuild.MarkBrokenDecisionsStage());
     return counters;
   }
 

@@ -197,7 +197,7 @@ public final class DerivedTableRebuild {
   private static Counters count(Workers workers, int generation, long retryRequests) {
     Counters counts =
         workers.run(new ClearGenerationStage(generation).then(new CountRecordStage(retryRequests)));
-    counts.add(DecisionStages.rebuild(workers));
+    counts.add(DecisionStages.rebuild(workers, 1 - generation));
     return counts;
   }
 
