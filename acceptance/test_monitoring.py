@@ -29,6 +29,7 @@ HEALTHY = {
     'coref_lost_ledgers,kind="derived"': 1,
     "coref_quarantined_mentions": 0,
     "coref_purge_waiting_nodes": 0,
+    "coref_purge_failures": 0,
     "coref_oldest_waiting_seconds": 60,
     "coref_disk_free_bytes": 50,
     "coref_disk_size_bytes": 100,
@@ -76,6 +77,7 @@ TROUBLES = [
     (1, {'coref_request_seconds_count,status="500"': "stale _x30 1x8"}, "InternalErrors"),
     (1, {"coref_cluster_warnings": "1x40"}, "StatusWarns"),
     (6, {"coref_purge_waiting_nodes": "1x40"}, "PurgeBlocked"),
+    (6, {"coref_purge_failures": "2x40"}, "PurgeFailing"),
     (6, {"coref_quarantined_mentions": "2x40"}, "MentionsQuarantined"),
 ]
 

@@ -128,6 +128,12 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "Erased mentions may still be on the disks of {{ $value }} nodes."}
 
+      - alert: CorefPurgeFailing
+        expr: min by (job) (coref_purge_failures) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A purge cannot go on, so erased mentions may outlast their deadline."}
+
       - alert: CorefMentionsQuarantined
         expr: max by (job) (coref_quarantined_mentions) > 0
         for: 15m

@@ -63,7 +63,7 @@ and then nowhere. A model holds only hashes, so it is compared, byte by byte, wi
 | Mentions whose entity id is the same afterwards | all but one | all |
 
 So a purge costs most of a load, whether it is for one erasure or for thousands, and needs the disk twice. With the default deadline that is at most once in 15 days. For billions of mentions it would hold up the epochs
-for up to an hour (extrapolated from the target for a load). Purging slice by slice beside the epochs, as a refit does, would end that, and is the next thing to build.
+for up to an hour (extrapolated from the target for a load). [Since then](bug-purge-holds-epochs.md) a purge goes slice by slice beside the epochs.
 
 **When nothing is erased,** an epoch runs no further stage, and makes one more look-up for each new mention, in a table that has no rows. `74830582` and its parent ran side by side on the same loaded machine, as
 `coref serve --threads 2 --idle-search off`, with `coref ingest --wait` for each file of `coref generate --mentions 400000 --days 8 --day-mentions 12000 --seed 1819`. The difference is within the noise:

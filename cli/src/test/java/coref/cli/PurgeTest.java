@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cli.DecodedFiles.Hit;
+import coref.distributor.rebuild.Purger;
 import coref.server.client.CorefClient;
 import coref.server.client.ExportClient;
 import coref.server.gateway.http.GatewayLimits;
@@ -24,6 +25,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.time.LocalDate;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -32,6 +34,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /**
  * What a purge leaves in the folder of {@code coref serve}. {@link MainJobTest} has a cluster's.
@@ -61,11 +65,17 @@ final class PurgeTest {
 
   @AfterEach
   void stop() throws IOException {
+    System.clearProperty(Purger.STEP_BYTES_PROPERTY);
     service.close();
   }
 
-  @Test
-  void aPurgeLeavesNoDecodedByteOfTheMentionAndEveryOtherMentionInItsEntity() throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aPurgeLeavesNoDecodedByteOfTheMentionAndEveryOtherMentionInItsEntity(boolean inSteps)
+      throws Exception {
+    if (inSteps) {
+      System.setProperty(Purger.STEP_BYTES_PROPERTY, "0");
+    }
     List<String> others = corpus();
     start("data", Duration.ofDays(30));
     resolve(String.join("\n", others) + "\n" + BODIES);
@@ -99,6 +109,7 @@ final class PurgeTest {
     client.post("/v1/purge", "");
     await(() -> pending() == 0);
 
+    assertThat(client.latest().path("epoch").asLong() - epoch).isGreaterThan(inSteps ? 5 : 2);
     assertThat(search("data")).isEmpty();
     assertThat(folder.resolve("data/blobs").toFile().list()).doesNotContainAnyElementsOf(oldBlobs);
     assertThatThrownBy(() -> client.get("/v1/snapshots/" + epoch)).hasMessageContaining("410");
@@ -164,6 +175,45 @@ final class PurgeTest {
     export("empty");
     resolve(BODIES + "{\"id\":\"other\",\"type\":\"person\",\"name\":\"Wei Dorsen\"}");
     assertThat(client.latest().path("mentions").asLong()).isEqualTo(1);
+  }
+
+  @Test
+  void aRequestIsDoneThoughALaterErasureIsPending() throws Exception {
+    start("data", Duration.ofDays(30));
+    resolve(BODIES + "{\"id\":\"other\",\"type\":\"person\",\"name\":\"Wei Dorsen\"}");
+    client.erase(ID);
+    client.post("/v1/purge", "");
+    await(() -> client.get("/v1/status").at("/purge/erasures_purged").asLong() == 1);
+    client.erase("other");
+    await(() -> client.isErased("other"));
+
+    assertThat(pending()).isOne();
+    assertThat(client.get("/v1/status").at("/purge/erasures_wanted").asLong()).isOne();
+  }
+
+  @Test
+  void aCrowdedNameIsStillNarrowedAfterAPurgeInSteps() throws Exception {
+    System.setProperty(Purger.STEP_BYTES_PROPERTY, "0");
+    start("data", Duration.ZERO);
+    StringBuilder crowd = new StringBuilder(BODIES);
+    for (int i = 0; i < 600; i++) {
+      crowd.append(
+          "{\"id\":\"w%d\",\"type\":\"person\",\"name\":\"Wei Wang\",\"attrs\":{\"identifier\":\"P-%d\",\"birth_date\":\"%s\"}}\n"
+              .formatted(i, 1_000_003L * (i + 1), LocalDate.ofEpochDay(17L * i)));
+    }
+    resolve(crowd.toString());
+    assertThat(client.latest().path("entities").asLong()).isGreaterThan(300);
+    client.erase(ID);
+    await(() -> pending() == 0);
+
+    for (int i = 0; i < 600; i += 20) {
+      assertThat(
+              client
+                  .get("/v1/search?name=Wei+Wang&attr.identifier=P-" + 1_000_003L * (i + 1))
+                  .path("entities"))
+          .hasSize(1);
+    }
+    export("purged");
   }
 
   private List<String> corpus() throws IOException {

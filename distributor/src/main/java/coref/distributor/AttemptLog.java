@@ -102,7 +102,7 @@ final class AttemptLog {
   }
 
   /** The failure and its root cause, in one line of bounded length. */
-  private static String describe(Throwable failure) {
+  static String describe(Throwable failure) {
     String text = firstLine(failure);
     String root = firstLine(rootCause(failure));
     return text.contains(root) ? text : text + "; caused by " + root;

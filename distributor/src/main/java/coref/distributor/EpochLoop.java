@@ -3,6 +3,7 @@ package coref.distributor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.distributor.disk.GarbageCollector;
+import coref.distributor.rebuild.Purger;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
@@ -36,6 +37,7 @@ public final class EpochLoop implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(EpochLoop.class);
   private static final long FIRST_PAUSE_MILLIS = 100;
   private static final int MAX_DOUBLINGS = 5;
+  private static final String PURGE_FAILED = "PurgeFailed";
 
   /** After so long without progress, the status says that the epochs have stalled. */
   public static final Duration STALL_WARNING = Duration.ofSeconds(30);
@@ -123,6 +125,9 @@ public final class EpochLoop implements AutoCloseable {
   /** Whether the last turn of the loop published an epoch, so that none has begun on the next. */
   private boolean justPublished;
 
+  /** Why this distributor's last step of a purge failed, or null. */
+  private String purgeError;
+
   private volatile boolean closed;
   private volatile LoopStatus status = LoopStatus.IDLE;
 
@@ -168,7 +173,8 @@ public final class EpochLoop implements AutoCloseable {
       runner = Thread.currentThread();
     }
     try (GarbageCollector collector =
-            new GarbageCollector(storage, settings.retention(), System::nanoTime);
+            new GarbageCollector(
+                storage, settings.retention(), settings.erasureDeadline(), System::nanoTime);
         DataLossMonitor monitor = new DataLossMonitor(storage)) {
       collector.start();
       monitor.start();
@@ -230,7 +236,7 @@ public final class EpochLoop implements AutoCloseable {
             : Optional.of(() -> builder.salvager().salvage(published, dataLoss));
     long refitRequests = Math.max(published.refitRequests(), storage.pointer().refitRequests());
     boolean retry = retries.isDue(published.resolution().quarantine());
-    boolean purgeDue = purges.isDue(published.erasures());
+    boolean purgeDue = purges.isDue(published.erasures()) && !Purger.waitsForRefit(published);
     if (rebuild.isEmpty()
         && !purgeDue
         && requests.equals(published.erasures())
@@ -239,7 +245,9 @@ public final class EpochLoop implements AutoCloseable {
         && !builder.hasBackgroundWork(published)
         && refitRequests == published.refitRequests()) {
       debouncer.idle();
-      if (!purges.isFailing()) { // Or else the status goes on saying why.
+      if (published.erasures().purgeFailures() > 0 && purgeError != null) {
+        attempts.blocked(PURGE_FAILED, purgeError);
+      } else {
         attempts.idle();
       }
       status = LoopStatus.IDLE;
@@ -249,13 +257,27 @@ public final class EpochLoop implements AutoCloseable {
     // epoch's number, so a purge waits for the next. That also keeps a failing purge from stopping
     // the epochs.
     boolean purging = purgeDue && rebuild.isEmpty() && firstAttempt;
+    // That failure may have been the purge's, and may have ended the distributor.
+    boolean purgeFailed =
+        purgeDue
+            && attempts.current().failures() > 0
+            && !PURGE_FAILED.equals(attempts.current().cause());
     attempts.running(null);
     Manifest next;
     if (purging) {
-      next = buildWithPurge(published, cut, refitRequests);
+      next = buildWithPurge(published, cut, refitRequests, collector);
     } else {
       next =
           build(published, rebuild.isEmpty() ? published : rebuild.get().run(), cut, refitRequests);
+      ErasureState state = next.erasures();
+      // A rebuild may keep the model and still switch the generation, so the purge begins again.
+      next =
+          next.with(
+              next.provenance()
+                  .with(
+                      state.with(
+                          rebuild.isEmpty() ? state.purge() : null,
+                          state.purgeFailures() + (purgeFailed ? 1 : 0))));
     }
     loadAndPublish(withErasuresCounted(next, requests));
     debouncer.published(Duration.ofMillis(next.report().millis()));
@@ -265,14 +287,16 @@ public final class EpochLoop implements AutoCloseable {
     return true;
   }
 
-  private Manifest buildWithPurge(Manifest published, Cut cut, long refitRequests)
-      throws IOException, InterruptedException {
+  private Manifest buildWithPurge(
+      Manifest published, Cut cut, long refitRequests, GarbageCollector collector)
+      throws IOException, InterruptedException, DeposedException {
     try {
-      Manifest next = build(published, builder.purger().purge(published), cut, refitRequests);
-      purges.succeeded();
-      return next;
+      if (published.erasures().purge() == null) {
+        collector.discardAttempts(); // Such as an aborted restore's, whose epoch may be far ahead.
+      }
+      return build(published, builder.purger().step(published), cut, refitRequests);
     } catch (IOException | RuntimeException | VirtualMachineError e) {
-      purges.failed();
+      purgeError = AttemptLog.describe(e);
       throw e;
     }
   }

@@ -5,11 +5,14 @@ import java.time.Duration;
 import java.util.function.LongSupplier;
 
 /**
- * Says when a purge begins: on request, or once half of the deadline has passed, which leaves the
- * other half for failures and for nodes that are away.
+ * Says when a purge takes its next step. It begins on request, or once half of the deadline has
+ * passed, which leaves the other half for failures and for nodes that are away.
+ *
+ * <p>Time is taken from the monotonic clock. Only a new distributor looks at the wall clock, once,
+ * since nothing else can tell for how long the service was down.
  */
 final class PurgeSchedule {
-  /** A purge holds up the epochs, so one that fails is repeated ever more seldom. */
+  /** A step that fails, or kills its distributor, is repeated ever more seldom. */
   private static final Duration FIRST_BACKOFF = Duration.ofSeconds(5);
 
   private static final int MAX_DOUBLINGS = 10;
@@ -17,8 +20,13 @@ final class PurgeSchedule {
   private final Duration deadline;
   private final LongSupplier nanos;
   private final LongSupplier wallMillis;
-  private int failures;
-  private long retryAt;
+
+  /** The state at the last call, or null. */
+  private ErasureState seen;
+
+  private long waitingSince;
+  private long begunAt;
+  private long failedAt;
 
   PurgeSchedule(Duration deadline, LongSupplier nanos, LongSupplier wallMillis) {
     this.deadline = deadline;
@@ -26,23 +34,31 @@ final class PurgeSchedule {
     this.wallMillis = wallMillis;
   }
 
+  /** Call it with each state that is published. */
   boolean isDue(ErasureState state) {
-    // A clock that was set back must not put the purge off for good.
-    long waited = Math.abs(wallMillis.getAsLong() - state.waitingSince());
+    long now = nanos.getAsLong();
+    if (seen == null) {
+      long waited = Math.max(0, wallMillis.getAsLong() - state.waitingSince());
+      waitingSince = now - Duration.ofMillis(Math.min(waited, deadline.toMillis())).toNanos();
+      begunAt = waitingSince;
+    } else if (!seen.needsPurge()) {
+      waitingSince = now;
+    } else if (state.rewritten() > seen.rewritten()) {
+      waitingSince = begunAt;
+    }
+    if (state.purge() == null) {
+      begunAt = now;
+    }
+    if (seen == null || state.purgeFailures() != seen.purgeFailures()) {
+      failedAt = now;
+    }
+    seen = state;
+    int failures = state.purgeFailures();
     return state.needsPurge()
-        && (state.purgeRequested() || waited >= deadline.toMillis() / 2)
-        && (!isFailing() || nanos.getAsLong() - retryAt >= 0);
-  }
-
-  boolean isFailing() {
-    return failures > 0;
-  }
-
-  void failed() {
-    retryAt = nanos.getAsLong() + (FIRST_BACKOFF.toNanos() << Math.min(failures++, MAX_DOUBLINGS));
-  }
-
-  void succeeded() {
-    failures = 0;
+        && (state.purge() != null
+            || state.purgeRequested()
+            || now - waitingSince >= deadline.toNanos() / 2)
+        && (failures == 0
+            || now - failedAt >= FIRST_BACKOFF.toNanos() << Math.min(failures - 1, MAX_DOUBLINGS));
   }
 }

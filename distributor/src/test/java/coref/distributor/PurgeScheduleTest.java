@@ -8,6 +8,8 @@ import coref.store.log.LogEntry;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.ErasureState;
+import coref.store.snapshot.ErasureState.PurgePhase;
+import coref.store.snapshot.ErasureState.PurgeProgress;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.ThreadPoolWorkers;
 import java.io.IOException;
@@ -28,19 +30,38 @@ final class PurgeScheduleTest {
   private static final ErasureState ERASED = ErasureState.NONE.afterEpoch(1, 1, 0, ERASED_AT);
 
   private final AtomicLong wall = new AtomicLong(ERASED_AT);
-  private final PurgeSchedule schedule = new PurgeSchedule(Duration.ofDays(30), () -> 0, wall::get);
+  private final AtomicLong nanos = new AtomicLong();
+  private final PurgeSchedule schedule =
+      new PurgeSchedule(Duration.ofDays(30), nanos::get, wall::get);
 
   @Test
-  void aPurgeIsDueHalfwayToTheOldestErasuresDeadlineAlsoIfTheClockIsSetBack() {
-    wall.addAndGet(Duration.ofDays(14).toMillis());
+  void aPurgeIsDueHalfwayToTheOldestErasuresDeadlineWhateverTheWallClockDoes() {
+    assertThat(schedule.isDue(ERASED)).isFalse();
+    nanos.addAndGet(Duration.ofDays(14).toNanos());
+    wall.addAndGet(Duration.ofDays(400).toMillis());
     ErasureState two = ERASED.afterEpoch(1, 2, 0, wall.get());
     assertThat(schedule.isDue(two)).isFalse();
 
-    wall.addAndGet(Duration.ofDays(1).toMillis());
-    assertThat(schedule.isDue(two)).isTrue();
-    assertThat(schedule.isDue(two.afterRewrite(9))).isFalse();
+    nanos.addAndGet(Duration.ofDays(1).toNanos());
     wall.set(0);
     assertThat(schedule.isDue(two)).isTrue();
+    assertThat(
+            schedule.isDue(two.afterPurge(new PurgeProgress(2, 0, 0, PurgePhase.COPYING, 1, 9), 9)))
+        .isFalse();
+  }
+
+  @Test
+  void theTimeForWhichTheServiceWasDownCounts() {
+    wall.addAndGet(Duration.ofDays(15).toMillis());
+    assertThat(schedule.isDue(ERASED)).isTrue();
+  }
+
+  @Test
+  void aNewDistributorKeepsTheBackOff() {
+    ErasureState failing = ERASED.afterEpoch(0, 1, 1, ERASED_AT).with(null, 3);
+    assertThat(schedule.isDue(failing)).isFalse();
+    nanos.addAndGet(Duration.ofSeconds(20).toNanos());
+    assertThat(schedule.isDue(failing)).isTrue();
   }
 
   @Test
@@ -74,8 +95,7 @@ final class PurgeScheduleTest {
                   }))
           .start();
 
-      await(() -> pointer.attempts().failures() > 0);
-      assertThat(pointer.attempts().error()).contains("A purge needs");
+      await(() -> String.valueOf(pointer.attempts().error()).contains("A purge needs"));
       append(storage, person("c"));
       await(() -> pointer.latest().resolution().mentions() == 2);
       assertThat(pointer.purges().pending(pointer.latest().erasures()).erasures()).isOne();

@@ -22,7 +22,7 @@ public final class PurgeCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
 
-  @Option(names = "--wait", description = "Returns once no erasure is pending on any disk.")
+  @Option(names = "--wait", description = "Returns once the erasures so far have left every disk.")
   boolean wait;
 
   @Option(
@@ -42,15 +42,20 @@ public final class PurgeCommand implements Callable<Integer> {
         .getOut()
         .println(
             wait
-                ? "No disk holds bytes of an erased mention."
+                ? "No disk holds bytes of a mention that was erased before this command."
                 : "A purge is requested. `coref status` shows the erasures that are still pending.");
     return 0;
   }
 
   private void awaitPurge(CorefClient client) throws IOException, InterruptedException {
+    long request = client.get("/v1/status").at("/purge/requests").asLong();
+    long wanted = Long.MAX_VALUE;
     for (String said = ""; ; Thread.sleep(POLL_MILLIS)) {
       JsonNode status = client.get("/v1/status");
-      if (status.path("erasures_pending").asLong() == 0) {
+      if (status.at("/purge/requests_taken").asLong() >= request) {
+        wanted = Math.min(wanted, status.at("/purge/erasures_wanted").asLong());
+      }
+      if (status.at("/purge/erasures_purged").asLong() >= wanted) {
         return;
       }
       String failure = EpochFailureMonitor.describe(status.path("epochs"));

@@ -405,7 +405,12 @@ class ClusterStorageTest extends StorageContract {
     try (Storage storage = open()) {
       long late = storage.blobs().write(new byte[1], 0);
       long kept = storage.blobs().write(new byte[] {7}, 1);
-      ErasureState purged = ErasureState.NONE.afterEpoch(1, 0, 0, 0).afterRewrite(1);
+      ErasureState purged =
+          ErasureState.NONE
+              .afterEpoch(1, 0, 0, 0)
+              .afterPurge(
+                  new ErasureState.PurgeProgress(1, 0, 0, ErasureState.PurgePhase.COPYING, 1, 1),
+                  1);
       PurgeTracker tracker = storage.pointer().purges();
 
       tracker.markCollected(purged);

@@ -99,7 +99,7 @@ public final class DiskBudget {
     double wanted =
         isUnderWay(refit)
             ? 2.0 * slice
-            : REFIT_SPACE_FACTOR * onDisk(base, TableFamily::isGeneration);
+            : REFIT_SPACE_FACTOR * onDisk(base, TableFamily::isGeneration, replicationFactor);
     refitFits = wanted <= spare;
     RefitDiskSpace diskSpace = decideRefit(refit, wanted <= room);
     long left = spare - (diskSpace == RefitDiskSpace.ENOUGH ? slice : 0);
@@ -108,7 +108,7 @@ public final class DiskBudget {
     return new Allowance(
         diskSpace,
         (left >> Math.min(failures, Long.SIZE - 1)) / replicationFactor,
-        refitWaits ? 0 : room / (onDisk(base, family -> true) + 1));
+        refitWaits ? 0 : room / (onDisk(base, family -> true, replicationFactor) + 1));
   }
 
   /** A refit that would fit without the epoch's mentions waits for as long as they keep coming. */
@@ -135,21 +135,32 @@ public final class DiskBudget {
         && (refit.phase() == RefitPhase.RESCORING || refit.phase() == RefitPhase.REVIEWING);
   }
 
-  /** Fails unless the disks could hold the whole snapshot once more. */
-  public static void requireRoomForCopy(Workers workers, Manifest snapshot, int replicationFactor)
-      throws IOException {
-    long needed = replicationFactor * Segment.bytesOf(snapshot.segments().get(0));
+  public static long freeBytesForEachShard(Workers workers) {
     FreeSpaceMeasuringWorkers measuring = new FreeSpaceMeasuringWorkers(workers);
-    long free = measuring.forEachShard(measuring);
-    if (free < needed) {
+    return measuring.forEachShard(measuring);
+  }
+
+  /** Twice what the copies take, since a few shards are not spread over all disks. */
+  public static long roomForCopy(long bytes, int replicationFactor) {
+    return 2 * bytes * replicationFactor;
+  }
+
+  /** Fails unless a refit could begin with so much room for each shard. */
+  public static void requireRoomForRefit(long room, Manifest snapshot, int replicationFactor)
+      throws IOException {
+    long needed =
+        (long)
+            (REFIT_SPACE_FACTOR * onDisk(snapshot, TableFamily::isGeneration, replicationFactor));
+    if (room < needed) {
       throw new IOException(
           "A purge needs %d MiB of free disk for each shard, and there are %d. Add nodes or disk."
-              .formatted(needed >> 20, free >> 20));
+              .formatted(needed >> 20, room >> 20));
     }
   }
 
   /** Estimated from all replicas of the first shard, which is like any other. */
-  private double onDisk(Manifest snapshot, Predicate<TableFamily> families) {
+  private static double onDisk(
+      Manifest snapshot, Predicate<TableFamily> families, int replicationFactor) {
     List<Segment> stack = snapshot.segments().get(0);
     return (double) replicationFactor
         * Segment.bytesOf(stack.stream().filter(one -> families.test(one.family())).toList());

@@ -54,6 +54,7 @@ public final class GarbageCollector implements AutoCloseable {
 
   private final Storage storage;
   private final long retentionNanos;
+  private final long purgeRetentionNanos;
   private final LongSupplier clock;
   private final Thread thread = new Thread(this::repeat, "collector");
 
@@ -82,6 +83,18 @@ public final class GarbageCollector implements AutoCloseable {
 
   /** The clock is monotonic, in nanoseconds. */
   public GarbageCollector(Storage storage, Duration retention, LongSupplier clock) {
+    this(storage, retention, Duration.ZERO, clock);
+  }
+
+  /**
+   * A purge that nobody has asked for cuts the retention short only if a quarter of its deadline is
+   * less.
+   */
+  public GarbageCollector(
+      Storage storage, Duration retention, Duration erasureDeadline, LongSupplier clock) {
+    this.purgeRetentionNanos =
+        Math.min(
+            retention.toNanos(), Math.max(PURGE_GRACE.toNanos(), erasureDeadline.toNanos() / 4));
     this.storage = storage;
     this.retentionNanos = retention.toNanos();
     this.clock = clock;
@@ -126,6 +139,12 @@ public final class GarbageCollector implements AutoCloseable {
     if (latest == null) {
       return;
     }
+    ErasureState erasures = latest.erasures();
+    long beyondGrace = publishedFor(Math.min(retentionNanos, PURGE_GRACE.toNanos()));
+    if (erasures.purge() != null && erasures.purgeFailures() > 0) {
+      // It may need the room that the shards which it has replaced still take.
+      expired = Math.max(expired, Math.min(beyondGrace, latest.epoch()));
+    }
     if (expired > retired && storage.pointer().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
       expired = retired; // A salvage finds rows of a lost segment in the snapshot before it.
     }
@@ -143,10 +162,9 @@ public final class GarbageCollector implements AutoCloseable {
       storage.log().trim(latest.cut());
       trimmed = latest.epoch();
     }
-    ErasureState erasures = latest.erasures();
     if (erasures.rewritten() > collectedErasures
-        && publishedFor(Math.min(retentionNanos, PURGE_GRACE.toNanos()))
-            >= erasures.rewrittenEpoch()) {
+        && (erasures.wanted() > collectedErasures ? beyondGrace : publishedFor(purgeRetentionNanos))
+            >= erasures.purgedEpoch()) {
       collectPurged(latest);
     }
   }
@@ -167,7 +185,7 @@ public final class GarbageCollector implements AutoCloseable {
       storage.log().seal(sealed);
       sealedFor = erasures.rewritten();
     }
-    storage.pointer().retireBefore(erasures.rewrittenEpoch());
+    storage.pointer().retireBefore(erasures.purgedEpoch());
     index(latest);
     deleteBlobs(latest);
     storage.log().trim(latest.cut());

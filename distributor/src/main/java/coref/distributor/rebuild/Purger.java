@@ -3,39 +3,58 @@ package coref.distributor.rebuild;
 import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;
-import coref.inference.stages.rebuild.DerivedTableRebuild;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.query.index.TermIndexRefill;
 import coref.store.BlobStore;
 import coref.store.snapshot.ErasureState;
+import coref.store.snapshot.ErasureState.PurgePhase;
+import coref.store.snapshot.ErasureState.PurgeProgress;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
+import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.IntStream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
 /**
- * Makes a snapshot that holds nothing of the mentions that were erased: the record is written anew,
- * a model is fitted to it, and all else is rebuilt from the two. Like any rebuild it publishes
- * nothing. The result shares no blob with its base, so collecting the older epochs does the rest.
+ * Takes the bytes of erased mentions out of the snapshot, one step before each epoch: see {@link
+ * PurgePhase}. At the end the snapshot has no blob from before a known epoch, and no blob from that
+ * epoch on has the bytes, so collecting the older ones does the rest.
  */
 public final class Purger {
   private static final Logger LOG = LoggerFactory.getLogger(Purger.class);
 
-  /** They lie in the record's files and hold hashes of values, but the service can do without. */
-  private static final Set<Table> OMITTED =
-      Set.of(InferenceTables.VALUE_SKETCHES, InferenceTables.UNSETTLED);
+  /** A step writes this share of the shards, or more if they are small. */
+  private static final int STEPS = 8;
+
+  /** Its nodes may only be restarting, so it is tried for over a minute. */
+  private static final int LIST_ATTEMPTS = 4;
+
+  /** For tests, whose shards are all small. */
+  public static final String STEP_BYTES_PROPERTY = "coref.purgeStepBytes";
+
+  /** They keep hashes of values that no mention has any more. The last one is filled anew. */
+  private static final Set<Table> DROPPED =
+      Set.of(InferenceTables.VALUE_SKETCHES, InferenceTables.UNSETTLED, IndexTables.TERM_INDEX);
 
   private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
   private final InferenceSettings settings;
+  private final long smallStepBytes = Long.getLong(STEP_BYTES_PROPERTY, 8 << 20);
 
   public Purger(
       TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings) {
@@ -44,30 +63,155 @@ public final class Purger {
     this.settings = settings;
   }
 
-  /** The same epoch, cut and entities, in blobs that are all written for the next epoch. */
-  public Manifest purge(Manifest base) throws IOException {
-    long epoch = base.epoch() + 1;
-    ErasureState erasures = base.erasures();
-    LOG.info("epoch {}: purging {} erasures", epoch, erasures.applied() - erasures.rewritten());
-    // First, so that a list that cannot be read does not cost a whole rebuild at each attempt.
-    Provenance provenance = withCopyOfLossList(base.provenance(), epoch);
-    Manifest record = base.withSegments(rewriteRecord(base));
-    RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, record);
-    ResolutionState rebuilt =
-        new DerivedTableRebuild(passes.models(), settings, passes).refit(base.resolution());
-    return passes.result(rebuilt, provenance.with(erasures.afterRewrite(epoch)));
+  /**
+   * Whether the purge has to wait for a refit: its own, or before it begins one whose model has
+   * seen the erased mentions.
+   */
+  public static boolean waitsForRefit(Manifest published) {
+    PurgeProgress purge = published.erasures().purge();
+    RefitProgress refit = published.resolution().refit();
+    return (purge == null || purge.phase() == PurgePhase.REFITTING)
+        && refit != null
+        && refit.needsDiskSpace();
   }
 
-  private List<List<Segment>> rewriteRecord(Manifest base) throws IOException {
-    Map<Integer, List<Segment>> records = new TreeMap<>();
-    base.segments().forEach(stack -> records.put(records.size(), Segment.recordOf(stack)));
-    try (EpochWorkers running = workers.begin(base, settings.sliceMentions())) {
-      DiskBudget.requireRoomForCopy(running, base, blobs().replicationFactor());
-      return new RewriteRecordStage(base.epoch() + 1, records, Map.of(), OMITTED).runOn(running);
+  /**
+   * The same epoch, cut and entities, one step on. No blob may have been written for the next epoch
+   * yet.
+   */
+  public Manifest step(Manifest base) throws IOException {
+    ErasureState erasures = base.erasures();
+    ResolutionState resolution = base.resolution();
+    PurgeProgress purge = erasures.purge();
+    if (purge == null) {
+      LOG.info(
+          "epoch {}: purging {} erasures",
+          base.epoch() + 1,
+          erasures.applied() - erasures.rewritten());
+      purge =
+          new PurgeProgress(
+              erasures.applied(),
+              base.publishedAt(),
+              resolution.generation(),
+              PurgePhase.REFITTING,
+              0,
+              0);
+    }
+    if (purge.phase() != PurgePhase.REFITTING) {
+      return writeShards(base, purge);
+    }
+    if (resolution.model() == null || resolution.generation() != purge.generation()) {
+      return writeShards(base, purge.at(PurgePhase.REWRITING, 0, 0));
+    }
+    DiskBudget.requireRoomForRefit(freeBytes(base), base, blobs().replicationFactor());
+    // If the purge has begun already, its refit was given up.
+    int failures = erasures.purge() == null ? 0 : erasures.purgeFailures() + 1;
+    return executor(base)
+        .result(
+            resolution.with(resolution.model(), RefitProgress.FOR_PURGE),
+            base.provenance().with(erasures.with(purge, failures)));
+  }
+
+  private Manifest writeShards(Manifest base, PurgeProgress purge) throws IOException {
+    long epoch = base.epoch() + 1;
+    int first = purge.shard();
+    int end = endOfStep(base, first);
+    long since = first == 0 ? epoch : purge.since();
+    boolean rewriting = purge.phase() == PurgePhase.REWRITING;
+    LOG.info(
+        "epoch {}: {} the shards {} to {} for a purge",
+        epoch,
+        rewriting ? "rewriting" : "copying",
+        first,
+        end - 1);
+    RebuildPassExecutor passes =
+        executor(base.withSegments(rewrite(base, first, end, rewriting ? DROPPED : Set.of())));
+    if (rewriting) {
+      passes.run(
+          pipeline -> {
+            TermIndexRefill.run(pipeline, first, end);
+            return null;
+          });
+    }
+    ErasureState erasures = base.erasures();
+    if (end < base.sharding().shards() || (rewriting && first > 0)) {
+      PurgeProgress next =
+          end < base.sharding().shards()
+              ? purge.at(purge.phase(), end, since)
+              : purge.at(PurgePhase.COPYING, 0, 0);
+      return passes.result(base.resolution(), base.provenance().with(erasures.with(next, 0)));
+    }
+    ErasureState purged = erasures.afterPurge(purge.at(purge.phase(), end, since), epoch);
+    return passes.result(
+        withCopiesOfModels(base.resolution(), epoch),
+        withCopyOfLossList(base.provenance(), epoch).with(purged));
+  }
+
+  /** Takes as many shards as are a step, and as the disks have room for. */
+  private int endOfStep(Manifest base, int first) throws IOException {
+    int shards = base.sharding().shards();
+    long free = freeBytes(base) * shards;
+    long bytes = 0;
+    for (int end = first; end < shards; end++) {
+      bytes += Segment.bytesOf(base.segments().get(end));
+      long needed = DiskBudget.roomForCopy(bytes, blobs().replicationFactor());
+      if (end == first && needed > free) {
+        throw new IOException(
+            "A purge needs %d MiB of free disk for its next shard, and there are %d. Add nodes or disk."
+                .formatted(needed >> 20, free >> 20));
+      }
+      if (needed > free || ((end - first) * STEPS >= shards && bytes > smallStepBytes)) {
+        return end;
+      }
+    }
+    return shards;
+  }
+
+  private long freeBytes(Manifest base) throws IOException {
+    try (EpochWorkers running = workers.begin(base, 0)) {
+      return DiskBudget.freeBytesForEachShard(running);
     }
   }
 
-  /** The list of a salvage has only ids, but the nodes will delete every older blob. */
+  private List<List<Segment>> rewrite(Manifest base, int first, int end, Set<Table> dropped)
+      throws IOException {
+    try (EpochWorkers running = workers.begin(base, settings.sliceMentions())) {
+      List<List<Segment>> stacks = new ArrayList<>(base.segments());
+      Map<Integer, List<Segment>> taken = new TreeMap<>();
+      IntStream.range(first, end).forEach(shard -> taken.put(shard, stacks.get(shard)));
+      List<List<Segment>> written =
+          new RewriteShardsStage(base.epoch() + 1, taken, dropped).runOn(running);
+      taken.keySet().forEach(shard -> stacks.set(shard, written.get(shard)));
+      return stacks;
+    }
+  }
+
+  /** The models are clean by now, but the nodes will delete every older blob. */
+  private ResolutionState withCopiesOfModels(ResolutionState resolution, long epoch)
+      throws IOException {
+    RefitProgress refit = resolution.refit();
+    return resolution.with(
+        copy(resolution.model(), epoch),
+        refit == null ? null : refit.with(copy(refit.model(), epoch)));
+  }
+
+  private ModelRef copy(ModelRef model, long epoch) throws IOException {
+    if (model == null) {
+      return null;
+    }
+    long blob = blobs().write(BlobModelStore.bytesOf(blobs(), model.address()), epoch);
+    return new ModelRef(
+        model.version(),
+        blob + ":" + model.version(),
+        model.corpusSize(),
+        model.companies(),
+        model.madeFor(),
+        model.arrived());
+  }
+
+  /**
+   * The same for the list of a salvage, which has only ids. It is only a report, so it may be lost.
+   */
   private Provenance withCopyOfLossList(Provenance provenance, long epoch) throws IOException {
     Provenance.SalvageInfo last = provenance.salvage();
     if (last == null) {
@@ -77,15 +221,24 @@ public final class Purger {
     try {
       list = blobs().read(last.listBlob());
     } catch (IOException e) {
-      throw new IOException(
-          "A purge cannot read the last salvage's list of losses, blob %d. Start the nodes that hold it. If it is gone for good, export, and restore to a new service."
-              .formatted(last.listBlob()),
-          e);
+      if (provenance.erasures().purgeFailures() < LIST_ATTEMPTS) {
+        throw new IOException(
+            "A purge cannot read the last salvage's list of losses, and will soon go on without it",
+            e);
+      }
+      LOG.warn("The list of the salvage of epoch {} is given up: {}", last.epoch(), e.toString());
+      LossList replacement = new LossList();
+      replacement.add("list-lost", last.epoch());
+      list = replacement.toBytes();
     }
     long copy = blobs().write(list, epoch);
     return provenance.after(
         new Provenance.SalvageInfo(
             last.epoch(), copy, last.unpublishedMentions(), last.mentions(), last.decisions()));
+  }
+
+  private RebuildPassExecutor executor(Manifest base) {
+    return new RebuildPassExecutor(environment, workers, settings, base);
   }
 
   private BlobStore blobs() {

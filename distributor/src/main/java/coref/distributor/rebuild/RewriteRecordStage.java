@@ -17,6 +17,7 @@ import coref.store.compaction.SurvivingRowRewriter;
 import coref.store.compaction.SurvivingRows;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
@@ -54,7 +55,8 @@ record RewriteRecordStage(
     try (SurvivingRows rows =
         new SurvivingRows(records.getOrDefault(shard.index(), List.of()), lost, omitted, folder)) {
       Segment.write(
-          SurvivingRowRewriter.rewrite(rows, folder, epoch, shard.sharding(), shard.index()),
+          SurvivingRowRewriter.rewrite(
+              rows, TableFamily.RECORD, folder, epoch, shard.sharding(), shard.index()),
           payload);
       payload.bytes(listInDoubt(rows, shard.index()));
     } catch (IOException e) {

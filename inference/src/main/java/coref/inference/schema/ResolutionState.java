@@ -70,6 +70,24 @@ public record ResolutionState(
     return with(epoch + 1, entities + entitiesMade, score + gain, quarantine);
   }
 
+  public ResolutionState with(ModelRef model, RefitProgress refit) {
+    return new ResolutionState(
+        epoch,
+        mentions,
+        entities,
+        score,
+        conflicts,
+        model,
+        generation,
+        restless,
+        refit,
+        mentionsWhenSettled,
+        companies,
+        decisions,
+        contradicted,
+        quarantine);
+  }
+
   public ResolutionState with(QuarantineCounts quarantine) {
     return with(epoch, entities, score, quarantine);
   }
@@ -143,9 +161,22 @@ public record ResolutionState(
    * @param model the new model, while rescoring; the old one, until the review has begun
    * @param slice the next to rescore or to review; while due, the quiet epochs so far
    * @param score of what has been rescored
+   * @param forPurge whether only a purge has asked for it. It then moves no mention
    */
-  public record RefitProgress(RefitPhase phase, ModelRef model, Slice slice, long score)
+  public record RefitProgress(
+      RefitPhase phase, ModelRef model, Slice slice, long score, boolean forPurge)
       implements Serializable {
+    public static final RefitProgress FOR_PURGE =
+        new RefitProgress(RefitPhase.FITTING, null, null, 0, true);
+
+    public RefitProgress(RefitPhase phase, ModelRef model, Slice slice, long score) {
+      this(phase, model, slice, score, false);
+    }
+
+    public RefitProgress with(ModelRef other) {
+      return new RefitProgress(phase, other, slice, score, forPurge);
+    }
+
     /** A trial writes nothing. */
     public boolean needsDiskSpace() {
       return phase != RefitPhase.DUE && phase != RefitPhase.TRYING;

@@ -76,10 +76,15 @@ final class EntityNames {
         if (!joined.contains(list)) {
           send(list, entity, codes(newTerms), exchange);
         } else {
-          send(list, entity, terms.hasOverflowed() ? UNKNOWN : codes(terms.inline()), exchange);
+          sendAll(list, entity, terms, exchange);
         }
       }
     }
+  }
+
+  void sendAll(long list, long entity, TermCounts terms, Exchange exchange) {
+    send(
+        list, entity, tooMany || terms.hasOverflowed() ? UNKNOWN : codes(terms.inline()), exchange);
   }
 
   private static int[] codes(LongCollection terms) {

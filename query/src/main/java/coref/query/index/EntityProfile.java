@@ -60,6 +60,11 @@ public final class EntityProfile {
     terms.readFrom(in, (header & OVERFLOWED) != 0);
   }
 
+  /** Gives the term index of one of its names all that it needs of the entity. */
+  void sendTerms(long list, Exchange exchange) {
+    names.sendAll(list, entity, terms, exchange);
+  }
+
   long size() {
     return size;
   }

@@ -12,6 +12,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongConsumer;
 
 /**
  * The entities that have one name, on the shard of the name's hash.
@@ -52,9 +53,13 @@ public final class NamePostingList {
   private boolean indexed;
 
   public NamePostingList(RowReader rows, long key) {
+    this(rows, key, rows.get(IndexTables.POSTING_HEADS, key));
+  }
+
+  NamePostingList(RowReader rows, long key, byte[] row) {
     this.rows = rows;
     this.key = key;
-    byte[] row = rows.get(IndexTables.POSTING_HEADS, key);
+
     if (row != null) {
       ByteReader in = new ByteReader(row);
       long header = in.varint();
@@ -72,6 +77,20 @@ public final class NamePostingList {
 
   boolean isIndexed() {
     return indexed;
+  }
+
+  void forEachEntity(LongConsumer action) {
+    head.forEach(posting -> action.accept(posting.entity()));
+    rows.scan(
+        IndexTables.POSTING_TAILS,
+        tailKey(START),
+        tailKey(END - 1),
+        (position, row) -> {
+          decode(row).stream()
+              .filter(entry -> entry.tag == tag())
+              .forEach(entry -> action.accept(entry.posting.entity()));
+          return true;
+        });
   }
 
   static long position(long entity) {

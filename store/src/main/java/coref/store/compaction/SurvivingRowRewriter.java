@@ -15,11 +15,16 @@ public final class SurvivingRowRewriter {
   private SurvivingRowRewriter() {}
 
   /**
-   * Returns the segments that stand for those of the record. They hold no replaced or deleted row,
-   * and their dictionaries are made of their own rows.
+   * Returns the segments that stand for those of the record, or of another family. They hold no
+   * replaced or deleted row, and their dictionaries are made of their own rows.
    */
   public static List<Segment> rewrite(
-      SurvivingRows record, SegmentCache folder, long epoch, Sharding sharding, int shard)
+      SurvivingRows record,
+      TableFamily family,
+      SegmentCache folder,
+      long epoch,
+      Sharding sharding,
+      int shard)
       throws IOException {
     List<Segment> written = new ArrayList<>();
     for (KeySlice slice : KeySlice.of(sharding, shard).split(FILES)) {
@@ -27,7 +32,7 @@ public final class SurvivingRowRewriter {
           .write(
               epoch,
               shard,
-              TableFamily.RECORD,
+              family,
               slice.first(),
               slice.last(),
               writer -> record.rows().mergeInto(writer, slice.first(), slice.last(), List.of()))

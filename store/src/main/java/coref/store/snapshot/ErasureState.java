@@ -9,10 +9,14 @@ package coref.store.snapshot;
  * @param applied how many erasures have taken effect. A body that is sent again under an erased id
  *     counts as one more, since its bytes are in the log
  * @param rewritten how many of those have left no byte in this snapshot's segments and model
- * @param rewrittenEpoch the epoch of the last purge. No snapshot from it on needs an older blob
- * @param waitingSince when the first erasure after that purge took effect, in milliseconds since
- *     1970. It decides when the next purge begins, and never whether one is complete
- * @param purgeRequested whether the next purge begins at once
+ * @param rewrittenEpoch no blob of this epoch or a later one has bytes of those
+ * @param purgedEpoch no snapshot from this one on needs an older blob than that
+ * @param waitingSince when the oldest erasure that no purge covers took effect, in milliseconds
+ *     since 1970. It never decides whether a purge is complete
+ * @param purgeRequested whether some of {@code wanted} are still to be rewritten
+ * @param wanted how many erasures had taken effect at the last request for a purge
+ * @param purge the one under way, or null
+ * @param purgeFailures how often in a row its next step has failed
  */
 public record ErasureState(
     long requests,
@@ -20,11 +24,46 @@ public record ErasureState(
     long applied,
     long rewritten,
     long rewrittenEpoch,
+    long purgedEpoch,
     long waitingSince,
-    boolean purgeRequested) {
-  public static final ErasureState NONE = new ErasureState(0, 0, 0, 0, 0, 0, false);
+    boolean purgeRequested,
+    long wanted,
+    PurgeProgress purge,
+    int purgeFailures) {
+  public static final ErasureState NONE = new ErasureState(0, 0, 0, 0, 0, 0, 0, false, 0, null, 0);
 
-  /** Whether some erasure is covered by no purge yet. */
+  /** The steps of a purge, in order. */
+  public enum PurgePhase {
+    /** A refit replaces the model, the summaries and the blocking index. */
+    REFITTING,
+    /** Shards are written anew, and what other shards write meanwhile may have erased bytes. */
+    REWRITING,
+    /** Once more, so that the bytes are in no blob from a known epoch on. */
+    COPYING
+  }
+
+  /**
+   * @param covers the erasures that had taken effect when it began
+   * @param began when that was, as for {@code waitingSince}
+   * @param generation the one that was in use then
+   * @param shard the next to be written
+   * @param since the epoch in which this phase wrote its first shard
+   */
+  public record PurgeProgress(
+      long covers, long began, int generation, PurgePhase phase, int shard, long since) {
+    public PurgeProgress at(PurgePhase phase, int shard, long since) {
+      return new PurgeProgress(covers, began, generation, phase, shard, since);
+    }
+  }
+
+  /** A manifest of an older version has neither {@code purgedEpoch} nor {@code wanted}. */
+  public ErasureState {
+    purgedEpoch = Math.max(purgedEpoch, rewrittenEpoch);
+    wanted = purgeRequested && wanted == 0 ? applied : wanted;
+    purgeRequested = wanted > rewritten;
+  }
+
+  /** Whether some erasure is covered by no finished purge yet. */
   public boolean needsPurge() {
     return applied > rewritten;
   }
@@ -37,19 +76,48 @@ public record ErasureState(
    */
   public ErasureState afterEpoch(
       long more, long requestsBeforeCut, long purgeRequestsBeforeCut, long now) {
-    boolean requested = purgeRequested || purgeRequestsBeforeCut > purgeRequests;
     return new ErasureState(
         Math.max(requests, requestsBeforeCut),
         Math.max(purgeRequests, purgeRequestsBeforeCut),
         applied + more,
         rewritten,
         rewrittenEpoch,
+        purgedEpoch,
         needsPurge() || more == 0 ? waitingSince : now,
-        requested && applied + more > rewritten);
+        false,
+        purgeRequestsBeforeCut > purgeRequests ? applied + more : wanted,
+        purge,
+        purgeFailures);
   }
 
-  /** The state once the whole snapshot has been written anew for this epoch. */
-  public ErasureState afterRewrite(long epoch) {
-    return new ErasureState(requests, purgeRequests, applied, applied, epoch, waitingSince, false);
+  public ErasureState with(PurgeProgress progress, int failures) {
+    return new ErasureState(
+        requests,
+        purgeRequests,
+        applied,
+        rewritten,
+        rewrittenEpoch,
+        purgedEpoch,
+        waitingSince,
+        false,
+        wanted,
+        progress,
+        failures);
+  }
+
+  /** The state once a purge has written its last shard, in this epoch. */
+  public ErasureState afterPurge(PurgeProgress done, long epoch) {
+    return new ErasureState(
+        requests,
+        purgeRequests,
+        applied,
+        done.covers,
+        done.since,
+        epoch,
+        done.began,
+        false,
+        wanted,
+        null,
+        0);
   }
 }

@@ -11,8 +11,10 @@ public interface PurgeTracker {
    *
    * @param waitingFor the nodes that have yet to confirm a purge that the shared storage has
    *     finished
+   * @param purged how many, counted from the first, have left every disk
+   * @param failures how often in a row the next step of a purge has failed
    */
-  record Pending(long erasures, List<String> waitingFor) {}
+  record Pending(long erasures, List<String> waitingFor, long purged, int failures) {}
 
   /** Counts an erasure that the log has confirmed, before it is acknowledged. Any node may. */
   void countErasureRequest() throws IOException;
@@ -52,6 +54,8 @@ public interface PurgeTracker {
     long unpublished = Math.max(0, erasureRequests() - newest.requests());
     return new Pending(
         unpublished + newest.applied() - purged,
-        nodes.keySet().stream().filter(node -> nodes.get(node) < collected).toList());
+        nodes.keySet().stream().filter(node -> nodes.get(node) < collected).toList(),
+        purged,
+        newest.purgeFailures());
   }
 }

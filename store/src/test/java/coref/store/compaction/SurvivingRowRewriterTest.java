@@ -90,7 +90,9 @@ class SurvivingRowRewriterTest {
     Map<Long, String> rows = new TreeMap<>();
     try (SurvivingRows left = new SurvivingRows(stack, loss, Set.of(), folder);
         ShardView view =
-            folder.open(SurvivingRowRewriter.rewrite(left, folder, 2, new Sharding(1), 0))) {
+            folder.open(
+                SurvivingRowRewriter.rewrite(
+                    left, TableFamily.RECORD, folder, 2, new Sharding(1), 0))) {
       view.scan(TABLE, (key, row) -> rows.put(key, new String(row, UTF_8)) == null);
     }
     return rows;

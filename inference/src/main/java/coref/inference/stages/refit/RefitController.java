@@ -1,5 +1,7 @@
 package coref.inference.stages.refit;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -64,6 +66,11 @@ public final class RefitController {
 
   private static final int QUIET_EPOCHS = 2;
 
+  /** Nobody has asked for a purge's refit, so it takes little of each epoch. */
+  private static final int PURGE_SLICES = 16;
+
+  private static final long PURGE_FIT_WAIT_MILLIS = 1000;
+
   private static final RefitProgress TRYING = new RefitProgress(RefitPhase.TRYING, null, null, 0);
   private static final RefitProgress FITTING = new RefitProgress(RefitPhase.FITTING, null, null, 0);
 
@@ -72,6 +79,8 @@ public final class RefitController {
 
   /** Lost with the distributor, whose successor fits again. */
   private CompletableFuture<RefitTrial> fitting;
+
+  private boolean fittingForPurge;
 
   /** The corpus that it sees. */
   private CorpusSize sampledCorpus;
@@ -110,6 +119,10 @@ public final class RefitController {
       return refit != null && refit.phase() == phase;
     }
 
+    boolean isForPurge() {
+      return refit != null && refit.forPurge();
+    }
+
     boolean isFitting() {
       return is(RefitPhase.TRYING) || is(RefitPhase.FITTING);
     }
@@ -136,7 +149,9 @@ public final class RefitController {
    */
   public Slice review(ModelState state, boolean refittedAtOnce) {
     boolean now = refittedAtOnce || models.diskSpaceForRefit() == RefitDiskSpace.ENOUGH;
-    return now && state.is(RefitPhase.REVIEWING) ? state.refit.slice() : null;
+    return now && state.is(RefitPhase.REVIEWING) && !state.isForPurge()
+        ? state.refit.slice()
+        : null;
   }
 
   /** The state once the search has reviewed a slice. */
@@ -186,7 +201,7 @@ public final class RefitController {
     RefitProgress refit = state.refit;
     if (predecessor != null) {
       model = model.with(models.load(predecessor.address()).commonValues());
-      refit = new RefitProgress(RefitPhase.REVIEWING, null, refit.slice(), 0);
+      refit = refit.forPurge() ? null : refit.with(null);
     }
     return amend(state.with(refit), model);
   }
@@ -221,12 +236,16 @@ public final class RefitController {
       ModelState state,
       CorpusSize size,
       boolean requested) {
-    if (!state.isFitting()) {
-      fitting = null; // A purge has ended the refit, whose sample may hold erased mentions.
+    if (!state.isFitting() || (state.isForPurge() && !fittingForPurge)) {
+      fitting = null; // Its sample may hold mentions that a purge is to remove.
     }
     long added = size.mentions - previous.mentions();
     if (requested && !state.is(RefitPhase.RESCORING)) {
       state = state.with(FITTING);
+    } else if (requested) {
+      RefitProgress refit = state.refit;
+      state =
+          state.with(new RefitProgress(refit.phase(), refit.model(), refit.slice(), refit.score()));
     } else if (size.hasGrown(REFIT_GROWTH_WHILE_BUSY, state.model)
         && !state.is(RefitPhase.RESCORING)
         && !state.isFitting()) {
@@ -247,10 +266,16 @@ public final class RefitController {
       state = applyTrial(state);
     }
     if (advancing && state.is(RefitPhase.FITTING) && hasFitted(workers, state, size, added)) {
-      Slice first = new Slice(0, slices(size, workers.sharding().shards()));
+      int least =
+          state.isForPurge()
+              ? (int) Math.min(PURGE_SLICES, size.mentions / (2 * TINY_CORPUS_MENTIONS))
+              : 1;
+      Slice first = new Slice(0, Math.max(least, slices(size, workers.sharding().shards())));
       Model model = takeTrial().model().with(DetectCommonValuesStage.underrated(workers));
       state =
-          state.with(new RefitProgress(RefitPhase.RESCORING, save(model, sampledCorpus), first, 0));
+          state.with(
+              new RefitProgress(
+                  RefitPhase.RESCORING, save(model, sampledCorpus), first, 0, state.isForPurge()));
     }
     return state.is(RefitPhase.RESCORING)
         ? rescore(workers, state, previous.epoch() + 1, true, advancing)
@@ -353,6 +378,14 @@ public final class RefitController {
       sampledCorpus = size;
       sampledBytes = survey.get(CollectTrainingSampleStage.BYTES);
       fitting = CompletableFuture.supplyAsync(() -> RefitTrial.of(old, sample));
+      fittingForPurge = state.isForPurge();
+    }
+    if (state.isForPurge() && added <= 0) {
+      fitting
+          .handle((trial, failure) -> null)
+          .completeOnTimeout(null, PURGE_FIT_WAIT_MILLIS, MILLISECONDS)
+          .join();
+      return fitting.isDone();
     }
     return added <= 0 || fitting.isDone();
   }
@@ -412,7 +445,8 @@ public final class RefitController {
     workers.run(new BlockingStage(context, false));
     Slice next = advancing ? refit.slice().next() : refit.slice();
     if (next != null) {
-      return state.with(new RefitProgress(RefitPhase.RESCORING, refit.model(), next, score));
+      return state.with(
+          new RefitProgress(RefitPhase.RESCORING, refit.model(), next, score, refit.forPurge()));
     }
     workers.run(new ClearGenerationStage(state.generation));
     Slice first = new Slice(0, refit.slice().of());
@@ -420,6 +454,6 @@ public final class RefitController {
         refit.model(),
         other,
         score,
-        new RefitProgress(RefitPhase.REVIEWING, state.model, first, 0));
+        new RefitProgress(RefitPhase.REVIEWING, state.model, first, 0, refit.forPurge()));
   }
 }

@@ -52,6 +52,10 @@ public final class HealthMetrics implements AutoCloseable {
         "purge_waiting_nodes",
         "Nodes that have yet to confirm a purge",
         () -> last.erasures.stream().mapToDouble(it -> it.waitingFor().size()).findAny());
+    metrics.optionalGauge(
+        "purge_failures",
+        "How often in a row the next step of a purge has failed",
+        () -> last.erasures.stream().mapToDouble(Pending::failures).findAny());
     gauge(metrics, "nodes_up", "Nodes in touch with ZooKeeper", ClusterHealth::nodesUp);
     gauge(metrics, "nodes_down", "Nodes that are away, until replaced", ClusterHealth::nodesDown);
     gauge(metrics, "writable_bookies", "Bookies that take entries", ClusterHealth::writableBookies);

@@ -157,6 +157,7 @@ public final class OperationsEndpoints {
     var lost = SalvageEndpoints.describe(deployment.storage().pointer(), snapshot);
     IdleSearchProgress idle = deployment.storage().pointer().idleProgress();
     PurgeTracker.Pending pending = pendingErasures(snapshot);
+    long purgeRequests = deployment.storage().pointer().purges().purgeRequests();
     return ApiResponse.object(
         json -> {
           json.writeObjectFieldStart("snapshot");
@@ -175,6 +176,13 @@ public final class OperationsEndpoints {
           json.writeNumberField("waiting", ingest.waiting(snapshot));
           json.writeNumberField("erasures_pending", pending.erasures());
           json.writeObjectField("purge_waiting_for", pending.waitingFor());
+          json.writeObjectFieldStart("purge");
+          json.writeNumberField("requests", purgeRequests);
+          json.writeNumberField("requests_taken", snapshot.erasures().purgeRequests());
+          json.writeNumberField("erasures_wanted", snapshot.erasures().wanted());
+          json.writeNumberField("erasures_purged", pending.purged());
+          json.writeNumberField("failures", pending.failures());
+          json.writeEndObject();
           json.writeStringField("format", snapshot.provenance().format().label());
           json.writeBooleanField("upgrading", snapshot.needsUpgrade());
           ApiJson.writeAll(description, json);

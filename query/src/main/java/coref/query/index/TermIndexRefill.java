@@ -1,0 +1,57 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.MessageChannels;
+import coref.model.codec.ByteReader;
+
+/**
+ * Fills the {@link TermIndex} of some shards anew from the entities' profiles. A purge needs that,
+ * since it is the one table of the query index that keeps something of mentions that are gone.
+ */
+public final class TermIndexRefill {
+  private TermIndexRefill() {}
+
+  /** For the shards from {@code first} up to {@code end}, whose table has been dropped. */
+  public static void run(FusingWorkers workers, int first, int end) {
+    workers.run(new RequestTermsStage(first, end));
+    workers.run(new SendTermsStage());
+    workers.defer(new IndexSharedTermsStage());
+  }
+
+  private record RequestTermsStage(int first, int end) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      if (shard.index() < first || shard.index() >= end) {
+        return;
+      }
+      shard.scan(
+          IndexTables.POSTING_HEADS,
+          (key, row) -> {
+            NamePostingList list = new NamePostingList(shard, key, row);
+            if (list.isIndexed()) {
+              list.forEachEntity(
+                  entity -> exchange.send(MessageChannels.TERM_REQUESTS, entity).fixed64(key));
+            }
+            return true;
+          });
+    }
+  }
+
+  private record SendTermsStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEachKey(
+          MessageChannels.TERM_REQUESTS,
+          ByteReader::fixed64,
+          (entity, lists) -> {
+            EntityProfile profile = new EntityProfile(shard, entity);
+            lists.forEach(list -> profile.sendTerms(list, exchange));
+          });
+    }
+  }
+}
