@@ -9,7 +9,7 @@ import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.index.EntityChange;
 import coref.query.index.EntityPreview;
-import coref.query.index.SearchTokenizer;
+import coref.query.names.SearchTokenizer;
 import coref.query.results.Conflict;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;

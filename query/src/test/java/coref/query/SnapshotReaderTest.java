@@ -18,7 +18,7 @@ import coref.query.index.EntityChange.Destination;
 import coref.query.index.EntityChange.Kind;
 import coref.query.index.EntityPreview;
 import coref.query.index.PassPosition;
-import coref.query.index.SearchName;
+import coref.query.names.SearchName;
 import coref.query.results.Conflict;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;

@@ -1,5 +1,8 @@
 package coref.query.index;
 
+import coref.query.names.SearchTokenizer;
+import coref.query.names.NameSpelling;
+import coref.query.names.TypeBit;
 import coref.model.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValues;

@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.query.names.SearchName;
+import coref.query.names.NameSpelling;
 import coref.inference.dataflow.Exchange;
 import coref.inference.schema.MessageChannels;
 import coref.model.codec.ByteReader;

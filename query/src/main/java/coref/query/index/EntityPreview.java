@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.query.names.TypeBit;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;

@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.query.names.NameSpelling;
+import coref.query.names.TypeBit;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;

@@ -1,5 +1,8 @@
 package coref.query.index;
 
+import coref.query.names.SearchName;
+import coref.query.names.NameSpelling;
+import coref.query.names.TypeBit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.inference.dataflow.Exchange;

@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.query.names.SearchName;
+import coref.query.names.SearchTokenizer;
 import coref.inference.dataflow.Sharding;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.query.names.SearchName;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;

@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.query.names.NameSpelling;
+import coref.query.names.TypeBit;
 import coref.inference.dataflow.MemoryBudget;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.query.names.SearchName;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Stage;

@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.query.names.SearchName;
+import coref.query.names.NameSpelling;
 import static coref.model.mentions.Mention.Type.COMPANY;
 import static coref.model.mentions.Mention.Type.PERSON;
 import static coref.query.ScriptedCorpus.entity;

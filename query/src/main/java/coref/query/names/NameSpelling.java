@@ -1,13 +1,13 @@
-package coref.query.index;
+package coref.query.names;
 
 import coref.model.mentions.Mention;
 
 /** A name as it was written. A revision may change the type of an entity's only mention. */
 public record NameSpelling(Mention.Type type, String text) {
   /** A longer name is shown and found by its beginning. */
-  static final int MAX_LENGTH = 300;
+  public static final int MAX_LENGTH = 300;
 
-  static NameSpelling of(Mention mention) {
+  public static NameSpelling of(Mention mention) {
     return new NameSpelling(mention.type(), shorten(mention.name()));
   }
 
@@ -20,7 +20,7 @@ public record NameSpelling(Mention.Type type, String text) {
   }
 
   /** The term under which an entity counts its mentions with this spelling. */
-  long term() {
+  public long term() {
     return AttributeTerms.ofSpelling(this);
   }
 }

@@ -1,4 +1,4 @@
-package coref.query.index;
+package coref.query.names;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

@@ -1,4 +1,4 @@
-package coref.query.index;
+package coref.query.names;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UCharacterCategory;
@@ -57,7 +57,7 @@ public final class SearchTokenizer {
   }
 
   /** The words run together. Most attribute values take the short way, which makes no words. */
-  static String joined(String text) {
+  public static String joined(String text) {
     char[] letters = new char[text.length()];
     int length = 0;
     for (int i = 0; i < letters.length; i++) {
@@ -158,7 +158,7 @@ public final class SearchTokenizer {
   }
 
   /** Whether the word, or one a typo away, is among words with spaces between them. */
-  static boolean hasWordLike(String words, String word) {
+  public static boolean hasWordLike(String words, String word) {
     // A typo changes at most two letters of the set of a word's letters: a cheap first test.
     int wanted = 0;
     for (int i = 0; i < word.length(); i++) {
@@ -183,7 +183,7 @@ public final class SearchTokenizer {
   }
 
   /** Whether two words differ by one wrong, missing or extra letter, or one swap of neighbours. */
-  static boolean oneTypoApart(String a, String b) {
+  public static boolean oneTypoApart(String a, String b) {
     if (a.length() < b.length()) {
       return oneTypoApart(b, a);
     }

@@ -1,4 +1,4 @@
-package coref.query.index;
+package coref.query.names;
 
 import coref.model.mentions.Mention;
 

@@ -1,4 +1,4 @@
-package coref.query.index;
+package coref.query.names;
 
 import static java.util.stream.Collectors.toUnmodifiableSet;
 
@@ -58,7 +58,7 @@ public final class SearchName {
     return words;
   }
 
-  static SearchName of(NameSpelling spelling) {
+  public static SearchName of(NameSpelling spelling) {
     return of(spelling.text(), spelling.type());
   }
 
@@ -88,7 +88,7 @@ public final class SearchName {
   }
 
   /** The words, the longest first: equal for equal names. */
-  List<String> sorted() {
+  public List<String> sorted() {
     if (sorted == null) {
       List<String> copy = new ArrayList<>(words);
       copy.sort((a, b) -> a.length() == b.length() ? a.compareTo(b) : b.length() - a.length());
@@ -98,7 +98,7 @@ public final class SearchName {
   }
 
   /** A hash of the name, whose lowest bit is the type. */
-  long key(Mention.Type type) {
+  public long key(Mention.Type type) {
     if (hash == 0) {
       sorted().forEach(word -> hash = Hashes.of(hash, Hashes.of(word)));
     }
@@ -109,7 +109,7 @@ public final class SearchName {
    * The words that carry the name, the longest first: no initials or minor words, unless it has
    * nothing else.
    */
-  List<String> majorWords() {
+  public List<String> majorWords() {
     if (majorWords == null) {
       List<String> major = new ArrayList<>(sorted());
       major.removeIf(SearchName::isMinor);
@@ -119,7 +119,7 @@ public final class SearchName {
   }
 
   /** The first of the major words in the spelling, or the last. */
-  String outerWord(boolean first) {
+  public String outerWord(boolean first) {
     for (int i = 0; ; i++) {
       String word = words.get(first ? i : words.size() - 1 - i);
       if (majorWords().contains(word)) {
@@ -129,7 +129,7 @@ public final class SearchName {
   }
 
   /** Its first initial in the spelling, or "". */
-  String initial() {
+  public String initial() {
     for (String word : words) {
       if (word.length() == 1) {
         return word;
@@ -142,7 +142,7 @@ public final class SearchName {
     return word.length() <= 1 || MINOR.contains(word);
   }
 
-  static boolean isMistypedMinor(String word) {
+  public static boolean isMistypedMinor(String word) {
     return MINOR.stream()
         .anyMatch(minor -> minor.length() > 2 && SearchTokenizer.oneTypoApart(word, minor));
   }
