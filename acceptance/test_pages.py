@@ -252,3 +252,9 @@ def test_compare_calls_equal_only_what_is(page: Page, service: Service, client: 
     sign_in(page, service, "compare?a=ram&b=roma")
     expect(page.locator(".comparison").get_by_text("differs", exact=True)).to_have_count(3)
     expect(page.get_by_role("row", name="City").get_by_text("equal", exact=True)).to_be_visible()
+
+
+def test_an_id_of_dots_can_be_opened(page: Page, service: Service, client: Client) -> None:
+    client.ingest([Mention(".", "person", "Dorothea Dotworth"), Mention("..", "person", "Dunstan Dotby")], wait=True)
+    sign_in(page, service, "compare?a=.&b=..")
+    expect(page.get_by_role("row", name="Dorothea Dotworth Dunstan Dotby").first).to_be_visible()

@@ -5,7 +5,7 @@ And a flipped bit in an entry that a snapshot held already kept `serve` from sta
 
 **Cause.** Only a later entry could prove that one had been synced, and none follows the last.
 
-**Fix.** Each log file has a `.synced` file, which is written and synced after the entries and before the 200. So damage, truncation and a deleted file are all noticed.
+**Fix.** Each log file has a file in `log-synced`, which is written and synced after the entries and before the 200. So damage, truncation and a deleted file are all noticed.
 A damaged entry keeps its number, and the entries after it are read. If no snapshot holds it, the status lists the stream, and a salvage keeps the rest.
 
 **Test.** `LocalIngestLogTest.damageToAnyAcknowledgedByteIsReportedAndCostsOnlyItsEntry` and `damageToWhatIsPublishedCostsNothing`.

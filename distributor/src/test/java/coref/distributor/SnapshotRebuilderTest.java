@@ -35,8 +35,11 @@ import coref.query.results.LineChunk;
 import coref.query.results.QuarantinedMention;
 import coref.query.shard.ShardQueryHandler;
 import coref.store.BlobStore;
+import coref.store.export.SnapshotClaim;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
+import coref.store.restore.RestoreStaging;
+import coref.store.restore.RestoreSubmission;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
@@ -110,6 +113,26 @@ final class SnapshotRebuilderTest {
   @AfterEach
   void close() {
     local.close();
+  }
+
+  @Test
+  void aRestoreThatRunsOutOfMemoryIsRefused() throws IOException {
+    try (LocalTestEnvironment small = new LocalTestEnvironment(folder.resolve("small"), 2)) {
+      RestoreStaging staging = new RestoreStaging(small.storage.blobs());
+      staging.submit(
+          new RestoreSubmission(new SnapshotClaim(1, 1, 1, 0, null), 0, 1, 0, List.of()));
+      EpochWorkers.Factory failing =
+          (base, mentions) -> {
+            throw new OutOfMemoryError();
+          };
+      SnapshotRebuilder rebuilder = new SnapshotRebuilder(small.environment, failing, SEARCH);
+      Manifest empty = small.storage.pointer().latest();
+      for (int attempt = 0; attempt < 2; attempt++) {
+        assertThatThrownBy(rebuilder.jobFor(empty, true).orElseThrow()::run)
+            .isInstanceOf(OutOfMemoryError.class);
+      }
+      assertThat(staging.state().refusal()).contains("memory is too small");
+    }
   }
 
   @Test

@@ -1,7 +1,9 @@
 package coref.spark;
 
+import coref.inference.dataflow.WorkerFailure;
+
 /** Spark has given up on a stage, after as many attempts as it is configured to make. */
-public final class StageFailedException extends RuntimeException {
+public final class StageFailedException extends RuntimeException implements WorkerFailure {
   private static final long serialVersionUID = 1L;
 
   private final boolean outOfMemory;
@@ -20,6 +22,7 @@ public final class StageFailedException extends RuntimeException {
   }
 
   /** Whether a task or its executor ran out of memory. */
+  @Override
   public boolean isOutOfMemory() {
     return outOfMemory;
   }

@@ -206,7 +206,8 @@ public final class Purger {
         model.corpusSize(),
         model.companies(),
         model.madeFor(),
-        model.arrived());
+        model.arrived(),
+        model.refitGivenUp());
   }
 
   /**

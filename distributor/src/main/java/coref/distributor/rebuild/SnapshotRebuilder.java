@@ -1,6 +1,7 @@
 package coref.distributor.rebuild;
 
 import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.WorkerFailure;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
@@ -33,11 +34,15 @@ public final class SnapshotRebuilder {
   /** Listing the blobs of a cluster is not cheap. */
   private static final Duration STAGING_POLL_INTERVAL = Duration.ofSeconds(2);
 
+  /** A rebuild halves its passes by itself, so what runs out of memory twice will do so again. */
+  private static final int MAX_RESTORES_OUT_OF_MEMORY = 2;
+
   private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
   private final InferenceSettings settings;
   private final RestoreStaging staging;
   private long nextPollAt = System.nanoTime();
+  private int restoresOutOfMemory;
 
   public SnapshotRebuilder(
       TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings) {
@@ -94,6 +99,15 @@ public final class SnapshotRebuilder {
       return new Restorer(environment, workers, settings, empty, slices).run();
     } catch (Restorer.InconsistentExportException e) {
       staging.refuse(e.getMessage());
+      throw e;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      if (WorkerFailure.ranOutOfMemory(e) && ++restoresOutOfMemory == MAX_RESTORES_OUT_OF_MEMORY) {
+        restoresOutOfMemory = 0;
+        staging.refuse(
+            "This service's memory is too small for the export: an entity is rebuilt whole, and one of"
+                + " them does not fit. Give it as much heap as the exporting service had, and restore"
+                + " again. Nothing was restored.");
+      }
       throw e;
     }
   }

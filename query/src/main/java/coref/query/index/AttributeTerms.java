@@ -1,11 +1,11 @@
 package coref.query.index;
 
-import coref.query.names.SearchTokenizer;
-import coref.query.names.NameSpelling;
-import coref.query.names.TypeBit;
 import coref.model.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValues;
+import coref.query.names.NameSpelling;
+import coref.query.names.SearchTokenizer;
+import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Map;
@@ -67,6 +67,7 @@ public final class AttributeTerms {
     return hash(key, date == null ? folded(value) : date);
   }
 
+  /** The term under which an entity counts its mentions with this spelling. */
   static long ofSpelling(NameSpelling spelling) {
     return shorten(Hashes.of(TypeBit.of(spelling.type()), Hashes.of(spelling.text())));
   }

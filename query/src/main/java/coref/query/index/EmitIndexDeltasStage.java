@@ -1,7 +1,5 @@
 package coref.query.index;
 
-import coref.query.names.SearchName;
-import coref.query.names.NameSpelling;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -14,6 +12,8 @@ import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.model.mentions.Mention;
+import coref.query.names.NameSpelling;
+import coref.query.names.SearchName;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.LinkedHashMap;
 import java.util.Map;

@@ -1,11 +1,11 @@
 package coref.query.index;
 
-import coref.query.names.SearchName;
-import coref.query.names.NameSpelling;
 import coref.inference.dataflow.Exchange;
 import coref.inference.schema.MessageChannels;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.query.names.NameSpelling;
+import coref.query.names.SearchName;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;

@@ -1,9 +1,9 @@
 package coref.query.index;
 
-import coref.query.names.TypeBit;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
+import coref.query.names.TypeBit;
 import java.util.LinkedHashMap;
 import java.util.Map;
 

@@ -1,7 +1,5 @@
 package coref.query.index;
 
-import coref.query.names.NameSpelling;
-import coref.query.names.TypeBit;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
@@ -9,6 +7,8 @@ import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.query.names.NameSpelling;
+import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -93,7 +93,7 @@ public final class EntityProfile {
     LongList newTerms = new LongArrayList();
     for (ProfileDelta mentions : contributions) {
       size += mentions.mentions();
-      terms.add(mentions.spelling().term(), mentions.mentions());
+      terms.add(AttributeTerms.ofSpelling(mentions.spelling()), mentions.mentions());
       for (int i = 0; i < mentions.terms().length; i++) {
         if (terms.add(mentions.terms()[i], mentions.count(i))) {
           newTerms.add(mentions.terms()[i]);
@@ -146,8 +146,9 @@ public final class EntityProfile {
     if (shown == null || rival.equals(shown)) {
       return shown == null;
     }
-    long count = terms.count(rival.term());
-    long lead = shown.text().isEmpty() ? count : count - terms.count(shown.term());
+    long count = terms.count(AttributeTerms.ofSpelling(rival));
+    long lead =
+        shown.text().isEmpty() ? count : count - terms.count(AttributeTerms.ofSpelling(shown));
     if (lead != 0 || count == 0) {
       return lead > 0;
     }

@@ -1,8 +1,5 @@
 package coref.query.index;
 
-import coref.query.names.SearchName;
-import coref.query.names.NameSpelling;
-import coref.query.names.TypeBit;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.inference.dataflow.Exchange;
@@ -12,6 +9,9 @@ import coref.inference.dataflow.Sharding;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.MessageChannels;
 import coref.model.mentions.Mention;
+import coref.query.names.NameSpelling;
+import coref.query.names.SearchName;
+import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;

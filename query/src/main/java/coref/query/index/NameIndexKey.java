@@ -1,10 +1,10 @@
 package coref.query.index;
 
-import coref.query.names.SearchName;
-import coref.query.names.SearchTokenizer;
 import coref.inference.dataflow.Sharding;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
+import coref.query.names.SearchName;
+import coref.query.names.SearchTokenizer;
 import java.util.ArrayList;
 import java.util.LinkedHashSet;
 import java.util.List;

@@ -1,6 +1,5 @@
 package coref.query.index;
 
-import coref.query.names.SearchName;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
@@ -9,6 +8,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
+import coref.query.names.SearchName;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -1,11 +1,11 @@
 package coref.query.index;
 
-import coref.query.names.NameSpelling;
-import coref.query.names.TypeBit;
 import coref.inference.dataflow.MemoryBudget;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
+import coref.query.names.NameSpelling;
+import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;

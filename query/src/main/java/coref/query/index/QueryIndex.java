@@ -1,6 +1,5 @@
 package coref.query.index;
 
-import coref.query.names.SearchName;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Stage;
@@ -8,6 +7,7 @@ import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
+import coref.query.names.SearchName;
 import coref.store.snapshot.FormatVersions;
 
 /**

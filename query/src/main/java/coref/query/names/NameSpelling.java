@@ -18,9 +18,4 @@ public record NameSpelling(Mention.Type type, String text) {
     boolean insidePair = Character.isLowSurrogate(name.charAt(MAX_LENGTH));
     return name.substring(0, insidePair ? MAX_LENGTH - 1 : MAX_LENGTH);
   }
-
-  /** The term under which an entity counts its mentions with this spelling. */
-  public long term() {
-    return AttributeTerms.ofSpelling(this);
-  }
 }

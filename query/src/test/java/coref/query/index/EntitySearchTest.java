@@ -1,7 +1,5 @@
 package coref.query.index;
 
-import coref.query.names.SearchName;
-import coref.query.names.NameSpelling;
 import static coref.model.mentions.Mention.Type.COMPANY;
 import static coref.model.mentions.Mention.Type.PERSON;
 import static coref.query.ScriptedCorpus.entity;
@@ -16,6 +14,8 @@ import coref.query.ScriptedCorpus;
 import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.SearchHit;
+import coref.query.names.NameSpelling;
+import coref.query.names.SearchName;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.HashMap;

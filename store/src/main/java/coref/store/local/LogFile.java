@@ -24,6 +24,7 @@ import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentSkipListSet;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 import java.util.zip.CRC32C;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -73,15 +74,19 @@ final class LogFile {
 
   /** The numbers N of the files N.extension, also of those of which only the end is left. */
   static long[] numbers(Path folder, String extension) throws IOException {
-    return Arrays.stream(DurableFiles.numbers(folder, extension + "(\\" + SyncedEnd.SUFFIX + ")?"))
+    Path ends = DurableFiles.createFolder(SyncedEnd.folderOf(folder));
+    return LongStream.concat(
+            Arrays.stream(DurableFiles.numbers(folder, extension)),
+            Arrays.stream(DurableFiles.numbers(ends, extension)))
+        .sorted()
         .distinct()
         .toArray();
   }
 
   static LogFile create(Path path) throws IOException {
     Files.createFile(path);
-    Files.createFile(SyncedEnd.fileOf(path));
     DurableFiles.sync(path.getParent());
+    SyncedEnd.create(path);
     return new LogFile(path);
   }
 
@@ -237,7 +242,9 @@ final class LogFile {
   }
 
   void delete() throws IOException {
-    Files.deleteIfExists(SyncedEnd.fileOf(path));
+    if (Files.deleteIfExists(SyncedEnd.fileOf(path))) {
+      DurableFiles.sync(SyncedEnd.folderOf(path.getParent()));
+    }
     Files.deleteIfExists(path);
   }
 

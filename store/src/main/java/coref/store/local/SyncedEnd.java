@@ -1,7 +1,9 @@
 package coref.store.local;
 
+import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.WRITE;
 
+import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
@@ -15,13 +17,24 @@ import java.util.Optional;
  * the log does not reach, and is small enough to be overwritten in one sector.
  */
 record SyncedEnd(long bytes, long entries, long mentions) {
-  static final String SUFFIX = ".synced";
 
   private static final int CHECKED_BYTES = 24;
   private static final int BYTES = CHECKED_BYTES + Integer.BYTES;
 
   static Path fileOf(Path log) {
-    return log.resolveSibling(log.getFileName() + SUFFIX);
+    return folderOf(log.getParent()).resolve(log.getFileName());
+  }
+
+  /** Beside the folder of the logs, so that it outlasts that one too. */
+  static Path folderOf(Path logs) {
+    return logs.resolveSibling(logs.getFileName() + "-synced");
+  }
+
+  /** Makes an empty file for a log that has none. */
+  static void create(Path log) throws IOException {
+    Path folder = DurableFiles.createFolder(folderOf(log.getParent()));
+    FileChannel.open(fileOf(log), CREATE, WRITE).close();
+    DurableFiles.sync(folder);
   }
 
   /** Empty if it is damaged, or was never written. */

@@ -43,8 +43,8 @@ final class FsyncTest {
           .endsWith(
               "write log/0.log",
               "sync log/0.log",
-              "write log/0.log.synced",
-              "sync log/0.log.synced");
+              "write log-synced/0.log",
+              "sync log-synced/0.log");
     }
   }
 

@@ -31,6 +31,7 @@ final class LocalIngestLogTest {
 
   @BeforeEach
   void write() throws IOException {
+    folder = Files.createDirectory(folder.resolve("log"));
     file = folder.resolve("0.log");
     LogFile log = LogFile.create(file);
     log.append(List.of(batch("a")));

@@ -1,8 +1,8 @@
 package coref.cluster.patches.zookeeper;
 
-import static java.util.stream.Collectors.joining;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
 
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
@@ -126,7 +126,9 @@ public final class VoterFolder {
     String settings =
         SETTINGS.formatted(maxSessionMillis, tls)
             + "dataDir="
-            + escaped(dir) + "\ndynamicConfigFile=" + escaped(voters)
+            + escaped(dir)
+            + "\ndynamicConfigFile="
+            + escaped(voters)
             + "\n";
     DurableFiles.replace(file, settings.getBytes(UTF_8));
     return parse(file);
@@ -134,7 +136,11 @@ public final class VoterFolder {
 
   /** ZooKeeper reads its settings as properties, in Latin-1. */
   private static String escaped(Path path) {
-    return path.toString().chars().mapToObj(c -> c > ' ' && c <= '~' && c != '\\' ? Character.toString(c) : "\\u%04x".formatted(c)).collect(joining());
+    return path.toString()
+        .chars()
+        .mapToObj(
+            c -> c > ' ' && c <= '~' && c != '\\' ? Character.toString(c) : "\\u%04x".formatted(c))
+        .collect(joining());
   }
 
   private long savedVersion(Path file) {
