@@ -225,10 +225,11 @@ public abstract class StorageContract {
 
     assertThatThrownBy(() -> storage.pointer().publish(restored(base, base.epoch() + 1, epoch)))
         .isInstanceOf(DeposedException.class);
-    storage.pointer().publish(restored(base, base.epoch(), epoch));
+    Manifest restored = restored(base, base.epoch(), epoch);
+    storage.pointer().publish(restored);
     reopen();
 
-    assertThat(storage.pointer().latest()).isEqualTo(restored(base, base.epoch(), epoch));
+    assertThat(storage.pointer().latest()).isEqualTo(restored);
     assertThat(storage.pointer().oldest()).isEqualTo(epoch);
     assertThat(storage.pointer().at(epoch - 1)).isEmpty();
     storage.pointer().publish(following(cutNow()));
