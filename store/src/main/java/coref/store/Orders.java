@@ -1,5 +1,6 @@
 package coref.store;
 
+import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -28,12 +29,13 @@ import java.util.TreeSet;
  * @param requestedErasures those that the trail's entries name, whatever became of the request
  * @param requestedDecisions for the id of each decision that has entries and no order, whether the
  *     last one asked that it should stand
+ * @param gaps the numbers of the records that stand for lost ones, which may have been orders
  */
 public record Orders(
     Set<String> erasures,
     Set<String> requestedErasures,
     List<DecisionEvent> decisions,
-    Map<String, Boolean> requestedDecisions) {
+    Map<String, Boolean> requestedDecisions, Set<Long> gaps) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The record for an entry of the log that holds one tombstone, or one decision event. */
@@ -53,7 +55,7 @@ public record Orders(
   /** Reads the whole trail. */
   public static Orders read(AccessStore store) throws IOException {
     Orders orders =
-        new Orders(new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>());
+        new Orders(new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
     for (List<AuditRecord> some = store.readAudit(0);
         !some.isEmpty();
         some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
@@ -78,6 +80,8 @@ public record Orders(
       var unusedZero = in.varint();
       new LogEntry(1, in.bytes())
           .forEach(tombstone -> erasures.add(tombstone.id()), decisions::add);
+    } else if (Arrays.equals(record.bytes(), AuditRecord.inPlaceOfLost(record.number()).bytes())) {
+      gaps.add(record.number());
     } else {
       new String(record.bytes(), UTF_8)
           .lines()

@@ -275,6 +275,27 @@ class SalvageTest {
   }
 
   @Test
+  void anErasureOutlastsItsSegmentAndTheAuditTrailTogether() throws Exception {
+    String erased = idsOnShard(1).get(0);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    first = newest;
+    fixture.client().erase(erased);
+    fixture.resolve(people("m", 1, 3));
+    newest = fixture.files.pointer().latest();
+    fixture.close();
+    try (Stream<Path> trail = Files.list(folder.resolve("data/access"))) {
+      trail.filter(it -> it.toString().endsWith(".audit")).forEach(it -> it.toFile().delete());
+    }
+
+    loseAllSinceTheFirstEpoch(1);
+    lose(1, segment -> false);
+    salvage();
+
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+    assertThat(assignment()).hasSize(before.size() - 1);
+  }
+
+  @Test
   void ordersOutlastTheLogAndAWaitingFeedHearsThatItsMentionsDidNot() throws Exception {
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     fixture.epochsHeld = true;

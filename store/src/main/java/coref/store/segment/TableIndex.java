@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
 
@@ -38,6 +39,20 @@ final class TableIndex {
     in.asLongBuffer().get(words);
     filter = new KeyBloomFilter(words, header.firstKey(), header.keysPerLine());
     blocksPerKey = header.blocks() / (header.lastKey() - header.firstKey() + 1.0);
+  }
+
+  /** One that was made again from the blocks, with a filter that lets every key pass. */
+  TableIndex(long[] lastKeys, long[] ends, TableHeader header) {
+    this.lastKeys = lastKeys;
+    this.ends = ends;
+    long[] words = new long[KeyBloomFilter.LINE_WORDS];
+    Arrays.fill(words, -1);
+    filter = new KeyBloomFilter(words, header.firstKey(), KeyBloomFilter.HASHED);
+    blocksPerKey = blocks() / (header.lastKey() - header.firstKey() + 1.0);
+  }
+
+  int blocks() {
+    return lastKeys.length - 1;
   }
 
   private static void require(boolean fits, TableHeader header) {

@@ -1,5 +1,8 @@
 package coref.store.segment;
 
+import java.util.OptionalLong;
+import java.util.zip.CRC32C;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import coref.model.codec.ChunkReader;
 import coref.store.segment.SegmentBytes.Window;
 import java.lang.ref.SoftReference;
@@ -37,6 +40,9 @@ final class TableReader {
    * by. Weak, since a node has thousands of tables.
    */
   private final AtomicReference<WeakReference<BlockSeeker>> idle = new AtomicReference<>();
+
+  /** Null unless a salvage has found the index damaged. */
+  private volatile TableIndex rebuilt;
 
   private record CopiedRow(byte[] row, boolean isPatch) implements LayerRow {}
 
@@ -100,7 +106,11 @@ final class TableReader {
     try {
       index = index();
     } catch (CorruptSegmentException e) {
-      damaged.put(header.firstKey(), header.lastKey());
+      rebuilt = indexOfBlocks();
+      long reached = rebuilt.lastKey(rebuilt.blocks() - 1);
+      if (reached < header.lastKey()) {
+        damaged.put(reached + 1, header.lastKey());
+      }
       return damaged;
     }
     for (int number = 1; number <= header.blocks(); number++) {
@@ -111,6 +121,55 @@ final class TableReader {
       }
     }
     return damaged;
+  }
+
+  /**
+   * A block ends where its checksum follows. Its keys are counted from the block before, so those
+   * after a damaged one cannot be told. The last entry stands for them, and may have no bytes.
+   */
+  private TableIndex indexOfBlocks() {
+    LongArrayList lastKeys = LongArrayList.of(header.firstKey() - 1);
+    LongArrayList ends = LongArrayList.of(header.start());
+    CRC32C crc = new CRC32C();
+    int lastFour = 0;
+    Window window = Window.NONE;
+    for (long at = header.start(); at < header.index(); at++) {
+      if (!window.holds(at, at + 1)) {
+        window = bytes.window(at, (int) Math.min(MAX_READ_AHEAD, header.index() - at), window);
+      }
+      boolean hasRows = at - ends.topLong() >= Integer.BYTES;
+      if (hasRows) {
+        crc.update(lastFour);
+      }
+      lastFour = lastFour >>> Byte.SIZE | window.bytes()[(int) (at - window.from())] << 24;
+      if (hasRows && lastFour == (int) crc.getValue()) {
+        byte[] stored = bytes.copy(ends.topLong(), (int) (at + 1 - Integer.BYTES - ends.topLong()));
+        OptionalLong last = lastKeyOf(stored, lastKeys.topLong());
+        if (last.isPresent()) {
+          lastKeys.add(last.getAsLong());
+          ends.add(at + 1);
+          crc.reset();
+        }
+      }
+    }
+    lastKeys.add(header.lastKey());
+    ends.add(header.index());
+    return new TableIndex(lastKeys.toLongArray(), ends.toLongArray(), header);
+  }
+
+  /** Empty if it is no block, and the checksum has matched by chance. */
+  private OptionalLong lastKeyOf(byte[] stored, long before) {
+    try {
+      byte[] plain = dictionary == null ? stored : dictionary.decompress(stored, 0, stored.length);
+      RowBlock block = new RowBlock(plain, 0, plain.length, before);
+      OptionalLong last = OptionalLong.empty();
+      while (block.next()) {
+        last = OptionalLong.of(block.key());
+      }
+      return last;
+    } catch (CorruptSegmentException e) {
+      return OptionalLong.empty();
+    }
   }
 
   Optional<byte[]> trainedDictionary() {
@@ -131,7 +190,7 @@ final class TableReader {
   private TableIndex index() {
     TableIndex index = loaded.get();
     if (index == null) {
-      index = new TableIndex(bytes, header);
+      index = rebuilt != null ? rebuilt : new TableIndex(bytes, header);
       loaded = new SoftReference<>(index);
     }
     return index;

@@ -78,6 +78,15 @@ class SurvivingRowRewriterTest {
       assertThat(left).hasSizeBetween(1_900, rows.size() - 1);
       assertThat(rows).containsAllEntriesOf(left);
       assertThat(salvage(merged, before)).isEqualTo(rows);
+
+      bytes[bytes.length - 500] ^= 1; // In the index.
+      Files.write(cachedCopyOf(merged, dir), bytes);
+      left = salvage(merged, List.of());
+      assertThat(left).hasSizeBetween(900, 1_100);
+      assertThat(rows).containsAllEntriesOf(left);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(cachedCopyOf(merged, dir), bytes);
+      assertThat(salvage(merged, List.of())).isEqualTo(rows);
     }
   }
 

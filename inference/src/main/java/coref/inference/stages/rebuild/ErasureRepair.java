@@ -1,5 +1,6 @@
 package coref.inference.stages.rebuild;
 
+import java.util.ArrayList;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Table;
@@ -21,9 +22,10 @@ import java.util.Set;
  * @param requested other ids that somebody has asked to erase. The request may have been refused,
  *     or be from before acknowledgements were kept
  * @param allEntitiesSurvive whether a mention that no entity lists was certainly in none
+ * @param ordersAreLost whether part of the trail is gone, so that only the entities can tell
  */
 public record ErasureRepair(
-    Set<String> acknowledged, Set<String> requested, boolean allEntitiesSurvive)
+    Set<String> acknowledged, Set<String> requested, boolean allEntitiesSurvive, boolean ordersAreLost)
     implements Serializable {
   /** Counts the erased mentions whose bodies had come back. */
   public static final String REVIVED = "revived";
@@ -41,11 +43,18 @@ public record ErasureRepair(
         // Without a body, a request that was refused may have been for a mention in the log.
         boolean revived = allEntitiesSurvive && shard.get(InferenceTables.MENTIONS, handle) != null;
         if (revived || acknowledged.contains(id)) {
-          shard.put(InferenceTables.ERASED, handle, new ByteWriter().string(id).toBytes());
+          markErased(id, shard, lookup);
         } else {
           lost.add("maybe-erased", id);
         }
       }
+    }
+    if (allEntitiesSurvive && ordersAreLost) {
+      List<String> unlisted = new ArrayList<>();
+      shard.scan(
+          InferenceTables.MENTIONS,
+          (handle, body) -> members.contains(handle) || unlisted.add(ShardLookup.idOf(body)));
+      unlisted.forEach(id -> markErased(id, shard, lookup));
     }
     LongArrayList erased = new LongArrayList();
     shard.scan(
@@ -65,5 +74,9 @@ public record ErasureRepair(
               !lookup.isErased(lookup.handleOf(ShardLookup.idOf(body))) || keys.add(key));
       keys.forEach(key -> shard.delete(table, key));
     }
+  }
+
+  private static void markErased(String id, Shard shard, ShardLookup lookup) {
+    shard.put(InferenceTables.ERASED, lookup.handleOf(id), new ByteWriter().string(id).toBytes());
   }
 }
