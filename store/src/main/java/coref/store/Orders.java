@@ -1,6 +1,5 @@
 package coref.store;
 
-import java.util.Arrays;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -13,6 +12,7 @@ import coref.store.AccessStore.AuditRecord;
 import coref.store.log.LogEntry;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -35,7 +35,8 @@ public record Orders(
     Set<String> erasures,
     Set<String> requestedErasures,
     List<DecisionEvent> decisions,
-    Map<String, Boolean> requestedDecisions, Set<Long> gaps) {
+    Map<String, Boolean> requestedDecisions,
+    Set<Long> gaps) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
   /** The record for an entry of the log that holds one tombstone, or one decision event. */
@@ -55,7 +56,8 @@ public record Orders(
   /** Reads the whole trail. */
   public static Orders read(AccessStore store) throws IOException {
     Orders orders =
-        new Orders(new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
+        new Orders(
+            new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
     for (List<AuditRecord> some = store.readAudit(0);
         !some.isEmpty();
         some = store.readAudit(some.get(some.size() - 1).number() + 1)) {

@@ -243,7 +243,9 @@ public final class Salvager {
     RecordRepair repair = new RecordRepair(published.resolution(), Set.copyOf(damaged.keySet()));
     Set<String> requested = new TreeSet<>(orders.requestedErasures());
     requested.removeAll(orders.erasures());
-    ErasureRepair erasures = new ErasureRepair(orders.erasures(), requested, allEntitiesSurvive, !orders.gaps().isEmpty());
+    ErasureRepair erasures =
+        new ErasureRepair(
+            orders.erasures(), requested, allEntitiesSurvive, !orders.gaps().isEmpty());
     boolean decisionsDamaged =
         damaged.containsKey(published.sharding().shardOf(DecisionStore.FIRST_KEY));
     List<DecisionEvent> decisions = decisionsDamaged ? orders.decisions() : List.of();

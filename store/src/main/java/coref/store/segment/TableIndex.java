@@ -1,8 +1,8 @@
 package coref.store.segment;
 
-import java.util.Arrays;
 import java.nio.ByteBuffer;
 import java.nio.ByteOrder;
+import java.util.Arrays;
 
 /**
  * A table's index and filter, in the heap: about 3% of its size. Blocks are numbered from 1. Entry

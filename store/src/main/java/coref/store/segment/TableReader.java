@@ -1,17 +1,17 @@
 package coref.store.segment;
 
-import java.util.OptionalLong;
-import java.util.zip.CRC32C;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
 import coref.model.codec.ChunkReader;
 import coref.store.segment.SegmentBytes.Window;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.lang.ref.SoftReference;
 import java.lang.ref.WeakReference;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Function;
+import java.util.zip.CRC32C;
 
 /**
  * Reads one table of a segment. Thread-safe. Every byte is checked as it is read, since a file can

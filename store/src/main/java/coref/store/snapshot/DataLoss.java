@@ -82,9 +82,18 @@ public record DataLoss(long epoch, List<LostLedger> ledgers) {
             .toList();
   }
 
-  /** This, but only the archives if it is of an older snapshot than that one. */
+  /**
+   * What still holds of this at that snapshot. An epoch can succeed without reading a lost segment
+   * of the record, so only a salvage ends that loss.
+   */
   public DataLoss ifCurrentAt(Manifest newest) {
-    return epoch >= newest.epoch() ? this : only(kind -> kind == Kind.AUDIT);
+    if (epoch >= newest.epoch()) {
+      return this;
+    }
+    Provenance.SalvageInfo last = newest.provenance().salvage();
+    boolean salvaged = last != null && last.epoch() > epoch;
+    return new DataLoss(newest.epoch(), ledgers)
+        .only(kind -> kind == Kind.AUDIT || (kind == Kind.RECORD && !salvaged));
   }
 
   public DataLoss only(Predicate<Kind> wanted) {

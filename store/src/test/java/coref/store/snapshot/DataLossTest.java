@@ -21,6 +21,18 @@ class DataLossTest {
   }
 
   @Test
+  void aLostSegmentStaysListedThroughAnEpochThatDidNotReadIt() {
+    Manifest empty = Manifest.empty(1, 0);
+    Manifest next =
+        new Manifest(8, 0, empty.cut(), empty.resolution(), empty.segments(), empty.report());
+    assertThat(lossOf(Kind.RECORD).ifCurrentAt(next).needsSalvage()).isTrue();
+    assertThat(lossOf(Kind.LOG).ifCurrentAt(next).needsSalvage()).isFalse();
+    var salvage = new Provenance.SalvageInfo(8, 0, 0, 0, 0);
+    assertThat(lossOf(Kind.RECORD).ifCurrentAt(next.with(next.provenance().after(salvage))))
+        .isEqualTo(DataLoss.NONE);
+  }
+
+  @Test
   void aLostArchiveNeedsASalvageAndHoldsUpNoEpoch() {
     assertThat(lossOf(Kind.AUDIT).needsSalvage()).isTrue();
     assertThat(lossOf(Kind.AUDIT).irreplaceable()).isEmpty();

@@ -1,6 +1,5 @@
 package coref.inference.stages.rebuild;
 
-import java.util.ArrayList;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Table;
@@ -11,6 +10,7 @@ import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.Serializable;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 
@@ -25,7 +25,10 @@ import java.util.Set;
  * @param ordersAreLost whether part of the trail is gone, so that only the entities can tell
  */
 public record ErasureRepair(
-    Set<String> acknowledged, Set<String> requested, boolean allEntitiesSurvive, boolean ordersAreLost)
+    Set<String> acknowledged,
+    Set<String> requested,
+    boolean allEntitiesSurvive,
+    boolean ordersAreLost)
     implements Serializable {
   /** Counts the erased mentions whose bodies had come back. */
   public static final String REVIVED = "revived";

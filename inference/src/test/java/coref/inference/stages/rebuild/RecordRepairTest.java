@@ -22,7 +22,8 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class RecordRepairTest {
-  private static final ErasureRepair NO_ERASURES = new ErasureRepair(Set.of(), Set.of(), true, false);
+  private static final ErasureRepair NO_ERASURES =
+      new ErasureRepair(Set.of(), Set.of(), true, false);
 
   /** Either may be out of date: the assignment of the one, or the quarantine of the other. */
   @ParameterizedTest
