@@ -24,12 +24,20 @@ final class RedactedException extends RuntimeException {
   static RuntimeException ifNeeded(RuntimeException failure) {
     boolean mayQuote = false;
     for (Throwable cause = failure; cause != null; cause = cause.getCause()) {
-      if (!(cause instanceof RuntimeException) || cause instanceof CancellationException) {
+      if (hasAMeaningToCallers(cause)) {
         return failure;
       }
       mayQuote |= cause instanceof BadInputException || isALibrarys(cause);
     }
     return mayQuote ? new RedactedException(failure) : failure;
+  }
+
+  /** Such as a failed read, or a corrupt segment, whatever library has noticed it. */
+  private static boolean hasAMeaningToCallers(Throwable failure) {
+    return !(failure instanceof RuntimeException)
+        || failure instanceof CancellationException
+        || (failure.getClass().getName().startsWith("coref.")
+            && !(failure instanceof BadInputException));
   }
 
   private static boolean isALibrarys(Throwable failure) {

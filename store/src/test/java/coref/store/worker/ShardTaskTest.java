@@ -1,5 +1,9 @@
 package coref.store.worker;
 
+import static org.assertj.core.api.Assertions.catchRuntimeException;
+import static org.assertj.core.api.Assertions.assertThat;
+import java.util.concurrent.CompletionException;
+import coref.store.segment.CorruptSegmentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.dataflow.Counters;
@@ -38,5 +42,13 @@ class ShardTaskTest {
           .hasMessageNotContaining("Ada")
           .hasNoCause();
     }
+  }
+
+  @Test
+  void aCorruptSegmentIsStillKnownForOne() {
+    RuntimeException library = catchRuntimeException(() -> Integer.parseInt("x"));
+    RuntimeException corrupt = new CorruptSegmentException("block 3 fails its check");
+    assertThat(RedactedException.ifNeeded(new CompletionException(corrupt.initCause(library))))
+        .hasCauseInstanceOf(CorruptSegmentException.class);
   }
 }
