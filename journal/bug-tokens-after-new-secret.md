@@ -4,7 +4,7 @@
 
 **Cause.** A token's row had nothing to do with the secret.
 
-**Fix.** Each row names a fingerprint of the admin token, and is valid only under it. A gateway adds that to an older version's rows when it starts.
+**Fix.** Each row names a fingerprint of the admin token, and is valid only under it. A gateway adds that to an older version's rows once the upgrade is published, so that the way back stays open until then.
 
 **Test.** `UsersTest.aNewSecretEndsPersonalTokensAlsoThoseOfAnOlderVersion`.
 

@@ -343,6 +343,7 @@ class UsersTest {
     Files.writeString(table, json.toString());
     start();
     assertThat(send(old, "GET", "/v1/me", "").status()).isEqualTo(200);
+    GatewayFixture.await(() -> !trail(Map.of("action", "upgrade_tokens")).isEmpty());
     String newer = tokenOfNewUser("bob", "read");
 
     try (EventLoop loop = new EventLoop();

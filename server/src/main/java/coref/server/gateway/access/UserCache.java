@@ -1,5 +1,7 @@
 package coref.server.gateway.access;
 
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -84,11 +86,19 @@ public final class UserCache implements AutoCloseable {
   }
 
   /**
-   * Names the secret that tokens are bound to. Those of an older version are bound to it now, or as
-   * soon as the store can be written.
+   * Names the secret that tokens are bound to. Those of an older version are bound to it as soon as
+   * the service is upgraded. Until then that version must be able to read the table.
    */
-  public void useSecret(String fingerprint) {
+  public void useSecret(String fingerprint, BooleanSupplier isUpgraded) {
     this.fingerprint = fingerprint;
+    if (isUpgraded.getAsBoolean()) {
+      bindOldTokens();
+    } else {
+      var unused = reader.schedule(() -> useSecret(fingerprint, isUpgraded), 100, MILLISECONDS);
+    }
+  }
+
+  private void bindOldTokens() {
     Changer bind =
         table ->
             new Change(
@@ -100,7 +110,7 @@ public final class UserCache implements AutoCloseable {
             .thenCompose(table -> table.hasOldTokens() ? update(bind) : completedFuture(table))
             .exceptionally(
                 failure -> {
-                  var unusedRetry = reader.schedule(() -> useSecret(fingerprint), 2, SECONDS);
+                  var unusedRetry = reader.schedule(this::bindOldTokens, 2, SECONDS);
                   return null;
                 });
   }
