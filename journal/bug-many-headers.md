@@ -6,7 +6,8 @@
 
 **Fix.** `PacedRequestDecoder` decodes a body only once its sender is checked, and the next request only once this one is answered. Meanwhile the socket is not read.
 A request has up to 100 headers. Heads and undecoded bytes share 32 MiB, and beyond that the connection that has held some longest is closed.
+With HTTPS, 19,000 unfinished handshakes filled the heap before any connection was counted, so a process now keeps 2,048 (`PendingLogin`).
 
-**Test.** `PacedRequestDecoderTest`, and `HostileClientsTest`.
+**Test.** `PacedRequestDecoderTest`, `HostileClientsTest` and `TlsTest`.
 
 **Cost.** A request with over 100 headers gets a 431. The decoder extends a class of Vert.x that is not public API.

@@ -30,6 +30,8 @@ public final class EventLoop implements Executor, AutoCloseable {
   static {
     // Nodes find each other by the names that the rest of the JVM resolves.
     System.setProperty("vertx.disableDnsResolver", "true");
+    // For LoginGuards, in a process that no node has started.
+    System.setProperty("io.netty.bootstrap.extensions", "serviceload");
   }
 
   public Vertx vertx() {

@@ -1,14 +1,10 @@
 package coref.cluster.rpc;
 
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
-
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandlerContext;
 import io.netty.handler.codec.ByteToMessageDecoder;
-import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Set;
 
 /**
  * Stands before a library's server until the peer has logged in, and then takes itself out. It
@@ -21,13 +17,9 @@ public abstract class LoginGuard extends ByteToMessageDecoder {
 
   private static final int MAX_MESSAGES = 32;
 
-  /** In this process. The oldest makes room. */
-  private static final int MAX_LOGINS = 2048;
-
-  private static final Set<LoginGuard> LOGGING_IN = new LinkedHashSet<>();
-
   private final long loginMillis;
   private Channel channel;
+  private PendingLogin login;
   private int bytes;
   private int messages;
 
@@ -53,42 +45,13 @@ public abstract class LoginGuard extends ByteToMessageDecoder {
   @Override
   public final void handlerAdded(ChannelHandlerContext context) {
     channel = context.channel();
-    var deadline = channel.eventLoop().schedule(this::giveUp, loginMillis, MILLISECONDS);
-    var unused =
-        channel
-            .closeFuture()
-            .addListener(
-                closed -> {
-                  deadline.cancel(false);
-                  forget();
-                });
-    synchronized (LOGGING_IN) {
-      LOGGING_IN.add(this);
-      if (LOGGING_IN.size() > MAX_LOGINS) {
-        LoginGuard oldest = LOGGING_IN.iterator().next();
-        oldest.forget();
-        oldest.channel.eventLoop().execute(oldest::giveUp);
-      }
-    }
-  }
-
-  private void giveUp() {
-    forget();
-    if (!hasLoggedIn(channel)) {
-      var unused = channel.close();
-    }
-  }
-
-  private void forget() {
-    synchronized (LOGGING_IN) {
-      LOGGING_IN.remove(this);
-    }
+    login = PendingLogin.begin(channel, loginMillis, () -> hasLoggedIn(channel));
   }
 
   @Override
   protected final void decode(ChannelHandlerContext context, ByteBuf in, List<Object> out) {
     if (hasLoggedIn(channel)) {
-      forget();
+      login.end();
       context.pipeline().remove(this);
       return;
     }

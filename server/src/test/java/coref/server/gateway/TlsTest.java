@@ -3,8 +3,13 @@ package coref.server.gateway;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import coref.cluster.rpc.PendingLogin;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
+import io.netty.channel.embedded.EmbeddedChannel;
+import java.io.IOException;
+import java.net.Socket;
+import java.net.SocketTimeoutException;
 import java.net.URI;
 import java.net.http.HttpClient;
 import java.net.http.HttpRequest;
@@ -12,9 +17,11 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.KeyStore;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Base64;
 import java.util.List;
+import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import javax.net.ssl.TrustManagerFactory;
 import org.junit.jupiter.api.Test;
@@ -45,6 +52,37 @@ class TlsTest {
           .contains("ready");
       URI plain = URI.create("http://127.0.0.1:" + fixture.url.getPort() + "/readyz");
       assertThatIOException().isThrownBy(() -> GatewayFixture.send(HttpRequest.newBuilder(plain)));
+    }
+  }
+
+  @Test
+  void theOldestOfTooManyUnfinishedHandshakesMakesRoom() throws Exception {
+    KeyStore keys = selfSigned();
+    Path certificate = pem("CERTIFICATE", keys.getCertificate("mykey").getEncoded());
+    Path key = pem("PRIVATE KEY", keys.getKey("mykey", PASSWORD.toCharArray()).getEncoded());
+    ListenAddress listener = new ListenAddress("127.0.0.1", 0, certificate, key);
+    try (GatewayFixture fixture =
+            new GatewayFixture(folder.resolve("service"), GatewayLimits.DEFAULT, listener);
+        Socket silent = fixture.connect("")) {
+      // Any handshake is given up after ten seconds, so this one has to go sooner.
+      silent.setSoTimeout(10);
+      List<EmbeddedChannel> others = new ArrayList<>();
+      long began = System.nanoTime();
+      while (isOpen(silent)) {
+        others.forEach(EmbeddedChannel::finish);
+        others = Stream.generate(EmbeddedChannel::new).limit(2048).toList();
+        others.forEach(other -> PendingLogin.begin(other, 60_000, () -> false));
+      }
+      others.forEach(EmbeddedChannel::finish);
+      assertThat(Duration.ofNanos(System.nanoTime() - began)).isLessThan(Duration.ofSeconds(9));
+    }
+  }
+
+  private static boolean isOpen(Socket socket) throws IOException {
+    try {
+      return socket.getInputStream().read() >= 0;
+    } catch (SocketTimeoutException silence) {
+      return true;
     }
   }
 

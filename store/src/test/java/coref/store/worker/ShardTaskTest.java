@@ -1,10 +1,8 @@
 package coref.store.worker;
 
-import static org.assertj.core.api.Assertions.catchRuntimeException;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.concurrent.CompletionException;
-import coref.store.segment.CorruptSegmentException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchRuntimeException;
 
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -12,9 +10,11 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
+import coref.store.segment.CorruptSegmentException;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletionException;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 

@@ -1,12 +1,15 @@
 package coref.cluster.patches.netty;
 
 import coref.cluster.rpc.LoginGuard;
+import coref.cluster.rpc.PendingLogin;
 import io.netty.bootstrap.ChannelInitializerExtension;
 import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
 import io.netty.channel.ChannelPipeline;
+import io.netty.handler.ssl.SslHandler;
+import io.netty.util.concurrent.Future;
 import java.lang.reflect.Field;
 import java.util.function.BooleanSupplier;
 import org.apache.spark.network.server.AbstractAuthRpcHandler;
@@ -14,8 +17,9 @@ import org.apache.spark.network.server.TransportChannelHandler;
 import org.apache.spark.network.util.TransportFrameDecoder;
 
 /**
- * Puts a {@link LoginGuard} before every port of Spark and of the bookie. Netty finds this class by
- * itself in the JVMs of a node, whose options tell it to look.
+ * Puts a {@link LoginGuard} before every port of Spark and of the bookie, and bounds the TLS
+ * handshakes on the ports of Vert.x, which shows a connection only after that. Netty finds this
+ * class by itself, in a JVM that has told it to look.
  */
 public final class LoginGuards extends ChannelInitializerExtension {
   /** Longer than either library's clients wait for their login. */
@@ -37,7 +41,12 @@ public final class LoginGuards extends ChannelInitializerExtension {
 
   private static void guard(ChannelPipeline pipeline) {
     ChannelHandler bookie = pipeline.get("bookieAuthHandler");
-    if (bookie != null) {
+    if (pipeline.get("handshaker") != null && pipeline.get("ssl") instanceof SslHandler vertx) {
+      Future<Channel> handshake = vertx.handshakeFuture();
+      PendingLogin pending =
+          PendingLogin.begin(pipeline.channel(), LOGIN_MILLIS, handshake::isDone);
+      var unused = handshake.addListener(done -> pending.end());
+    } else if (bookie != null) {
       pipeline.addBefore(
           "lengthbaseddecoder", null, new Guard(() -> (Boolean) field(bookie, "authenticated")));
     } else if (pipeline.get(TransportFrameDecoder.HANDLER_NAME) != null
