@@ -69,6 +69,19 @@ public final class BookieStorage extends FailStopStorage {
     }
   }
 
+  /**
+   * BookKeeper adds this to its answer to every read, and takes it from the ledger's last entry. No
+   * reader of ours needs it, so damage there must not hide the other entries.
+   */
+  @Override
+  public long getLastAddConfirmed(long ledger) throws BookieException {
+    try {
+      return super.getLastAddConfirmed(ledger);
+    } catch (IOException e) {
+      return BookieProtocol.INVALID_ENTRY_ID;
+    }
+  }
+
   /** Like {@link #getEntry}, for a check: a failure asks for no other. */
   public ByteBuf read(long ledger, long entry) throws IOException, BookieException {
     ByteBuf stored = super.getEntry(ledger, entry);

@@ -157,6 +157,14 @@ class BookieStorageTest {
     assertThat(lengthOf(BLOB, 0)).isEqualTo(1_016);
   }
 
+  /** Every answer to a reader asks for it. */
+  @Test
+  void aDamagedLastEntryDoesNotFailTheLastConfirmedOne() throws Exception {
+    damageTheFirstLength();
+
+    assertThat(storage.getLastAddConfirmed(BLOB)).isEqualTo(-1);
+  }
+
   @Test
   void compactionDoesNotBringBackAnEntryThatWasReplaced() throws Exception {
     add(STREAM, 0, 100);
