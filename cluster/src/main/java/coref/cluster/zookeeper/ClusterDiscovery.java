@@ -193,12 +193,20 @@ public final class ClusterDiscovery {
     if (members.isEmpty()) {
       members = withCluster(heard.keySet(), heard);
     }
-    boolean runs = members.stream().anyMatch(NodeStatus::joined);
-    List<NodeStatus> witnesses = members.stream().filter(it -> it.joined() == runs).toList();
-    if (witnesses.stream().map(NodeStatus::cluster).distinct().count() != 1) {
+    boolean anyJoined = members.stream().anyMatch(NodeStatus::joined);
+    List<String> ids =
+        members.stream()
+            .filter(it -> it.joined() == anyJoined)
+            .map(NodeStatus::cluster)
+            .distinct()
+            .toList();
+    if (ids.size() != 1) {
       return Optional.empty();
     }
+    List<NodeStatus> witnesses =
+        heard.values().stream().filter(it -> it.cluster().equals(ids.get(0))).toList();
     NodeStatus newest = Collections.max(witnesses, comparingLong(it -> it.ensemble().version()));
+    boolean runs = witnesses.stream().anyMatch(NodeStatus::joined);
     return Optional.of(newest.cluster()).filter(id -> runs || allAgree(newest.ensemble(), id));
   }
 

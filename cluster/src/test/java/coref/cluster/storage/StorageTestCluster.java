@@ -43,7 +43,8 @@ final class StorageTestCluster implements AutoCloseable {
 
   /** A node's process. */
   public static void main(String[] args) throws Exception {
-    NodeSupervisor.run(NodeConfig.read(Path.of(args[0])), node -> List.of());
+    Path settings = Path.of(args[0]);
+    NodeSupervisor.run(NodeConfig.read(settings), Optional.of(settings), node -> List.of());
   }
 
   /** Starts so many nodes, and waits for their bookies. */
