@@ -81,6 +81,7 @@ public final class LocalService implements AutoCloseable {
     SegmentCache segments = new SegmentCache(folder.resolve("segments"), storage.blobs());
     parts.register(segments::close);
     ShardServer server = new ShardServer(segments, storage.pointer());
+    server.closeViewsSoonOnATightDisk();
     parts.register(server::close);
     TaskEnvironment environment = new TaskEnvironment(storage, segments);
     ThreadPoolWorkers workers = new ThreadPoolWorkers(environment, settings.threads);

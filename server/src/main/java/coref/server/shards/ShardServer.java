@@ -31,6 +31,7 @@ import org.apache.curator.utils.ThreadUtils;
  */
 public final class ShardServer implements AutoCloseable {
   private static final Duration IDLE_VIEW_TIMEOUT = Duration.ofSeconds(20);
+  private static final long TIGHT_DISK_BYTES = 1L << 30;
 
   private final SegmentCache folder;
   private final EpochPointer pointer;
@@ -153,6 +154,21 @@ public final class ShardServer implements AutoCloseable {
   private synchronized void release(OpenView opened) {
     opened.users--;
     opened.lastUsed = System.nanoTime();
+  }
+
+  /**
+   * For a service whose blobs are all on this disk, so that a view is cheap to open again. A
+   * deleted file keeps its room while it is open, and a purge may be waiting for that.
+   */
+  public void closeViewsSoonOnATightDisk() {
+    Runnable hurry =
+        () -> {
+          if (folder.freeBytes() < TIGHT_DISK_BYTES) {
+            closeUnusedFor(Duration.ofSeconds(2));
+            folder.deleteReleased();
+          }
+        };
+    var unused = sweeper.scheduleWithFixedDelay(hurry, 1, 1, SECONDS);
   }
 
   private void sweep() {
