@@ -4,8 +4,8 @@
 
 **Cause.** Each model took over its predecessor's common values, and the sketches that find them forget nothing.
 
-**Fix.** When a refit's model takes over, and in a purge, `RecountCommonValues` counts the holders of each listed value among the mentions as they are now. A value with under eight bearers in its sample leaves the list, and its sketch is deleted.
-After a refit its holders are resolved again in the same epoch. After a purge alone, which moves no mention, the idle search finds them.
+**Fix.** When a refit's model takes over, as one does in each purge, `RecountCommonValues` counts the holders of each listed value among the mentions as they are now. A value with under eight bearers in its sample leaves the list, and its sketch is deleted.
+Its holders are resolved again in the same epoch.
 
 **Test.** `CommonValuesTest.aRefitTakesAnIdentifierOffTheListOnceItsWrongHoldersAreErased`.
 

@@ -202,11 +202,14 @@ public final class EpochResolver {
     } else if (biased) {
       state = refitController.standStill(workers, state, epoch);
     } else if (given == null) {
-      state = refitController.afterSearch(workers, previous, state, size, refit && !refitted);
+      boolean needed = refit || totals.get(CounterNames.OUTGROWN) > 0;
+      state = refitController.afterSearch(workers, previous, state, size, needed && !refitted);
     }
 
     long unsettled =
-        totals.get(CounterNames.UNSETTLED) + (hasMarksToExpand(totals, review) ? 1 : 0);
+        totals.get(CounterNames.UNSETTLED)
+            + (isMergingInSteps(totals) ? 1 : 0)
+            + (hasMarksToExpand(totals, review) ? 1 : 0);
     ResolutionState resolution =
         new ResolutionState(
             epoch,
@@ -250,6 +253,15 @@ public final class EpochResolver {
   private static boolean hasMarksToExpand(Counters totals, Slice review) {
     return totals.get(CounterNames.EXPANDED) > 0
         && (review != null || totals.get(ReadMentionsStage.READ) > 0);
+  }
+
+  /**
+   * Whether another step is marked. After one that moved nothing, it waits for the next mentions.
+   */
+  private static boolean isMergingInSteps(Counters totals) {
+    return totals.get(CounterNames.TRANSFERRING) > 0
+        && (totals.get(CounterNames.TRANSFERRED) > 0
+            || totals.get(CounterNames.NOT_TRANSFERRED) == 0);
   }
 
   /**

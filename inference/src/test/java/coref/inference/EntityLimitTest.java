@@ -1,22 +1,33 @@
 package coref.inference;
 
+import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.CounterNames;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.ResolutionState;
+import coref.inference.stages.admission.MentionInput;
 import coref.model.mentions.Mention;
 import coref.model.mentions.Mention.Type;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 
 final class EntityLimitTest {
+  private static final Map<String, String> NUMBER = Map.of("identifier", "40417735");
+
+  private final Map<String, Mention> corpus = new HashMap<>();
+  private final SplittableRandom random = new SplittableRandom(1);
+
   @Test
   void anEntityThatIsAtItsLimitOfBytesAcceptsNoMoreMentions() {
     assertThat(entitiesOfOnePerson(InferenceSettings.STANDARD)).isOne();
@@ -25,7 +36,7 @@ final class EntityLimitTest {
   }
 
   @Test
-  void publishedEntitiesThatAreTooLargeToMoveDoNotMerge() {
+  void publishedEntitiesThatAreTooLargeToMoveMergeInSteps() {
     Map<String, String> one = Map.of("identifier", "40417735", "address", "17 polwick Road");
     Map<String, String> other = Map.of("birth_date", "1961-03-14", "email", "mo@dorsen.example");
     Map<String, String> both = new HashMap<>(one);
@@ -34,11 +45,78 @@ final class EntityLimitTest {
     apart.addAll(copies("b", "Maria Lindqvist", other));
     List<Mention> links = new ArrayList<>(copies("c", "Maria Okafor", both));
     links.addAll(copies("d", "Maria Lindqvist", both));
-    InferenceSettings small = InferenceSettings.STANDARD.withTaskBytes(8 << 10);
-
     assertThat(entitiesAfter(List.of(apart), InferenceSettings.STANDARD)).isEqualTo(2);
     assertThat(entitiesAfter(List.of(apart, links), InferenceSettings.STANDARD)).isOne();
-    assertThat(entitiesAfter(List.of(apart, links), small)).isEqualTo(2);
+
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(2, 1, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
+      resolver.limitTaskBytes(8 << 10);
+      resolver.resolve(send(apart));
+      resolver.advance(send(links), false);
+      assertThat(resolver.resolution().entities()).isEqualTo(2);
+      assertThat(resolver.resolution().settled()).isFalse();
+      assertThat(resolver.resolve(send(List.of())).entities()).isOne();
+      InvariantChecker.of(resolver, corpus);
+    }
+  }
+
+  @Test
+  void anEntityWhoseFilingsListEverNewValuesGoesOnGrowing() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
+      resolver.limitTaskBytes(2 << 20);
+      resolver.resolve(send(new TestPopulation(1).mentions("m", 3000, 700)));
+      for (int day = 0; day < 8; day++) {
+        resolver.resolve(send(filings(day + "-", 250, "Quorra Zyxwell", NUMBER)));
+      }
+      assertThat(entitiesOf("-", resolver)).hasSize(1);
+    }
+  }
+
+  /** Their rows are small, but the query index has all their values. */
+  @Test
+  void prolificEntitiesMergeInStepsAndTheLargerKeepsItsId() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
+      resolver.limitTaskBytes(2 << 20);
+      resolver.resolve(send(new TestPopulation(1).mentions("m", 3000, 700)));
+      Map<String, String> born = Map.of("birth_date", "1961-03-14", "identifier", "X7");
+      resolver.resolve(send(filings("large-", 900, "Quorra Zyxwell", NUMBER)));
+      resolver.resolve(send(filings("small-", 600, "Quorra Vantrix", born)));
+      Set<Long> larger = entitiesOf("large-", resolver);
+      assertThat(resolver.model().hasProlificEntities()).isTrue();
+      assertThat(entitiesOf("-", resolver)).hasSize(2);
+
+      List<Mention> corrected = new ArrayList<>();
+      for (Mention old : filings("small-", 600, "Quorra Vantrix", NUMBER)) {
+        corrected.add(
+            new Mention(old.id(), null, old.type(), old.name(), old.attrs(), null, 1, Map.of()));
+      }
+      resolver.resolve(send(corrected));
+
+      assertThat(entitiesOf("-", resolver)).isEqualTo(larger);
+      assertThat(resolver.totals().get(CounterNames.TRANSFERRED)).isGreaterThan(400);
+    }
+  }
+
+  private List<Mention> filings(String prefix, int count, String name, Map<String, String> own) {
+    List<Mention> filings = new ArrayList<>();
+    for (int i = 0; i < count; i++) {
+      Map<String, String> attrs = new HashMap<>(own);
+      attrs.put("associates", random.longs(30).mapToObj(Long::toHexString).collect(joining("; ")));
+      filings.add(new Mention(prefix + i, null, Type.PERSON, name, attrs, null));
+    }
+    return filings;
+  }
+
+  /** Of the mentions whose ids have this in them. */
+  private Set<Long> entitiesOf(String part, InMemoryResolver resolver) {
+    Map<String, Long> entityOf = InvariantChecker.of(resolver, corpus);
+    entityOf.keySet().removeIf(id -> !id.contains(part));
+    return Set.copyOf(entityOf.values());
+  }
+
+  private MentionInput send(List<Mention> mentions) {
+    mentions.forEach(mention -> corpus.put(mention.id(), mention));
+    return TestPopulation.source(mentions);
   }
 
   private static List<Mention> copies(String prefix, String name, Map<String, String> attrs) {

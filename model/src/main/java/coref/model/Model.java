@@ -49,6 +49,7 @@ public final class Model {
 
   private final List<Weights> companies;
   private final CommonValues common;
+  private final ProlificEntities prolific;
   private volatile String version;
 
   private Model(
@@ -56,12 +57,14 @@ public final class Model {
       SourceClassifier sources,
       List<Weights> persons,
       List<Weights> companies,
-      CommonValues common) {
+      CommonValues common,
+      ProlificEntities prolific) {
     this.corpusSize = corpusSize;
     this.sources = sources;
     this.persons = persons;
     this.companies = companies;
     this.common = common;
+    this.prolific = prolific;
   }
 
   /** Fits to a corpus as if it had one source. */
@@ -81,7 +84,8 @@ public final class Model {
         sources,
         bySource(alone, sources, Mention.Type.PERSON),
         bySource(alone, sources, Mention.Type.COMPANY),
-        CommonValues.NONE);
+        CommonValues.NONE,
+        ProlificEntities.NONE);
   }
 
   private static List<Weights> bySource(
@@ -116,7 +120,8 @@ public final class Model {
         SourceClassifier.ONE,
         List.of(persons),
         List.of(companies),
-        CommonValues.NONE);
+        CommonValues.NONE,
+        ProlificEntities.NONE);
   }
 
   private int[] resolve(WeightEstimator fit, List<Weights> weights, Clusterer clusterer) {
@@ -130,8 +135,14 @@ public final class Model {
 
   /** The summary of one mention, with its keys. */
   public Summary summarize(Mention mention) {
+    Features all = Features.of(mention);
+    List<Weights> bySource = weights(mention.type());
+    int source = sources.of(mention);
+    Weights own = bySource.get(source);
+    Features kept =
+        prolific.includes(all, own.person(), common) ? all.withFields(own::isSteady) : all;
     Summary summary =
-        Summary.of(Features.of(mention), weights(mention.type()), sources.of(mention), common);
+        Summary.of(kept, bySource, source, common).omitting(all.tokens() - kept.tokens());
     return mention.isPlaceholder() ? summary.asPlaceholder() : summary;
   }
 
@@ -169,6 +180,10 @@ public final class Model {
     return sources;
   }
 
+  public boolean hasProlificEntities() {
+    return !prolific.isEmpty();
+  }
+
   public CommonValues commonValues() {
     return common;
   }
@@ -183,7 +198,12 @@ public final class Model {
 
   /** The same with these common values in place of its own. */
   public Model withOnly(CommonValues values) {
-    return new Model(corpusSize, sources, persons, companies, values);
+    return new Model(corpusSize, sources, persons, companies, values, prolific);
+  }
+
+  /** The same with these prolific entities. Summaries that were stored do not stay valid. */
+  public Model with(ProlificEntities entities) {
+    return new Model(corpusSize, sources, persons, companies, common, entities);
   }
 
   /** A summary of no mentions, to add others to. */
@@ -227,7 +247,7 @@ public final class Model {
 
   /**
    * A magic number, the format, the corpus's size, the sources, the weights of each, the common
-   * values, and a checksum.
+   * values, the prolific entities, and a checksum.
    */
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().fixed32(MAGIC).fixed32(FORMAT).varint(corpusSize);
@@ -235,6 +255,7 @@ public final class Model {
     persons.forEach(weights -> weights.writeTo(out));
     companies.forEach(weights -> weights.writeTo(out));
     common.writeTo(out);
+    prolific.writeTo(out);
     return out.fixed64(Hashes.of(out.toBytes())).toBytes();
   }
 
@@ -259,7 +280,13 @@ public final class Model {
       SourceClassifier sources = SourceClassifier.read(in);
       List<Weights> persons = readWeights(in, sources, Mention.Type.PERSON);
       List<Weights> companies = readWeights(in, sources, Mention.Type.COMPANY);
-      return new Model(corpusSize, sources, persons, companies, CommonValues.read(in));
+      return new Model(
+          corpusSize,
+          sources,
+          persons,
+          companies,
+          CommonValues.read(in),
+          ProlificEntities.read(in));
     } catch (IndexOutOfBoundsException e) {
       throw new BadInputException("the model was not written by coref; fit it again");
     }

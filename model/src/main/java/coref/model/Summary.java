@@ -38,10 +38,14 @@ public final class Summary {
   /** The gain of joining a person and a company: far below any other, and safe to add to. */
   private static final long FORBIDDEN_GAIN = Long.MIN_VALUE / 1024;
 
+  /** About what a distinct value of a multi-valued field takes in an entity's row. */
+  public static final int BYTES_PER_VALUE = 8;
+
   private static final int FIELDS = SingleValuedField.ALL.size();
   private static final int HAS_DOCUMENTS = 2 << FIELDS;
   private static final int HAS_CONSTRAINTS = 4 << FIELDS;
   private static final int HAS_TOPICS = 8 << FIELDS;
+  private static final int HAS_OMITTED = 16 << FIELDS;
 
   /** By single-valued field; null where no mention ever gave one. */
   private final SingleValuedFactor[] singleValued = new SingleValuedFactor[FIELDS];
@@ -62,6 +66,9 @@ public final class Summary {
 
   /** Null unless one of the mentions has a long text that counts. */
   private TopicFactor topics;
+
+  /** How many values were left out, as those of {@link ProlificEntities} are. */
+  private long omitted;
 
   private long size;
   private long score;
@@ -113,6 +120,22 @@ public final class Summary {
   Summary asPlaceholder() {
     Arrays.fill(singleValued, null);
     return this;
+  }
+
+  /** Notes how many of a single mention's values were left out. Returns this. */
+  Summary omitting(long values) {
+    omitted = values;
+    return this;
+  }
+
+  /** About how many more bytes it would take if no value were left out. */
+  public long omittedBytes() {
+    return omitted * BYTES_PER_VALUE;
+  }
+
+  /** Whether it has what {@link ProlificEntities} go by. It is not empty. */
+  public boolean mayBeProlific() {
+    return !weights.person() || has(SingleValuedField.IDENTIFIER.ordinal());
   }
 
   /** Whether it is of a placeholder, and so has not even a name. */
@@ -303,6 +326,7 @@ public final class Summary {
 
   private void change(Summary other, int sign) {
     size += sign * other.size;
+    omitted += sign * other.omitted;
     sources = sourcesWith(other, sign);
     if (sources != null) {
       weights = sources.mainSource();
@@ -418,7 +442,8 @@ public final class Summary {
     return singleValued[field] != null && !singleValued[field].isEmpty();
   }
 
-  private boolean sameType(Summary other) {
+  /** Whether both are of persons, or both of companies. This one is not empty. */
+  public boolean sameType(Summary other) {
     return other.size == 0 || weights.person() == other.weights.person();
   }
 
@@ -481,8 +506,9 @@ public final class Summary {
 
   /**
    * Writes the size; a bit for the type, one for each single-valued field that is given, and one
-   * each for documents, constraints and topics; then the factors: multi-valued, sources, topics,
-   * documents, constraints, single-valued. Equal sets write equal bytes.
+   * each for documents, constraints, topics and omitted values; then the factors: multi-valued, the
+   * count of omitted values, sources, topics, documents, constraints, single-valued. Equal sets
+   * write equal bytes.
    */
   public void writeTo(ByteWriter out) {
     writeTo(out, null);
@@ -514,12 +540,16 @@ public final class Summary {
     }
     boolean documented = documents != null && !documents.isEmpty();
     boolean topical = topics != null && !topics.isEmpty();
+    flags |= omitted > 0 ? HAS_OMITTED : 0;
     flags |= topical ? HAS_TOPICS : 0;
     flags |= documented ? HAS_DOCUMENTS : 0;
     boolean constrained = constraints != null && !constraints.isEmpty();
     multiValued.writeTo(
         out.varint(flags | (constrained ? HAS_CONSTRAINTS : 0)),
         whole == null ? null : whole.multiValued);
+    if (omitted > 0) {
+      out.varint(omitted);
+    }
     if (sources != null) {
       sources.writeTo(out);
     }
@@ -549,11 +579,13 @@ public final class Summary {
     List<Weights> bySource = (flags & 1) == 1 ? persons : companies;
     MultiValuedFactor multiValued =
         MultiValuedFactor.read(in, size, whole == null ? null : whole.multiValued);
+    long omitted = (flags & HAS_OMITTED) == 0 ? 0 : in.varint();
     SourcePriorFactor sources =
         bySource.size() == 1 ? null : SourcePriorFactor.read(in, size, bySource);
     Weights weights = sources == null ? bySource.get(0) : sources.mainSource();
     Summary summary = new Summary(weights, size, multiValued);
     summary.sources = sources;
+    summary.omitted = omitted;
     if ((flags & HAS_TOPICS) != 0) {
       summary.topics = TopicFactor.read(in, whole == null ? null : whole.topics);
     }

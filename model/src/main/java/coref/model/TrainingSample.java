@@ -235,7 +235,7 @@ public final class TrainingSample {
         (id, mention) ->
             observations.add(
                 new SampledMention(
-                    Features.of(decode(mention)).withFieldsUnder(keys),
+                    Features.of(decode(mention)).withFields(field -> keys.contains(field.key())),
                     drawn.containsKey(id),
                     uniform.isComplete() || bySurnameBlock.containsKey(id))));
     return new WeightEstimator(

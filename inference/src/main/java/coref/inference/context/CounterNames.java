@@ -48,6 +48,17 @@ public final class CounterNames {
    */
   public static final String OVERSIZED_PAIRS = "oversized_offers";
 
+  /** Entities whose rows have grown so large that they call for a refit. */
+  public static final String OUTGROWN = "outgrown";
+
+  /** Mentions that the next epoch moves, as a step in the merge of two large entities. */
+  public static final String TRANSFERRING = "transferring";
+
+  /** Of those that the last epoch marked so: how many have moved, and how many had to stay. */
+  public static final String TRANSFERRED = "transferred";
+
+  public static final String NOT_TRANSFERRED = "not_transferred";
+
   /** The change in the number of mentions of companies. */
   public static final String COMPANIES = "companies";
 

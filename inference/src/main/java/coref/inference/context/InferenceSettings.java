@@ -32,6 +32,8 @@ public record InferenceSettings(
    */
   private static final int TEXT_EXPANSION = 16;
 
+  private static final int MIN_PROLIFIC_BYTES = 128 << 10;
+
   public static final InferenceSettings STANDARD =
       new InferenceSettings(
           0, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 12, 50_000, 512 << 20);
@@ -76,8 +78,16 @@ public record InferenceSettings(
   }
 
   /**
-   * The largest published entity that may move. One task has to rewrite all of its values in the
-   * index of names, and a smaller pass does not make that less.
+   * A row that grows past this calls for a refit, which lists the entity among the {@link
+   * coref.model.ProlificEntities} well before it is full.
+   */
+  public long prolificBytes() {
+    return Math.max(MIN_PROLIFIC_BYTES, entityBytes() / 2);
+  }
+
+  /**
+   * The largest published entity that may move at once. One task has to rewrite all of its values
+   * in the index of names, and a smaller pass does not make that less.
    */
   public long movableBytes() {
     return taskBytes / MOVE_EXPANSION;

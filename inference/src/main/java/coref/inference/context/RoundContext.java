@@ -47,6 +47,18 @@ public record RoundContext(
         BlockingMode.INDEXING);
   }
 
+  /** Whether one task could not index all values of this row's entity under another id. */
+  public boolean isTooLargeToMove(long id, byte[] row) {
+    return row.length > settings.movableBytes()
+        || (model().hasProlificEntities()
+            && entity(id, row, model()).indexedBytes() > settings.movableBytes());
+  }
+
+  /** Whether it has to join another entity in steps. What is not published is not indexed yet. */
+  public boolean movesInSteps(long id, byte[] row) {
+    return isTooLargeToMove(id, row) && entity(id, row, model()).published();
+  }
+
   public RoundContext with(BlockingMode mode) {
     return new RoundContext(epoch, round, settings, models, modelAddress, generation, mode);
   }

@@ -45,6 +45,7 @@ public final class StoredEntity {
 
   private final long id;
   private final Model model;
+  private final int bytes;
   private final EntityMembers members;
   private final long stamp;
   private final boolean current;
@@ -61,6 +62,7 @@ public final class StoredEntity {
   public StoredEntity(long id, byte[] row, Model model, long epoch) {
     this.id = id;
     this.model = model;
+    this.bytes = row.length;
     rest = new ByteReader(row);
     members = EntityMembers.readFrom(rest);
     stamp = rest.varint();
@@ -173,6 +175,16 @@ public final class StoredEntity {
 
   public long size() {
     return members.size();
+  }
+
+  /** The size of its row. */
+  public int bytes() {
+    return bytes;
+  }
+
+  /** What moving it means for the query index, which has the values that its row leaves out too. */
+  public long indexedBytes() {
+    return bytes + (size() == 1 ? 0 : summary().omittedBytes());
   }
 
   /** The summary of all its mentions, for reading only. */

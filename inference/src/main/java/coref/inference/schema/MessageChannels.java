@@ -72,6 +72,9 @@ public final class MessageChannels {
   public static final int SAMPLED_HANDLES = 47;
   public static final int SAMPLED_BODIES = 48;
 
+  // Finding the prolific entities.
+  public static final int SAMPLED_VALUES = 57;
+
   // Settling the ids.
   public static final int DEPARTURES = 60;
   public static final int ID_CLAIMS = 61;

@@ -1,11 +1,14 @@
 package coref.inference.superentities;
 
+import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.entities.StoredEntity;
 import coref.inference.schema.MessageChannels;
+import coref.inference.updates.SubEntityExpander;
 import java.util.Collections;
 import java.util.List;
 
@@ -17,6 +20,9 @@ import java.util.List;
  * <p>So a super-entity is a star: a center and its satellites. Stars cannot chain into one large
  * component. The center of the strongest edge in any neighbourhood stays where it is, so every
  * round makes progress.
+ *
+ * <p>An entity that is too large to move stays, and marks some of its mentions for the center. The
+ * next epoch transfers those, and the rest finds the center again, until it is small enough.
  */
 public record FormSuperEntitiesStage(RoundContext context) implements Stage {
   @Override
@@ -30,11 +36,19 @@ public record FormSuperEntitiesStage(RoundContext context) implements Stage {
   private void place(
       long entity, List<CandidateEdge> edges, Shard shard, Exchange exchange, Counters counters) {
     CandidateEdge best = Collections.max(edges, CandidateEdge.WEAKEST_FIRST);
-    boolean leaves = best.center() != entity && best.gain() > 0;
-    edges.removeIf(edge -> edge.center() == entity || (leaves && edge.center() == best.center()));
+    boolean follows = best.center() != entity && best.gain() > 0;
+    boolean leaves = follows;
+    edges.removeIf(edge -> edge.center() == entity || (follows && edge.center() == best.center()));
     long[] otherKeys = CandidateEdge.reprobeKeys(edges);
+    byte[] row = leaves ? shard.get(context.tables().entities(), entity) : null;
+    if (leaves && context.movesInSteps(entity, row)) {
+      StoredEntity large = context.entity(entity, row, context.model());
+      long marked = SubEntityExpander.markForTransfer(large, best.center(), exchange);
+      counters.add(CounterNames.TRANSFERRING, marked);
+      counters.add(CounterNames.PAGES_MOVED, 1);
+      leaves = false;
+    }
     if (leaves) {
-      byte[] row = shard.get(context.tables().entities(), entity);
       new SuperEntityMember(entity, row, best.keys(), best.gain(), otherKeys)
           .sendAndCount(best.center(), shard, exchange, counters);
     } else {

@@ -23,6 +23,7 @@ import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.MemberPageWriter;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.Model;
+import coref.model.Summary;
 import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -49,6 +50,7 @@ public final class SuperEntityWorker {
   private long entitiesMade;
   private long pagesMoved;
   private long expanded;
+  private long outgrown;
   private long probesScheduled;
 
   public SuperEntityWorker(RoundContext context, Shard shard, Exchange exchange) {
@@ -114,6 +116,7 @@ public final class SuperEntityWorker {
     counters.add(CounterNames.ENTITIES, entitiesMade);
     counters.add(CounterNames.PAGES_MOVED, pagesMoved);
     counters.add(CounterNames.EXPANDED, expanded);
+    counters.add(CounterNames.OUTGROWN, outgrown);
     counters.add(CounterNames.PROBING, probesScheduled);
     CounterNames.add(work, counters);
   }
@@ -170,7 +173,10 @@ public final class SuperEntityWorker {
             id, units, model, handles -> writePage(group, id, handles, transfers));
     boolean published = predecessor == null ? revived != EntityIds.NONE : predecessor.published();
     store(
-        id, StoredEntity.row(collapsed, unpacked.summary(), transfers, published, context.epoch()));
+        id,
+        predecessor,
+        unpacked.summary(),
+        StoredEntity.row(collapsed, unpacked.summary(), transfers, published, context.epoch()));
     if (hasNewContradictions(predecessor, unpacked)
         && SubEntityExpander.hidesContradictions(collapsed)) {
       markForExpansion(collapsed);
@@ -245,6 +251,8 @@ public final class SuperEntityWorker {
     gain += joined.summary().score() - center.summary().score();
     store(
         center.id(),
+        center,
+        joined.summary(),
         StoredEntity.row(
             joined.units(),
             joined.summary(),
@@ -257,7 +265,14 @@ public final class SuperEntityWorker {
    * Most entities are sampled at their home shard, and can be written directly: nobody else reads
    * them before the next stage.
    */
-  private void store(long id, byte[] row) {
+  private void store(long id, StoredEntity before, Summary summary, byte[] row) {
+    // At each step that it passes, in case the refit for an earlier one was given up.
+    long step = context.settings().prolificBytes() / 2;
+    if (!context.rescoring()
+        && row.length / step > Math.max(1, before == null ? 0 : before.bytes() / step)
+        && summary.mayBeProlific()) {
+      outgrown++;
+    }
     if (shard.sharding().shardOf(id) == shard.index()) {
       shard.put(tables.entities(), id, row);
     } else {

@@ -13,11 +13,14 @@ import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.SubEntityCollapser;
 import coref.inference.subentities.UnpackedEntity;
 import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.model.comparison.FixedPoint;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
 
@@ -49,6 +52,9 @@ public final class SubEntityExpander {
 
   /** About what a value weighs that few entities have. */
   private static final long TELLING = 5L * FixedPoint.NAT;
+
+  /** The row of a mark. That of a mention to be transferred is the id of its target instead. */
+  private static final byte[] EXPAND = new byte[1];
 
   private SubEntityExpander() {}
 
@@ -140,12 +146,46 @@ public final class SubEntityExpander {
     for (MoveUnit unit : units.stream().sorted(mostDividedFirst).toList()) {
       for (MemberPage page : unit.pages()) {
         if (marked + page.size() <= MAX_MENTIONS) {
-          exchange.send(MessageChannels.PAGES_TO_EXPAND, page.id());
+          exchange
+              .send(MessageChannels.PAGES_TO_EXPAND, page.id())
+              .varint(page.size())
+              .bytes(EXPAND);
           marked += page.size();
         }
       }
     }
     return marked;
+  }
+
+  /**
+   * Marks mentions that are to join another entity, and returns how many. They are fewer than half,
+   * so that the id stays with the rest until that follows.
+   */
+  public static long markForTransfer(StoredEntity entity, long target, Exchange exchange) {
+    byte[] mark = new ByteWriter().fixed64(target).toBytes();
+    long most = Math.min(MAX_MENTIONS, (entity.size() - 1) / 2);
+    long marked = 0;
+    for (MoveUnit unit : entity.units()) {
+      if (!unit.isCollapsed() && marked < most) {
+        exchange.send(MessageChannels.MENTIONS_TO_EXPAND, unit.handle()).bytes(mark);
+        marked++;
+      }
+      for (int i = 0; i < unit.pages().size() && marked < most; i++) {
+        MemberPage page = unit.pages().get(i);
+        long count = Math.min(page.size(), most - marked);
+        exchange.send(MessageChannels.PAGES_TO_EXPAND, page.id()).varint(count).bytes(mark);
+        marked += count;
+      }
+    }
+    return marked;
+  }
+
+  /** The entity that the mention is marked to join, or {@link EntityIds#NONE}. */
+  public static long targetOf(long handle, Shard shard) {
+    byte[] mark = shard.get(InferenceTables.MENTIONS_TO_EXPAND, handle);
+    return mark == null || mark.length == EXPAND.length
+        ? EntityIds.NONE
+        : new ByteReader(mark).fixed64();
   }
 
   /** The marked mentions of a shard, ascending. */
@@ -189,12 +229,15 @@ public final class SubEntityExpander {
     exchange.forEach(
         MessageChannels.PAGES_TO_EXPAND,
         (page, in) -> {
-          for (long handle : lookup.page(page)) {
-            exchange.send(MessageChannels.MENTIONS_TO_EXPAND, handle);
-          }
+          long count = in.varint();
+          byte[] mark = in.bytes();
+          Arrays.stream(lookup.page(page))
+              .limit(count)
+              .forEach(
+                  handle -> exchange.send(MessageChannels.MENTIONS_TO_EXPAND, handle).bytes(mark));
         });
     exchange.forEach(
         MessageChannels.MENTIONS_TO_EXPAND,
-        (handle, in) -> shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, new byte[1]));
+        (handle, in) -> shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, in.bytes()));
   }
 }

@@ -23,6 +23,18 @@ import java.util.List;
  * @param handle or {@link EntityIds#NONE} if {@code summary} is a row of collapsed sub-entities
  */
 public record SummaryRevision(boolean isRemoval, long handle, long page, byte[] summary) {
+  /** In place of a page. */
+  private static final long TRANSFERRED = -2;
+
+  /** Sends a mention of a large entity to the one that it is merging with. */
+  public static void sendTransfer(long entity, long handle, Summary summary, Exchange exchange) {
+    send(entity, false, handle, TRANSFERRED, MoveUnit.pack(summary), exchange);
+  }
+
+  public boolean isTransfer() {
+    return page == TRANSFERRED;
+  }
+
   public static void sendRemoval(Assignment from, long handle, Summary summary, Exchange exchange) {
     send(from.entity(), true, handle, from.page(), MoveUnit.pack(summary), exchange);
   }

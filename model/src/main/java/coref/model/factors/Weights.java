@@ -9,6 +9,7 @@ import coref.model.comparison.IdfTable;
 import coref.model.comparison.NameVocabulary;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;
+import coref.model.features.TokenizedField;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -80,6 +81,11 @@ public record Weights(
     Map<String, FieldWeights> changed = new HashMap<>(fields);
     changed.put(IdfKeys.WORD, field(IdfKeys.WORD).withUnlisted(nats));
     return new Weights(person, logEntities, priorOdds, disagreementCosts, idfTable, changed);
+  }
+
+  /** Whether the field is one value, which mostly stays the same within an entity. */
+  public boolean isSteady(TokenizedField field) {
+    return field.shape() == TokenizedField.Kind.VALUE && field(field.key()).reliability() == 1;
   }
 
   /** A key that the fit never saw is evidence, but never enough by itself. */

@@ -6,6 +6,7 @@ import java.util.List;
 import java.util.Locale;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Predicate;
 
 /**
  * All that the model sees of a mention. What a mention does not give is null.
@@ -102,10 +103,18 @@ public record Features(
     }
   }
 
-  /** The same without the fields of other keys. */
-  public Features withFieldsUnder(Set<String> keys) {
-    List<TokenizedField> kept =
-        fields.stream().filter(field -> keys.contains(field.key())).toList();
+  /** How many tokens its fields have. */
+  public int tokens() {
+    int tokens = 0;
+    for (TokenizedField field : fields) {
+      tokens += field.tokens().length;
+    }
+    return tokens;
+  }
+
+  /** The same with only some of its fields. */
+  public Features withFields(Predicate<TokenizedField> wanted) {
+    List<TokenizedField> kept = fields.stream().filter(wanted).toList();
     return new Features(name, otherNames, birthDate, identifier, gender, kept, document);
   }
 

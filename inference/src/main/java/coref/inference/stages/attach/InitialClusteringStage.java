@@ -53,6 +53,14 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
         MessageChannels.REVISIONS,
         SummaryRevision::read,
         (entity, revisions) -> {
+          if (shard.get(context.tables().entities(), entity) == null) {
+            // The target of these transfers has been retired since they were marked.
+            resolve(
+                entity,
+                revisions.stream().map(one -> new NewMention(one.handle(), one.summary())).toList(),
+                worker);
+            return;
+          }
           unsettled.remove(entity);
           reworked.add(entity);
           List<NewMention> excess =
@@ -147,15 +155,26 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
     worker.subtractScore(entity);
     List<MoveUnit> remaining = SummaryRevision.remaining(entity, all, worker.model(), exchange);
     List<UnpackedEntity> start = new ArrayList<>();
-    if (!remaining.isEmpty()) {
-      start.add(UnpackedEntity.of(remaining, worker.model()));
-    }
     List<MoveUnit> placed = SummaryRevision.added(entity, all, worker.model(), exchange);
-    placed.forEach(unit -> start.add(UnpackedEntity.of(unit)));
+    // The merge as a whole is known to gain, which a part of it need not.
+    boolean merging =
+        all.stream().allMatch(SummaryRevision::isTransfer)
+            && placed.stream().allMatch(unit -> entity.summary().sameType(unit.summary()));
+    if (merging) {
+      remaining.addAll(placed);
+      start.add(UnpackedEntity.of(remaining, worker.model()));
+    } else {
+      if (!remaining.isEmpty()) {
+        start.add(UnpackedEntity.of(remaining, worker.model()));
+      }
+      placed.forEach(unit -> start.add(UnpackedEntity.of(unit)));
+    }
     SuperEntity group =
         new SuperEntity(entity.id(), List.of(entity), start, true, SuperEntityWorker.ALL_KEYS);
     // A mention may be entering the quarantine because sampling this entity fails.
-    if (start.isEmpty() || placed.stream().anyMatch(unit -> unit.summary().isPlaceholder())) {
+    if (merging
+        || start.isEmpty()
+        || placed.stream().anyMatch(unit -> unit.summary().isPlaceholder())) {
       worker.storeUnchanged(group);
     } else {
       worker.sample(group, Sampler::enqueueAll);

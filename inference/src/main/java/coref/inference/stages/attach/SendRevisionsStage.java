@@ -1,5 +1,6 @@
 package coref.inference.stages.attach;
 
+import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -53,7 +54,7 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
         (handle, row) -> {
           if (!MentionChange.isNew(row)) {
             Summary stored = former.summarize(MentionChange.fromRow(row).replaced());
-            sender.revise(handle, stored, model.summarize(lookup.effectiveMention(handle)));
+            sender.revise(handle, stored, model.summarize(lookup.effectiveMention(handle)), false);
           }
           return true;
         });
@@ -77,7 +78,7 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
     for (long handle : again) {
       if (shard.get(InferenceTables.CHANGES, handle) == null) {
         Mention mention = lookup.effectiveMention(handle);
-        sender.revise(handle, former.summarize(mention), model.summarize(mention));
+        sender.revise(handle, former.summarize(mention), model.summarize(mention), expanding);
       }
     }
     DecisionStages.countStale(shard, counters);
@@ -100,15 +101,27 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
       this.counters = counters;
     }
 
-    void revise(long handle, Summary stored, Summary summary) {
+    void revise(long handle, Summary stored, Summary summary, boolean mayTransfer) {
       Assignment now = lookup.assignment(handle);
+      long target = mayTransfer ? SubEntityExpander.targetOf(handle, shard) : EntityIds.NONE;
+      // A decided mention stays with those that it is tied to, until the last step.
+      boolean transfers =
+          target != EntityIds.NONE
+              && target != now.entity()
+              && !summary.isPlaceholder()
+              && MentionConstraints.current(shard, handle).length == 0;
+      if (target != EntityIds.NONE) {
+        counters.add(transfers ? CounterNames.TRANSFERRED : CounterNames.NOT_TRANSFERRED, 1);
+      }
       SummaryRevision.sendRemoval(
           now,
           handle,
           stored.withConstraints(MentionConstraints.release(shard, handle, counters)),
           exchange);
       long most = Math.max(4, HomeShards.GROUP / shard.sharding().shards());
-      if (now.page() == EntityIds.NONE || revised.addTo(now.entity(), 1) < most) {
+      if (transfers) {
+        SummaryRevision.sendTransfer(target, handle, summary, exchange);
+      } else if (now.page() == EntityIds.NONE || revised.addTo(now.entity(), 1) < most) {
         SummaryRevision.sendAddition(now.entity(), handle, summary, exchange);
       } else {
         restarted.add(NewMention.chargedTo(handle, summary, exchange.budget()));

@@ -85,7 +85,7 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
       if (from == null) {
         byte[] row = rows.remove(mention.entity());
         StoredEntity entity = context.entity(mention.entity(), row, model);
-        from = new AffectedEntity(entity, row.length, new ArrayList<>());
+        from = new AffectedEntity(entity, entity.indexedBytes(), new ArrayList<>());
         affected.put(mention.entity(), from);
       }
       from.withdrawals.add(mention.oldSummary());
@@ -147,7 +147,8 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
   }
 
   /** An entity that holds mentions which the decisions name. */
-  private record AffectedEntity(StoredEntity entity, int bytes, List<SummaryRevision> withdrawals) {
+  private record AffectedEntity(
+      StoredEntity entity, long bytes, List<SummaryRevision> withdrawals) {
     List<MoveUnit> remaining(SuperEntityWorker worker, Exchange exchange) {
       worker.subtractScore(entity);
       return SummaryRevision.remaining(entity, withdrawals, worker.model(), exchange);
@@ -163,7 +164,7 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     long left = context.settings().movableBytes();
     for (AffectedEntity one :
         affected.values().stream()
-            .sorted(Comparator.comparingInt(AffectedEntity::bytes))
+            .sorted(Comparator.comparingLong(AffectedEntity::bytes))
             .toList()) {
       left -= one.bytes;
       if (left < 0 && 2L * one.withdrawals.size() < one.entity.size()) {

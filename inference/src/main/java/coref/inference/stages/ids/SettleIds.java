@@ -153,7 +153,7 @@ public final class SettleIds {
   /** To the index of names a new id is a move of the whole entity. */
   private static boolean mayBeRenamed(long id, Shard home, RoundContext context) {
     byte[] row = home.get(context.tables().entities(), id);
-    return row == null || row.length <= context.settings().movableBytes();
+    return row == null || !context.isTooLargeToMove(id, row);
   }
 
   /** Each entity that has a stronger claim than its id's, or none, leaves for its new home. */

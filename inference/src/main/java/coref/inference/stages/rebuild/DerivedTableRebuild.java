@@ -18,9 +18,9 @@ import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.DetectCommonValuesStage;
-import coref.inference.stages.admission.RecountCommonValues;
 import coref.inference.stages.admission.UpdateQuarantineStage;
 import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.fitting.FindProlificEntitiesStage;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.inference.stages.refit.ClearGenerationStage;
 import coref.inference.stages.refit.RefitController.CorpusSize;
@@ -104,9 +104,6 @@ public final class DerivedTableRebuild {
   /** Null until it has been chosen. */
   private ModelRef fitted;
 
-  /** The model whose common values a new one takes over, or null. */
-  private ModelRef predecessor;
-
   private long mentions;
 
   public DerivedTableRebuild(ModelStore models, InferenceSettings settings, PassExecutor passes) {
@@ -142,15 +139,6 @@ public final class DerivedTableRebuild {
         }
       }
     }
-  }
-
-  /**
-   * The same under a model that is fitted anew. It takes over only the old one's common values that
-   * many entities still have: without those, a placeholder would count as evidence again.
-   */
-  public ResolutionState refit(ResolutionState previous) {
-    predecessor = previous.model();
-    return run(previous, null);
   }
 
   /** Reading every mention an extra time is expensive, so it is done only after a failure. */
@@ -209,10 +197,11 @@ public final class DerivedTableRebuild {
       return previous.model();
     }
     Model model =
-        given == null ? ModelFitter.fit(ModelFitter.collectSample(workers, new Counters())) : given;
-    if (predecessor != null) {
-      model = model.with(RecountCommonValues.of(workers, models, predecessor.address()));
-    } else if (given == null) {
+        given == null
+            ? ModelFitter.fit(ModelFitter.collectSample(workers, new Counters()))
+                .with(FindProlificEntitiesStage.runOn(workers, settings))
+            : given;
+    if (given == null) {
       // The old model cannot be read, as after an upgrade, but the sketches show what it listed.
       model = model.with(DetectCommonValuesStage.underrated(workers));
     }

@@ -19,6 +19,7 @@ import coref.inference.stages.admission.DetectCommonValuesStage;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.RecountCommonValues;
 import coref.inference.stages.fitting.CollectTrainingSampleStage;
+import coref.inference.stages.fitting.FindProlificEntitiesStage;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.fitting.RefitTrial;
@@ -271,7 +272,9 @@ public final class RefitController {
               ? (int) Math.min(PURGE_SLICES, size.mentions / (2 * TINY_CORPUS_MENTIONS))
               : 1;
       Slice first = new Slice(0, Math.max(least, slices(size, workers.sharding().shards())));
-      Model model = takeTrial().model().with(DetectCommonValuesStage.underrated(workers));
+      Model model =
+          withProlific(
+              takeTrial().model().with(DetectCommonValuesStage.underrated(workers)), workers);
       state =
           state.with(
               new RefitProgress(
@@ -340,12 +343,16 @@ public final class RefitController {
           new CorpusSize(
               sample.samples().stream().mapToLong(TrainingSample::offered).sum(),
               sample.samples().stream().mapToLong(own -> own.offered(Mention.Type.COMPANY)).sum());
-      return save(ModelFitter.fit(sample).with(common), whole);
+      return save(withProlific(ModelFitter.fit(sample).with(common), workers), whole);
     }
     TrainingSampleBySource sample = ModelFitter.collectSample(workers, new Counters());
     double ahead = Math.max(1, (double) input.expectedCorpus() / stored.mentions);
     sample.samples().forEach(own -> own.extrapolate(ahead));
-    return save(ModelFitter.fit(sample).with(common), stored);
+    return save(withProlific(ModelFitter.fit(sample).with(common), workers), stored);
+  }
+
+  private Model withProlific(Model model, Workers workers) {
+    return model.with(FindProlificEntitiesStage.runOn(workers, settings));
   }
 
   private static boolean isOversized(ModelRef model, CorpusSize size) {

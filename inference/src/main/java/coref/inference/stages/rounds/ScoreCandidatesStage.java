@@ -126,6 +126,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
       WorkCounter work) {
     long center = ours.entity.id();
     List<CandidateEdge> edges = new ArrayList<>();
+    int reversedEdges = 0;
     long room = Math.min(MAX_SATELLITE_BYTES, roomInEntity);
     copies.sort(Comparator.comparingLong(SelectCandidatesStage.ScoreRequest::entity));
     for (SelectCandidatesStage.ScoreRequest request : copies) {
@@ -136,7 +137,14 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
         // Unless it has a better place, the mention goes to the owner, who expands that unit.
         best = new BestGain(request.keys()[0], 1, true);
       }
-      if (best.gain > 0) {
+      if (best.gain > 0 && request.inSteps() && theirs.summary.size() > ours.summary.size()) {
+        // The index ranks sizes coarsely. It is the smaller that has to move.
+        CandidateEdge reversed =
+            new CandidateEdge(center, request.entity(), request.keys(), best.gain);
+        reversed.send(center, exchange);
+        reversed.send(request.entity(), exchange);
+        reversedEdges++;
+      } else if (best.gain > 0) {
         edges.add(
             new CandidateEdge(
                 request.entity(), center, best.before(request.keys()), room > 0 ? best.gain : 0));
@@ -151,7 +159,7 @@ record ScoreCandidatesStage(RoundContext context) implements Stage {
     if (!edges.isEmpty() && !context.attaching()) {
       Collections.max(edges, CandidateEdge.WEAKEST_FIRST).send(center, exchange);
     }
-    return edges.size();
+    return edges.size() + reversedEdges;
   }
 
   private static BestGain bestGain(

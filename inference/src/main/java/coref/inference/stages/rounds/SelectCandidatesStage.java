@@ -3,7 +3,6 @@ package coref.inference.stages.rounds;
 import coref.inference.blocking.Candidate;
 import coref.inference.blocking.CandidatePairs;
 import coref.inference.context.CounterNames;
-import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -36,9 +35,11 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
    * @param keys some that it shares with the candidate, the rarest first
    * @param votes see {@link Candidate}
    * @param close whether they share so much that, if they do not merge, a unit may be misplaced
+   * @param inSteps whether it {@linkplain RoundContext#movesInSteps moves in steps}
    * @param row the whole entity if they are close, and otherwise only its summary
    */
-  record ScoreRequest(long entity, long[] keys, float votes, boolean close, byte[] row) {
+  record ScoreRequest(
+      long entity, long[] keys, float votes, boolean close, boolean inSteps, byte[] row) {
     private static final float STEPS_PER_VOTE = 16;
 
     void send(long candidate, Exchange exchange) {
@@ -46,7 +47,7 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
           .send(MessageChannels.SCORE_REQUESTS, candidate)
           .key(entity)
           .keys(keys)
-          .varint((long) (votes * STEPS_PER_VOTE) << 1 | (close ? 1 : 0))
+          .varint((long) (votes * STEPS_PER_VOTE) << 2 | (inSteps ? 2 : 0) | (close ? 1 : 0))
           .bytes(row);
     }
 
@@ -55,7 +56,12 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
       long[] keys = in.keys();
       int packed = in.count();
       return new ScoreRequest(
-          entity, keys, (packed >> 1) / STEPS_PER_VOTE, (packed & 1) == 1, in.bytes());
+          entity,
+          keys,
+          (packed >> 2) / STEPS_PER_VOTE,
+          (packed & 1) != 0,
+          (packed & 2) != 0,
+          in.bytes());
     }
   }
 
@@ -73,19 +79,12 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
                           shard.get(InferenceTables.PENDING_MENTIONS, entity))
                       .asEntity(entity, context)
                   : shard.get(context.tables().entities(), entity);
-          if (row != null && mayMove(entity, row)) {
+          // Two entities of over half the limit cannot merge, and the smaller finds the larger.
+          if (row != null && row.length <= context.settings().entityBytes() / 2) {
             offers[0] += sendRequests(entity, row, Candidate.best(pairs), exchange);
           }
         });
     counters.add(CounterNames.SCORED_PAIRS, offers[0]);
-  }
-
-  /** It is the smaller of its pairs, and two entities of over half the limit cannot merge. */
-  private boolean mayMove(long entity, byte[] row) {
-    InferenceSettings settings = context.settings();
-    return row.length <= settings.movableBytes()
-        || (row.length <= settings.entityBytes() / 2
-            && !context.entity(entity, row, context.model()).published());
   }
 
   private int sendRequests(long entity, byte[] row, List<Candidate> best, Exchange exchange) {
@@ -93,13 +92,20 @@ record SelectCandidatesStage(RoundContext context) implements Stage {
       return 0;
     }
     byte[] head = StoredEntity.head(row);
-    for (int place = 0; place < best.size(); place++) {
+    boolean inSteps = !context.attaching() && context.movesInSteps(entity, row);
+    int count = inSteps ? Math.min(MAX_CLOSE, best.size()) : best.size();
+    for (int place = 0; place < count; place++) {
       Candidate candidate = best.get(place);
-      boolean close = place < MAX_CLOSE && candidate.weight() >= CLOSE_WEIGHT;
+      boolean close = !inSteps && place < MAX_CLOSE && candidate.weight() >= CLOSE_WEIGHT;
       new ScoreRequest(
-              entity, candidate.keys(), (float) candidate.weight(), close, close ? row : head)
+              entity,
+              candidate.keys(),
+              (float) candidate.weight(),
+              close,
+              inSteps,
+              close ? row : head)
           .send(candidate.entity(), exchange);
     }
-    return best.size();
+    return count;
   }
 }

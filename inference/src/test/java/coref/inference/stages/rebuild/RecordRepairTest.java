@@ -65,7 +65,8 @@ final class RecordRepairTest {
   void aLostMentionThatWasMarkedForUnsealingDoesNotFailTheNextEpoch() {
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
       workers.run(
-          (shard, exchange, counters) -> exchange.send(MessageChannels.MENTIONS_TO_EXPAND, 7));
+          (shard, exchange, counters) ->
+              exchange.send(MessageChannels.MENTIONS_TO_EXPAND, 7).bytes(new byte[1]));
       workers.run(
           (shard, exchange, counters) -> {
             SubEntityExpander.apply(new ShardLookup(shard, ResolutionState.EMPTY), shard, exchange);
