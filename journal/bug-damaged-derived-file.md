@@ -6,6 +6,6 @@
 
 **Fix.** A blob that fails its checksum is reported to the store, and counts as lost until its file is replaced. Derived data is then made again, and the record waits for a salvage.
 
-**Test.** `QuarantineTest.aDamagedSegmentIsListedAsLostAndBlamesNoMention`.
+**Test.** `QuarantineTest.aDamagedSegmentIsListedAsLost`.
 
 **Cost.** None.

@@ -6,6 +6,6 @@
 
 **Fix.** A segment or a model that cannot be had intact fails with `UnreadableBlobException`. That, and a failed checksum, blame no share, and end the attempt.
 
-**Test.** `QuarantineTest.aDamagedSegmentIsListedAsLostAndBlamesNoMention`.
+**Test.** `QuarantineTest.aBlobThatOnlyTheMentionsNeedIsNotBlamedOnThem`.
 
 **Cost.** An epoch of many passes begins again after such a failure, where it repeated one pass.

@@ -23,6 +23,7 @@ import coref.model.mentions.Mention;
 import coref.query.SnapshotReader;
 import coref.query.results.QuarantinedMention;
 import coref.query.results.ResultPage;
+import coref.store.BlobStore;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
@@ -35,6 +36,7 @@ import coref.store.snapshot.Segment;
 import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -289,7 +291,29 @@ final class QuarantineTest {
   }
 
   @Test
-  void aDamagedSegmentIsListedAsLostAndBlamesNoMention() throws Exception {
+  void aBlobThatOnlyTheMentionsNeedIsNotBlamedOnThem() throws Exception {
+    buggyStage = "InitialClusteringStage";
+    bug =
+        (shard, exchange, counters) ->
+            shard.scan(
+                InferenceTables.CHANGES,
+                (handle, row) -> {
+                  throw new UncheckedIOException(
+                      new BlobStore.UnreadableBlobException(1, new IOException("it is gone")));
+                });
+    send(0, 60, id -> false);
+    Manifest base = pointer.latest();
+
+    for (int attempt = 0; attempt < 4; attempt++) {
+      assertThatThrownBy(() -> builder.build(base, local.storage.log().cut(base.cut()), 0))
+          .hasMessageContaining("it is gone");
+    }
+
+    assertThat(pointer.attempts().blamed()).isEmpty();
+  }
+
+  @Test
+  void aDamagedSegmentIsListedAsLost() throws Exception {
     send(0, 60, id -> false);
     publish();
     Manifest base = pointer.latest();
@@ -300,12 +324,9 @@ final class QuarantineTest {
     Files.write(link, new byte[(int) damaged.bytes()]);
     send(60, 66, id -> false);
 
-    for (int attempt = 0; attempt < 6; attempt++) {
-      assertThatThrownBy(() -> builder.build(base, local.storage.log().cut(base.cut()), 0))
-          .isInstanceOf(Exception.class);
-    }
+    assertThatThrownBy(() -> builder.build(base, local.storage.log().cut(base.cut()), 0))
+        .hasMessageContaining("cannot be read");
 
-    assertThat(pointer.attempts().blamed()).isEmpty();
     assertThat(local.storage.findUnreadable(Set.of(damaged.blob()), base.cut(), base.cut()))
         .hasSize(1);
   }

@@ -109,6 +109,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   volatile long room = Long.MAX_VALUE;
   volatile long backlogOfOthers;
   volatile boolean stalled;
+  volatile boolean hasBuiltAnEpoch;
   URI url;
 
   GatewayFixture(Path folder, GatewayLimits limits) throws IOException {
@@ -176,6 +177,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   }
 
   private void awaitRelease() throws IOException, InterruptedException {
+    hasBuiltAnEpoch = true;
     if (epochsBroken) {
       throw new IOException("the disk is on fire");
     }

@@ -260,6 +260,7 @@ class RestoreTest {
     GatewayFixture.await(
         () -> fixture.files.blobs().list().stream().anyMatch(blob -> !blob.isStaged()));
     waiting.cancel(true);
+    GatewayFixture.await(() -> fixture.hasBuiltAnEpoch);
     appendAsIfAcknowledgedJustBefore();
 
     fixture.client().delete("/v1/restore");
