@@ -26,7 +26,7 @@ def damaged_files(injector, count):
         node.kill()
     cluster.damaged = True
     kinds = _by_kind(node)
-    done = [_damage(rng, node, rng.choice(kinds[kind])) for kind in rng.sample(sorted(kinds), min(count, len(kinds)))]
+    done = [_damage(rng, node, rng.choice(kinds[kind])) for kind in _draw(rng, sorted(kinds), count)]
     with injector.fault(cluster.nodes, what=f"{node.name}, {state}: {'; '.join(done)}", files=len(done)):
         time.sleep(5 if state == "running" else 0)
         restarted = cluster.nodes if restart_all else [node]
@@ -51,6 +51,18 @@ def _by_kind(node):
                 numberless = re.sub(r"\b[0-9a-f]*\d[0-9a-f]*\b|\b[a-f]\b", "N", str(name))
                 kinds[name.parts[0] if name.parts[0] in SCRATCH else numberless].append(file)
     return kinds
+
+
+def _draw(rng, kinds, count):
+    """The voter, the bookie, its indexes and the rest are hit equally often, however many kinds of file each has."""
+    drawn = []
+    for _ in range(count):
+        owners = collections.defaultdict(list)
+        for kind in kinds:
+            if kind not in drawn:
+                owners[re.match(r"voter/|bookie/ledgers/current/\w+/|bookie/|", kind)[0][:8]].append(kind)
+        drawn.append(rng.choice(rng.choice(list(owners.values()))))
+    return drawn
 
 
 def _damage(rng, node, file):
