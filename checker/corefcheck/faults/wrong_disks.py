@@ -85,8 +85,6 @@ def _on_wrong_folders(injector, folders, restart_all, meanwhile=lambda: None):
                 node.save_logs(folder)
     for node in restarted:
         node.start()
-    injector.recover()
-    injector.expect_copies()
 
 
 def two_disks_and_a_late_voter(injector):
