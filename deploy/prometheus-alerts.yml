@@ -120,7 +120,7 @@ groups:
         expr: max by (job) (coref_cluster_warnings) > 0
         for: 30m
         labels: {severity: warning}
-        annotations: {summary: "Copies are not spread over the zones, or a voter's certificate expires soon."}
+        annotations: {summary: "Copies are not spread over the zones, a shard server stays down, or a voter's certificate expires soon."}
 
       - alert: CorefPurgeBlocked
         expr: min by (job) (coref_purge_waiting_nodes) > 0

@@ -5,6 +5,7 @@
 **Cause.** The supervisor restarted a child only when it exited. The server, unlike the others, holds no session that could expire.
 
 **Fix.** The supervisor pings the server's port, and kills it after 15 pings in a row go unanswered, which takes about 30 s. A new server is given 90 pings for its first answer.
+If no server has answered 60 pings, the supervisor reports that in ZooKeeper. The status then warns and counts the missing copies, and the shards move.
 
 **Test.** `ServerCheckTest`.
 

@@ -229,7 +229,7 @@ public final class NodeSupervisor {
     }
   }
 
-  /** Kills a shard server that hangs, and so has it started again. */
+  /** Kills a shard server that hangs, and so has it started again. Reports one that stays down. */
   private void watchServer() throws IOException {
     StatusClient client = StatusClient.of(config);
     for (ChildProcess server : children) {
@@ -237,12 +237,16 @@ public final class NodeSupervisor {
         ServerCheck check = new ServerCheck();
         Runnable ping =
             () -> {
+              if (!registration.isAdmitted()) {
+                return;
+              }
               OptionalLong pid = server.pid();
               if (check.hasHung(pid, client.ping(config.address(), NodePort.SHARD_SERVER))) {
                 ProcessHandle.of(pid.getAsLong()).ifPresent(ProcessHandle::destroyForcibly);
                 LoggerFactory.getLogger(NodeSupervisor.class)
                     .warn("The server did not answer, and was killed");
               }
+              registration.setServerDown(check.staysDown());
             };
         Watchdog.repeat("server-check", PING_PAUSE, ping);
       }

@@ -13,6 +13,10 @@ final class ServerCheck {
   /** Until its first answer, since a JVM starts slowly on a busy core. */
   static final int MAX_UNANSWERED_AT_START = 90;
 
+  /** Of any processes in a row, so that a restart has had its chance. */
+  static final int MAX_UNANSWERED_IN_ALL = 60;
+
+  private int unanswered;
   private OptionalLong watched = OptionalLong.empty();
   private int left;
 
@@ -22,7 +26,13 @@ final class ServerCheck {
       watched = pid;
       left = MAX_UNANSWERED_AT_START;
     }
+    unanswered = answered ? 0 : Math.min(unanswered + 1, MAX_UNANSWERED_IN_ALL);
     left = answered ? MAX_UNANSWERED : left - 1;
     return pid.isPresent() && left == 0;
+  }
+
+  /** Whether restarts do not help. */
+  boolean staysDown() {
+    return unanswered == MAX_UNANSWERED_IN_ALL;
   }
 }

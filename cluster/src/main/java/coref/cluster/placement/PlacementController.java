@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import coref.cluster.placement.ShardPlacement.Replicas;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.DownServers;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
@@ -91,7 +92,7 @@ public final class PlacementController {
 
   /** Takes the next steps, without waiting for any node. Call it every second or so. */
   public synchronized void advance() throws IOException {
-    ClusterMembers now = members.get();
+    ClusterMembers now = DownServers.asHolders(members.get(), DownServers.read(curator));
     Predicate<String> live = node -> now.get(node).filter(ClusterMember::live).isPresent();
     Set<String> ids = nodesToPlanFor(now);
     Map<String, String> nodes = new TreeMap<>();

@@ -31,6 +31,8 @@ public final class NodeRegistration implements AutoCloseable {
   private volatile MembershipCache membership;
   private volatile boolean joined;
   private volatile boolean withdrawn;
+  private volatile boolean serverDown;
+  private boolean reportedDown;
   private long registeredSession;
   private int connectedChecks;
   private volatile int disconnectedChecks;
@@ -100,6 +102,11 @@ public final class NodeRegistration implements AutoCloseable {
     }
   }
 
+  /** See {@link DownServers}. */
+  public void setServerDown(boolean down) {
+    serverDown = down;
+  }
+
   private String znode() {
     return "/" + new ClusterMember(node.id(), node.address(), node.zone(), true, false).znode();
   }
@@ -161,6 +168,12 @@ public final class NodeRegistration implements AutoCloseable {
       }
       ZooKeeperClients.ensure(curator, MembershipCache.MEMBERS + znode);
       registeredSession = session;
+    }
+    boolean down = serverDown;
+    reportedDown |= down;
+    if (reportedDown) {
+      DownServers.report(curator, node.id(), down);
+      reportedDown = down;
     }
     return true;
   }

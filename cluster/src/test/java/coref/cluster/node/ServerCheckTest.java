@@ -24,6 +24,17 @@ class ServerCheckTest {
   }
 
   @Test
+  void aServerThatKeepsExitingStaysDownUntilItAnswers() {
+    for (int pid = 0; pid < ServerCheck.MAX_UNANSWERED_IN_ALL; pid++) {
+      assertThat(check.staysDown()).isFalse();
+      assertThat(check.hasHung(OptionalLong.of(pid), false)).isFalse();
+    }
+    assertThat(check.staysDown()).isTrue();
+    assertThat(check.hasHung(OptionalLong.of(1), true)).isFalse();
+    assertThat(check.staysDown()).isFalse();
+  }
+
+  @Test
   void aServerThatAnswersNowAndThenIsLeftAlone() {
     for (int ping = 0; ping < 1_000; ping++) {
       assertThat(check.hasHung(OptionalLong.of(1), ping % ServerCheck.MAX_UNANSWERED == 0))

@@ -9,16 +9,19 @@ import coref.cluster.storage.StorageHealth;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.DownServers;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.server.gateway.backend.ClusterHealth;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
 
@@ -93,10 +96,14 @@ final class ClusterView {
     return description;
   }
 
-  private List<String> warnings(StorageHealth storage, Optional<NodeTls> tls) {
+  private List<String> warnings(StorageHealth storage, Optional<NodeTls> tls) throws IOException {
     List<String> warnings =
         new ArrayList<>(ZoneWarnings.of(members(), placements.current(), storage.poorlySpread()));
     tls.flatMap(it -> it.expiryWarning(Instant.now())).ifPresent(warnings::add);
+    Set<String> down = new TreeSet<>(DownServers.read(curator));
+    if (!down.isEmpty()) {
+      warnings.add("The shard server stays down on %s. Read server.log there.".formatted(down));
+    }
     return warnings;
   }
 
@@ -117,8 +124,9 @@ final class ClusterView {
         warnings(storage, tls).size());
   }
 
-  private long underReplicatedShards() {
-    Set<String> live = Set.copyOf(gateways());
+  private long underReplicatedShards() throws IOException {
+    Set<String> live = new HashSet<>(gateways());
+    live.removeAll(DownServers.read(curator));
     return placements.current().copies().stream()
         .filter(
             shard ->
