@@ -12,4 +12,4 @@ For the local index, see [index-deletes-segments](bug-index-deletes-segments.md)
 
 **Test.** `BookieFaultsTest.nothingIsDeletedOnTheWordOfATreeWithAnotherHistory`.
 
-**Cost.** A bookie that gets new ledgers makes three transactions and one small synced write a second, less often in a large cluster. Space is freed after 5 to 10 s, not 0 to 10, and not while fewer than three voters are up. One new file, and two znodes for each disk that there has been.
+**Cost.** A bookie that gets new ledgers makes three transactions and one small synced write a second, less often in a large cluster. Space is freed after 5 to 10 s, not 0 to 10 (times the timeout factor of a large cluster), which a purge waits for too, and not while fewer than three voters are up. One new file, and two znodes for each disk that there has been.

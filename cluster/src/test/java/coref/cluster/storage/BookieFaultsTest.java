@@ -171,9 +171,21 @@ class BookieFaultsTest {
   @Test
   void aDrainEndsAlthoughTheBookieHasLostItsFiles() throws Exception {
     NodeConfig drained = holders.get(0);
-    List<Long> bookie = pause(List.of(drained));
+    List<Long> bookies = pause(holders);
     DurableFiles.deleteTree(Bookies.folder(drained));
-    drain(drained, () -> kill(bookie));
+    Path log = drained.path("logs/bookie.log");
+    int before = Files.readString(log).length();
+    drain(
+        drained,
+        () -> {
+          kill(bookies.subList(0, 1));
+          await(
+              "the empty bookie to be read-only",
+              () -> Files.readString(log).indexOf("takes no entries", before) > 0);
+          for (long other : bookies.subList(1, 3)) {
+            signal("CONT", other);
+          }
+        });
 
     assertThat(holders()).doesNotContain(drained).allMatch(this::hasTheBlob);
   }
