@@ -31,6 +31,7 @@ import picocli.CommandLine.Spec;
         "Goes on without the ledgers of which every copy is lost, and lists what did not survive.")
 public final class SalvageCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
+  private static final Duration RESTART_TIMEOUT = Duration.ofSeconds(30);
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
 
   @Spec CommandSpec spec;
@@ -45,7 +46,7 @@ public final class SalvageCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     CorefClient client = service.client(TIMEOUT);
     PrintWriter progress = spec.commandLine().getErr();
-    JsonNode first = lost(client);
+    JsonNode first = nodesAreGone ? lost(client) : lostAfterRestarts(client, progress);
     JsonNode lost = first;
     String failure = "";
     // The operator has spoken of these only, and not of a node that goes down later.
@@ -105,6 +106,27 @@ public final class SalvageCommand implements Callable<Integer> {
             salvage.path("mentions"),
             salvage.path("decisions"),
             salvage.path("unpublished_mentions"));
+  }
+
+  /** What is listed once no node that may have a copy is down, or they have had time to start. */
+  private static JsonNode lostAfterRestarts(CorefClient client, PrintWriter progress)
+      throws IOException, InterruptedException {
+    long deadline = System.nanoTime() + RESTART_TIMEOUT.toNanos();
+    JsonNode lost = lost(client);
+    if (awaitsNodes(lost)) {
+      progress.println(
+          "Nodes that may have a copy are down. Waiting, in case they are restarting...");
+    }
+    while (awaitsNodes(lost) && System.nanoTime() - deadline < 0) {
+      Thread.sleep(POLL_INTERVAL.toMillis());
+      lost = lost(client);
+    }
+    return lost;
+  }
+
+  private static boolean awaitsNodes(JsonNode lost) {
+    return lost.path("needs_salvage").asBoolean()
+        && lost.findValues("down_nodes").stream().anyMatch(nodes -> !nodes.isEmpty());
   }
 
   private static JsonNode lost(CorefClient client) throws IOException, InterruptedException {
