@@ -187,7 +187,7 @@ final class PurgeTest {
     client.erase("other");
     await(() -> client.isErased("other"));
 
-    assertThat(pending()).isOne();
+    await(() -> pending() == 1); // For a moment it may be counted twice.
     assertThat(client.get("/v1/status").at("/purge/erasures_wanted").asLong()).isOne();
   }
 

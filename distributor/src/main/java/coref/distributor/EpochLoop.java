@@ -297,6 +297,9 @@ public final class EpochLoop implements AutoCloseable {
       return build(published, builder.purger().step(published), cut, refitRequests);
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       purgeError = AttemptLog.describe(e);
+      if (e instanceof Purger.NoRoomException) {
+        collector.makeRoom();
+      }
       throw e;
     }
   }

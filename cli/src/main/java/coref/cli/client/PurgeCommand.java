@@ -55,7 +55,9 @@ public final class PurgeCommand implements Callable<Integer> {
       if (status.at("/purge/requests_taken").asLong() >= request) {
         wanted = Math.min(wanted, status.at("/purge/erasures_wanted").asLong());
       }
-      if (status.at("/purge/erasures_purged").asLong() >= wanted) {
+      // An older version says only how many are pending.
+      if (status.at("/purge/erasures_purged").asLong(-1) >= wanted
+          || status.path("erasures_pending").asLong(-1) == 0) {
         return;
       }
       String failure = EpochFailureMonitor.describe(status.path("epochs"));

@@ -8,7 +8,6 @@ import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.PurgeTracker;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.time.Duration;
@@ -67,6 +66,9 @@ public final class GarbageCollector implements AutoCloseable {
   private volatile Manifest newest;
   private volatile boolean closed;
 
+  /** A purge needs the room of the snapshots before this epoch. */
+  private volatile long roomNeededBefore;
+
   /** Those of the epochs up to {@link #indexed}. */
   private final ReferencedBlobs referenced = new ReferencedBlobs();
 
@@ -113,6 +115,11 @@ public final class GarbageCollector implements AutoCloseable {
     }
   }
 
+  /** Gives up the retention of all that the newest snapshot has replaced, for a purge's sake. */
+  public void makeRoom() {
+    roomNeededBefore = newest.epoch();
+  }
+
   private void repeat() {
     long interval =
         Math.max(MIN_INTERVAL.toNanos(), Math.min(MAX_INTERVAL.toNanos(), retentionNanos / 4));
@@ -141,10 +148,7 @@ public final class GarbageCollector implements AutoCloseable {
     }
     ErasureState erasures = latest.erasures();
     long beyondGrace = publishedFor(Math.min(retentionNanos, PURGE_GRACE.toNanos()));
-    if (erasures.purge() != null && erasures.purgeFailures() > 0) {
-      // It may need the room that the shards which it has replaced still take.
-      expired = Math.max(expired, Math.min(beyondGrace, latest.epoch()));
-    }
+    expired = Math.max(expired, Math.min(beyondGrace, Math.min(roomNeededBefore, latest.epoch())));
     if (expired > retired && storage.pointer().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
       expired = retired; // A salvage finds rows of a lost segment in the snapshot before it.
     }
@@ -162,6 +166,9 @@ public final class GarbageCollector implements AutoCloseable {
       storage.log().trim(latest.cut());
       trimmed = latest.epoch();
     }
+    if (erasures.rewritten() > collectedErasures) {
+      collectedErasures = storage.pointer().purges().collected();
+    }
     if (erasures.rewritten() > collectedErasures
         && (erasures.wanted() > collectedErasures ? beyondGrace : publishedFor(purgeRetentionNanos))
             >= erasures.purgedEpoch()) {
@@ -175,11 +182,6 @@ public final class GarbageCollector implements AutoCloseable {
    */
   private void collectPurged(Manifest latest) throws IOException, DeposedException {
     ErasureState erasures = latest.erasures();
-    PurgeTracker tracker = storage.pointer().purges();
-    collectedErasures = tracker.collected();
-    if (collectedErasures >= erasures.rewritten()) {
-      return;
-    }
     if (sealedFor < erasures.rewritten()) {
       sealed = storage.log().streams();
       storage.log().seal(sealed);
@@ -192,7 +194,7 @@ public final class GarbageCollector implements AutoCloseable {
     if (Collections.disjoint(sealed, storage.log().streams())
         && storage.blobs().list().stream()
             .allMatch(blob -> blob.epoch() >= erasures.rewrittenEpoch())) {
-      tracker.markCollected(erasures);
+      storage.pointer().purges().markCollected(erasures);
       LOG.info("the log and the blobs hold nothing of the first {} erasures", erasures.rewritten());
     }
   }

@@ -49,7 +49,22 @@ public final class Purger {
 
   /** They keep hashes of values that no mention has any more. The last one is filled anew. */
   private static final Set<Table> DROPPED =
-      Set.of(InferenceTables.VALUE_SKETCHES, InferenceTables.UNSETTLED, IndexTables.TERM_INDEX);
+      Set.of(InferenceTables.VALUE_SKETCHES, IndexTables.TERM_INDEX);
+
+  /** Each search replaces the carried probes, but none runs once every mention is erased. */
+  private static final Set<Table> DROPPED_WITHOUT_MODEL =
+      Set.of(InferenceTables.VALUE_SKETCHES, IndexTables.TERM_INDEX, InferenceTables.UNSETTLED);
+
+  /** The disks have no room for the next shard, perhaps because they still hold replaced ones. */
+  public static final class NoRoomException extends IOException {
+    private static final long serialVersionUID = 1L;
+
+    NoRoomException(long needed, long free) {
+      super(
+          "A purge needs %d MiB of free disk for its next shard, and there are %d. Add nodes or disk."
+              .formatted(needed >> 20, free >> 20));
+    }
+  }
 
   private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
@@ -124,8 +139,9 @@ public final class Purger {
         rewriting ? "rewriting" : "copying",
         first,
         end - 1);
+    Set<Table> dropped = base.resolution().model() == null ? DROPPED_WITHOUT_MODEL : DROPPED;
     RebuildPassExecutor passes =
-        executor(base.withSegments(rewrite(base, first, end, rewriting ? DROPPED : Set.of())));
+        executor(base.withSegments(rewrite(base, first, end, rewriting ? dropped : Set.of())));
     if (rewriting) {
       passes.run(
           pipeline -> {
@@ -156,9 +172,7 @@ public final class Purger {
       bytes += Segment.bytesOf(base.segments().get(end));
       long needed = DiskBudget.roomForCopy(bytes, blobs().replicationFactor());
       if (end == first && needed > free) {
-        throw new IOException(
-            "A purge needs %d MiB of free disk for its next shard, and there are %d. Add nodes or disk."
-                .formatted(needed >> 20, free >> 20));
+        throw new NoRoomException(needed, free);
       }
       if (needed > free || ((end - first) * STEPS >= shards && bytes > smallStepBytes)) {
         return end;

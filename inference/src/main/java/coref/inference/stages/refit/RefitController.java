@@ -237,9 +237,7 @@ public final class RefitController {
       ModelState state,
       CorpusSize size,
       boolean requested) {
-    if (!state.isFitting() || (state.isForPurge() && !fittingForPurge)) {
-      fitting = null; // Its sample may hold mentions that a purge is to remove.
-    }
+    forgetStaleFit(state);
     long added = size.mentions - previous.mentions();
     if (requested && !state.is(RefitPhase.RESCORING)) {
       state = state.with(FITTING);
@@ -285,6 +283,13 @@ public final class RefitController {
         : state;
   }
 
+  /** The sample of another refit, or of a failed attempt, may hold what a purge is to remove. */
+  private void forgetStaleFit(ModelState state) {
+    if (!state.isFitting() || state.isForPurge() != fittingForPurge) {
+      fitting = null;
+    }
+  }
+
   /** So many that none has too many mentions for a shard, or too many bytes. */
   private int slices(CorpusSize size, int shards) {
     long perSlice = settings.sliceMentions() * shards;
@@ -316,6 +321,7 @@ public final class RefitController {
 
   /** Takes the place of {@link #afterSearch}: no refit begins or advances. */
   public ModelState standStill(Workers workers, ModelState state, long epoch) {
+    forgetStaleFit(state);
     return state.is(RefitPhase.RESCORING) ? rescore(workers, state, epoch, true, false) : state;
   }
 

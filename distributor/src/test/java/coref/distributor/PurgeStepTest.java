@@ -1,0 +1,117 @@
+package coref.distributor;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.distributor.disk.GarbageCollector;
+import coref.distributor.rebuild.RebuildPassExecutor;
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.model.mentions.Mention;
+import coref.store.log.LogEntry;
+import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.ErasureState;
+import coref.store.snapshot.ErasureState.PurgePhase;
+import coref.store.snapshot.ErasureState.PurgeProgress;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a purge has to leave alone. */
+final class PurgeStepTest {
+  private static final InferenceSettings SEARCH = InferenceSettings.STANDARD;
+  private static final Duration RETENTION = Duration.ofMinutes(10);
+  private static final ErasureState ERASED = ErasureState.NONE.afterEpoch(1, 1, 0, 0);
+  private static final PurgeProgress REWRITING =
+      new PurgeProgress(1, 0, 0, PurgePhase.REWRITING, 0, 0);
+
+  private final AtomicLong clock = new AtomicLong();
+  private LocalTestEnvironment local;
+  private EpochPointer pointer;
+  private EpochBuilder builder;
+  private GarbageCollector collector;
+
+  @BeforeEach
+  void open(@TempDir Path folder) throws IOException {
+    local = new LocalTestEnvironment(folder, 1);
+    pointer = local.storage.pointer();
+    builder =
+        new EpochBuilder(
+            local.environment, local.workers, SEARCH, models -> EpochBuilder.inference(models, SEARCH));
+    collector = new GarbageCollector(local.storage, RETENTION, Duration.ofDays(30), clock::get);
+  }
+
+  @AfterEach
+  void close() {
+    local.close();
+  }
+
+  @Test
+  void aStepKeepsTheSearchThatTheLastEpochHasCarriedOver() throws Exception {
+    Manifest published = publish(ERASED.with(REWRITING, 0));
+    RebuildPassExecutor passes =
+        new RebuildPassExecutor(local.environment, local.workers, SEARCH, published);
+    Stage carry = (shard, exchange, counters) -> shard.put(InferenceTables.UNSETTLED, 7, new byte[0]);
+    passes.run(pipeline -> pipeline.run(carry));
+
+    Manifest purged =
+        builder.purger().step(passes.result(published.resolution(), published.provenance()));
+
+    assertThat(purged.erasures().needsPurge()).isFalse();
+    try (ShardView view = local.environment.segments().open(purged.segments().get(0))) {
+      assertThat(view.get(InferenceTables.UNSETTLED, 7)).isNotNull();
+    }
+  }
+
+  @Test
+  void onlyALackOfRoomCutsTheRetentionShortAndNotAnyFailure() throws Exception {
+    publish(ERASED);
+    publish(ERASED.with(REWRITING, 1));
+    collectAfter(Duration.ofMinutes(1));
+    assertThat(pointer.at(1)).isPresent();
+
+    collector.makeRoom();
+    collectAfter(Duration.ZERO);
+    assertThat(pointer.at(1)).isEmpty();
+  }
+
+  @Test
+  void aNewDistributorDoesNotTakeAnOldRequestForThatOfTheLastPurge() throws Exception {
+    ErasureState first = ERASED.afterEpoch(0, 1, 1, 0).afterPurge(REWRITING, 0);
+    pointer.purges().markCollected(first);
+    ErasureState again = first.afterEpoch(1, 2, 1, 0);
+    publish(again);
+    publish(again.afterPurge(new PurgeProgress(2, 0, 0, PurgePhase.REWRITING, 1, 2), 2));
+
+    collectAfter(Duration.ofMinutes(1));
+    assertThat(pointer.at(1)).isPresent();
+    collectAfter(RETENTION);
+    assertThat(pointer.at(1)).isEmpty();
+  }
+
+  private void collectAfter(Duration time) throws Exception {
+    clock.addAndGet(time.toNanos());
+    collector.collect();
+  }
+
+  private Manifest publish(ErasureState erasures) throws Exception {
+    Manifest base = pointer.latest();
+    Mention mention =
+        new Mention("m" + base.epoch(), null, Mention.Type.PERSON, "Ann Lee", Map.of(), null);
+    local.storage.log().appender().append(LogEntry.of(List.of(mention)).get(0)).join();
+    Manifest built = builder.build(base, local.storage.log().cut(base.cut()), 0);
+    Manifest next = built.with(built.provenance().with(erasures));
+    pointer.publish(next);
+    collector.onPublished(next);
+    return next;
+  }
+}
