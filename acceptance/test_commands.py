@@ -3,6 +3,8 @@
 import json
 import os
 import subprocess
+import threading
+from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pandas as pd
@@ -24,6 +26,14 @@ def test_a_later_file_of_the_same_name_displaces_no_row(service: Service, tmp_pa
     assert "--source" in service.run("ingest", table, *options, expect=2).stderr
     service.run("ingest", table, *options, "--source", "tomorrow", "--wait")
     assert service.status_of("/v1/mentions/tomorrow:2") == 200
+
+
+def test_an_earlier_file_is_found_though_it_began_with_a_gap(service: Service, tmp_path: Path) -> None:
+    table, options = tmp_path / "gap.csv", ("--type", "person", "--number-rows")
+    table.write_text("name\n" + "\n" * 100 + "Ottoline Farraday\n" * 20)
+    service.run("ingest", table, *options)
+    table.write_text("name\n" + "Peregrine Holloway\n" * 120)
+    assert "--source" in service.run("ingest", table, *options, expect=2).stderr
 
 
 def test_a_pipe_is_checked_before_anything_is_sent(service: Service) -> None:
@@ -73,6 +83,40 @@ def test_a_frame_and_its_parquet_give_the_same_mentions(service: Service, tmp_pa
     service.run("ingest", tmp_path / "t.parquet", "--ignore", "raw", "--wait")
     [stored] = json.loads(service.run("search", "Ysolde Marchbanks", "--json").stdout)["mentions"]
     assert stored["attrs"] == expected
+
+
+def test_plain_values_of_a_frame_and_of_its_parquet_are_the_same_text(service: Service, tmp_path: Path) -> None:
+    instant = pd.Timestamp("2020-01-02 03:04:05.120")
+    row = {"id": "plain values", "type": "person", "name": "Evander Quillfeather", "active": True, "small": 1e-7}
+    row |= {"share": 0.1, "at": instant, "utc": instant.tz_localize("UTC"), "local": instant.tz_localize("Asia/Tokyo")}
+    row |= {"hour": instant.time(), "items": [" p ", "q"], "parts": {"part": " v "}, "spaced": " x\xa0"}
+    frame = pd.DataFrame([row]).astype({"share": "float32"})
+    frame.assign(born=pd.Period("1971-04"), term=pd.Timedelta(days=1)).to_parquet(tmp_path / "t.parquet")
+    for refused, ignored in ("born", "term"), ("term", "born"):
+        said = service.run("ingest", tmp_path / "t.parquet", "--ignore", ignored, expect=2).stderr
+        assert f'"{refused}" cannot be read as text' in said
+    service.run("ingest", tmp_path / "t.parquet", "--ignore", "born,term", "--wait")
+    [stored] = json.loads(service.run("search", row["name"], "--json").stdout)["mentions"]
+    [mention] = frames.mentions(frame)
+    assert stored["attrs"] == mention.attrs and mention.attrs["hour"] == "03:04:05.12"
+
+
+def test_a_purge_is_awaited_also_on_a_service_of_an_older_version() -> None:
+    pending = [2, 1, 1, 0]
+
+    class Older(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps({"erasures_pending": pending.pop(0) if self.command == "GET" else 2}).encode())
+
+        do_POST = do_GET
+
+    with HTTPServer(("127.0.0.1", 0), Older) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        Service(f"http://127.0.0.1:{server.server_port}", "token").run("purge", "--wait")
+        server.shutdown()
+    assert not pending
 
 
 def test_slices_have_to_be_of_one_epoch(service: Service, client: Client, tmp_path: Path) -> None:

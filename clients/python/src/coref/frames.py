@@ -1,8 +1,11 @@
 """Data frames in and out."""
 
+import math
+import re
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import datetime, time
+from decimal import Decimal
 from typing import Any, cast
 
 import pandas as pd
@@ -11,6 +14,9 @@ from .client import Client
 from .records import Change, Decision, Entity, Mention, Type
 
 _FIELDS = ("id", "type", "name", "doc", "context", "revision")
+_TRAILING_ZEROS = re.compile(r"(\.\d+?)0+\b")
+# What the commands strip from a cell: not the spaces that do not break.
+_SPACES = "".join(c for c in map(chr, range(0x3001)) if c.isspace() and c not in "\x85\xa0\u2007\u202f")
 
 
 def mentions(
@@ -35,7 +41,9 @@ def mentions(
     given = ["type"] * (type is not None) + ["id"] * number_rows
     sources = _sources([str(column) for column in frame.columns], columns, given)
     whole = {*_FIELDS, "address", *map(_key, columns)}
-    rows = enumerate(frame.itertuples(index=False, name=None))
+    # Iterating would widen a short float, and 0.1 would become 0.10000000149.
+    cells = (column.to_numpy() if column.dtype == "float32" else column for _, column in frame.items())
+    rows = enumerate(zip(*cells, strict=True))
     return (_mention(row, sources, whole, type, id_prefix, position) for position, row in rows)
 
 
@@ -102,7 +110,7 @@ def _mention(
             elif _is_pairs(cell):
                 nested += [(key, _text(name), _text(value)) for name, value in cell]
             else:
-                parts.append(_text(cell))
+                parts.append(_text(cell).strip(_SPACES))
         joined[key] = " ".join(filter(None, parts))
     attrs = {key: value for key, value in joined.items() if value and key not in _FIELDS}
     for column, name, text in nested:
@@ -126,20 +134,32 @@ def _is_pairs(cell: Any) -> bool:
 
 
 def _text(value: Any) -> str:
-    """As a CSV would have it: pandas keeps 1971 as 1971.0 once a value is missing, and a date as its midnight."""
+    """As the commands read Parquet: pandas keeps 1971 as 1971.0 once a value is missing, and a date as its midnight."""
     if isinstance(value, Mapping):
         return " ".join(filter(None, map(_text, value.values())))
     if isinstance(value, bytes):
-        return value.decode().strip()
+        return value.decode()
     if pd.api.types.is_list_like(value):
         return "; ".join(filter(None, map(_text, value)))
     if pd.isna(value):
         return ""
-    if isinstance(value, float) and value.is_integer():
-        return str(int(value))
+    if pd.api.types.is_bool(value):
+        return str(value).lower()
+    if pd.api.types.is_float(value) and math.isfinite(value):
+        return format(Decimal(str(value)), "f").removesuffix(".0") if value else "0"
     if isinstance(value, datetime):
-        return (value.date() if value.time() == time() else value).isoformat()
-    return str(value).strip()
+        return _instant(value)
+    if isinstance(value, time):
+        return _TRAILING_ZEROS.sub(r"\1", value.isoformat())
+    return str(value)
+
+
+def _instant(value: datetime) -> str:
+    if value.time() == time():
+        return value.date().isoformat()
+    if value.utcoffset():
+        return _TRAILING_ZEROS.sub(r"\1", value.isoformat())
+    return re.sub(r"(\.\d{3})000$", r"\1", value.replace(tzinfo=None).isoformat()) + "Z"
 
 
 def _flat(fields: dict[str, Any]) -> dict[str, Any]:

@@ -46,7 +46,10 @@ final class PurgeStepTest {
     pointer = local.storage.pointer();
     builder =
         new EpochBuilder(
-            local.environment, local.workers, SEARCH, models -> EpochBuilder.inference(models, SEARCH));
+            local.environment,
+            local.workers,
+            SEARCH,
+            models -> EpochBuilder.inference(models, SEARCH));
     collector = new GarbageCollector(local.storage, RETENTION, Duration.ofDays(30), clock::get);
   }
 
@@ -60,7 +63,8 @@ final class PurgeStepTest {
     Manifest published = publish(ERASED.with(REWRITING, 0));
     RebuildPassExecutor passes =
         new RebuildPassExecutor(local.environment, local.workers, SEARCH, published);
-    Stage carry = (shard, exchange, counters) -> shard.put(InferenceTables.UNSETTLED, 7, new byte[0]);
+    Stage carry =
+        (shard, exchange, counters) -> shard.put(InferenceTables.UNSETTLED, 7, new byte[0]);
     passes.run(pipeline -> pipeline.run(carry));
 
     Manifest purged =

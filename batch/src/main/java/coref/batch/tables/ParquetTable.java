@@ -1,13 +1,18 @@
 package coref.batch.tables;
 
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.time.ZoneId;
 import java.util.AbstractList;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.function.Function;
 import org.apache.parquet.ParquetReadOptions;
 import org.apache.parquet.column.page.PageReadStore;
@@ -28,6 +33,7 @@ final class ParquetTable implements InputTable {
   private final ParquetFileReader file;
   private final MessageType schema;
   private final Map<List<String>, ZoneId> zones;
+  private final Set<String> coded;
   private RecordReader<Group> rows;
   private long left;
   private long number;
@@ -55,6 +61,22 @@ final class ParquetTable implements InputTable {
       throw new BadInputException(
           "its time zones cannot be read (" + e.getMessage() + "); write it again");
     }
+    coded = codedColumns(file.getFileMetaData().getKeyValueMetaData().getOrDefault("pandas", "{}"));
+  }
+
+  /** Pandas stores its periods, durations and intervals as numbers that only it can read back. */
+  private static Set<String> codedColumns(String description) {
+    Set<String> names = new HashSet<>();
+    try {
+      for (JsonNode column : new ObjectMapper().readTree(description).path("columns")) {
+        if (column.path("numpy_type").asText().matches("(period|timedelta|duration|interval).*")) {
+          names.add(column.path("field_name").asText());
+        }
+      }
+    } catch (JacksonException notFromPandas) {
+      // Then the columns are what the schema says.
+    }
+    return names;
   }
 
   /** The library would allocate whatever the footer claims that the columns take. */
@@ -130,6 +152,9 @@ final class ParquetTable implements InputTable {
   private <T> T convert(int column, Function<ParquetText, T> conversion) {
     String name = schema.getFieldName(column);
     try {
+      if (coded.contains(name)) {
+        throw new BadInputException("pandas has stored it as bare numbers");
+      }
       return conversion.apply(new ParquetText(name, zones));
     } catch (RuntimeException e) {
       throw new BadInputException(

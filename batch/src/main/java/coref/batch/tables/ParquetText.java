@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
 import java.time.ZonedDateTime;
@@ -27,6 +28,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.DateLogicalTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.DecimalLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.IntLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.MapLogicalTypeAnnotation;
+import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation;
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
@@ -130,6 +132,11 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones) {
     }
     if (meaning instanceof TimestampLogicalTypeAnnotation timestamp) {
       return time(Instant.EPOCH.plus(value, ChronoUnit.valueOf(timestamp.getUnit().name())), zone);
+    }
+    if (meaning instanceof TimeLogicalTypeAnnotation time) {
+      return LocalTime.MIDNIGHT
+          .plus(value, ChronoUnit.valueOf(time.getUnit().name()))
+          .format(DateTimeFormatter.ISO_LOCAL_TIME);
     }
     if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
       return BigDecimal.valueOf(value, decimal.getScale()).toPlainString();

@@ -21,11 +21,13 @@ public final class NumberedRowsCheck {
   private static final int CONCURRENT_LOOKUPS = 8;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
 
-  /** Numbers run on, so after this many unknown ids in a row the earlier file has ended. */
+  /** After this many unknown ids in a row, the earlier file has ended or has a gap. */
   private static final int MAX_UNKNOWN_ROWS = 64;
 
-  private final CorefClient client;
+  /** From there on, this many ids are asked for while the gap doubles. */
+  private static final int SAMPLES = 32;
 
+  private final CorefClient client;
   private final boolean vouchedFor;
 
   /**
@@ -56,10 +58,11 @@ public final class NumberedRowsCheck {
           file,
           (line, number) -> {
             long row = rows.incrementAndGet();
-            if (row == lastKnown.get() + MAX_UNKNOWN_ROWS) {
+            if (row > lastKnown.get() + MAX_UNKNOWN_ROWS) {
               lookups.awaitAll();
             }
-            if (row <= lastKnown.get() + MAX_UNKNOWN_ROWS) {
+            long gap = row - lastKnown.get();
+            if (gap <= MAX_UNKNOWN_ROWS || gap % Long.highestOneBit(gap / SAMPLES) == 0) {
               lookups.start(
                   () -> {
                     if (isKnown(parse(line), file + ":" + number)) {
