@@ -7,6 +7,6 @@
 **Fix.** `LoginGuards` puts the voters' `LoginGuard` before both, through Netty's extension point: 2 KB and 32 messages before the login, two minutes, and 2,048 such connections a process.
 The executors of an operator's own Spark are not guarded.
 
-**Test.** `MainJobTest` demands the hang-up on every port; `LoginGuardTest`.
+**Test.** `MainJobTest` demands the hang-up on every port; `LoginGuardTest`; `SparkGuardTest`.
 
-**Cost.** Nothing after the login. It reads one private field of each library.
+**Cost.** Nothing after the login. It reads one private field of BookKeeper's. Of Spark, which may be called only through its documented API (`SparkApiRuleTest`), it knows the frames' layout and one handler's name.

@@ -28,6 +28,9 @@ public final class JvmOptions {
   /** The system property that says how much of the log is echoed to standard error. */
   public static final String ECHO_LEVEL = "coref.log.echo";
 
+  /** The system property that says whether Spark's ports ask for a login. */
+  public static final String SPARK_HAS_LOGIN = "coref.spark.login";
+
   private static final List<String> ADD_OPENS =
       List.of(
           "java.io",
@@ -59,6 +62,7 @@ public final class JvmOptions {
     options.add("--enable-native-access=ALL-UNNAMED");
     ADD_OPENS.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
     options.add("-Dio.netty.bootstrap.extensions=serviceload"); // For LoginGuards.
+    options.add("-D" + SPARK_HAS_LOGIN + "=" + node.setting("spark.authenticate").orElse("true"));
     options.add("-Dio.netty.tryReflectionSetAccessible=true");
     options.add("-D" + NodeTls.HOST_NAME_CHECK_PROPERTY + "=NONE");
     options.add("-Djava.net.preferIPv4Stack=true");

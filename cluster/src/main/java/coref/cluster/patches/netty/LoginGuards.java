@@ -1,9 +1,9 @@
 package coref.cluster.patches.netty;
 
+import coref.cluster.process.JvmOptions;
 import coref.cluster.rpc.LoginGuard;
 import coref.cluster.rpc.PendingLogin;
 import io.netty.bootstrap.ChannelInitializerExtension;
-import io.netty.buffer.ByteBuf;
 import io.netty.channel.Channel;
 import io.netty.channel.ChannelHandler;
 import io.netty.channel.ChannelInitializer;
@@ -11,10 +11,6 @@ import io.netty.channel.ChannelPipeline;
 import io.netty.handler.ssl.SslHandler;
 import io.netty.util.concurrent.Future;
 import java.lang.reflect.Field;
-import java.util.function.BooleanSupplier;
-import org.apache.spark.network.server.AbstractAuthRpcHandler;
-import org.apache.spark.network.server.TransportChannelHandler;
-import org.apache.spark.network.util.TransportFrameDecoder;
 
 /**
  * Puts a {@link LoginGuard} before every port of Spark and of the bookie, and bounds the TLS
@@ -23,7 +19,7 @@ import org.apache.spark.network.util.TransportFrameDecoder;
  */
 public final class LoginGuards extends ChannelInitializerExtension {
   /** Longer than either library's clients wait for their login. */
-  private static final long LOGIN_MILLIS = 120_000;
+  static final long LOGIN_MILLIS = 120_000;
 
   @Override
   public void postInitializeServerChildChannel(Channel accepted) {
@@ -47,53 +43,30 @@ public final class LoginGuards extends ChannelInitializerExtension {
           PendingLogin.begin(pipeline.channel(), LOGIN_MILLIS, handshake::isDone);
       var unused = handshake.addListener(done -> pending.end());
     } else if (bookie != null) {
-      pipeline.addBefore(
-          "lengthbaseddecoder", null, new Guard(() -> (Boolean) field(bookie, "authenticated")));
-    } else if (pipeline.get(TransportFrameDecoder.HANDLER_NAME) != null
-        && pipeline.get("handler") instanceof TransportChannelHandler spark
-        && field(spark.getRequestHandler(), "rpcHandler") instanceof AbstractAuthRpcHandler login) {
-      pipeline.addBefore(
-          TransportFrameDecoder.HANDLER_NAME, null, new SparkGuard(login::isAuthenticated));
+      pipeline.addBefore("lengthbaseddecoder", null, new BookieGuard(bookie));
+    } else if (pipeline.get(SparkGuard.DECODER) != null
+        && Boolean.getBoolean(JvmOptions.SPARK_HAS_LOGIN)) {
+      SparkGuard.addTo(pipeline);
     }
   }
 
-  private static Object field(Object owner, String name) {
-    try {
-      Field field = owner.getClass().getDeclaredField(name);
-      field.setAccessible(true);
-      return field.get(owner);
-    } catch (ReflectiveOperationException e) {
-      throw new LinkageError("See docs/patches.md", e);
-    }
-  }
+  private static final class BookieGuard extends LoginGuard {
+    private final ChannelHandler login;
 
-  private static class Guard extends LoginGuard {
-    private final BooleanSupplier loggedIn;
-
-    Guard(BooleanSupplier loggedIn) {
+    BookieGuard(ChannelHandler login) {
       super(LOGIN_MILLIS);
-      this.loggedIn = loggedIn;
+      this.login = login;
     }
 
     @Override
     protected boolean hasLoggedIn(Channel channel) {
-      return loggedIn.getAsBoolean();
-    }
-  }
-
-  private static final class SparkGuard extends Guard {
-    SparkGuard(BooleanSupplier loggedIn) {
-      super(loggedIn);
-    }
-
-    /** Eight bytes, which count themselves. */
-    @Override
-    protected long lengthOfMessage(ByteBuf in) {
-      if (in.readableBytes() < Long.BYTES) {
-        return -1;
+      try {
+        Field field = login.getClass().getDeclaredField("authenticated");
+        field.setAccessible(true);
+        return field.getBoolean(login);
+      } catch (ReflectiveOperationException e) {
+        throw new LinkageError("See docs/patches.md", e);
       }
-      long length = in.getLong(in.readerIndex());
-      return length > Long.BYTES ? length : Long.MAX_VALUE;
     }
   }
 }
