@@ -92,6 +92,38 @@ class HostileClientsTest {
   }
 
   @Test
+  void aStrangersHeadsCostNoUserTheirRequest() throws Exception {
+    fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
+    Socket feed = awaitingBody("/v1/mentions", TokenRole.WRITE);
+    String head = "POST /healthz?%s HTTP/1.1\r\nContent-Length: 1\r\n\r\n";
+    List<Socket> strangers = new ArrayList<>();
+    for (int i = 0; i < 30; i++) {
+      strangers.add(connect(head.formatted("&".repeat(8000))));
+      assertThat(statusLine(strangers.get(i))).endsWith("405");
+    }
+    feed.getOutputStream().write('\n');
+    assertThat(statusLine(feed)).endsWith("200");
+    assertThat(strangers.get(0).getInputStream().readAllBytes()).as("it is closed").isNotEmpty();
+  }
+
+  @Test
+  void oneCallersWaitingQueriesMakeRoomForOthers() throws Exception {
+    fixture =
+        new GatewayFixture(folder, new GatewayLimits(10_000, 99_000, 100, 20, Duration.ofHours(1)));
+    fixture.shardsWaitFor = new CompletableFuture<>();
+    Socket feed = awaitingBody("/v1/mentions", TokenRole.WRITE);
+    String query = "GET /v1/snapshots/0/mentions HTTP/1.1\r\nAuthorization: Bearer %s\r\n\r\n";
+    for (int i = 0; i < 19; i++) {
+      connect(query.formatted(TOKENS.of(TokenRole.READ)));
+    }
+    GatewayFixture.await(() -> fixture.unansweredReads.get() == 19);
+    assertThat(statusLine(connect(HEALTH + "\r\n"))).endsWith("200");
+    feed.getOutputStream().write('\n');
+    assertThat(statusLine(feed)).endsWith("200");
+    fixture.shardsWaitFor.complete(null);
+  }
+
+  @Test
   void aReconciliationOfVeryManyValuesIsRefused() throws Exception {
     fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT);
     String form =

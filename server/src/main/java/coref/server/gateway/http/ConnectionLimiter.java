@@ -2,8 +2,6 @@ package coref.server.gateway.http;
 
 import static java.util.Comparator.comparingInt;
 import static java.util.stream.Collectors.groupingBy;
-import static java.util.stream.Collectors.mapping;
-import static java.util.stream.Collectors.toList;
 
 import io.netty.channel.ChannelHandlerContext;
 import io.vertx.core.Future;
@@ -11,6 +9,7 @@ import io.vertx.core.http.HttpConnection;
 import io.vertx.core.http.HttpServerOptions;
 import io.vertx.core.http.HttpServerRequest;
 import io.vertx.core.net.impl.ConnectionBase;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -19,19 +18,21 @@ import java.util.Map;
 /**
  * Keeps slow clients from crowding out the others. A connection is idle until the head of a request
  * is complete, however many bytes trickle in, and again from the end of the reply. When connections
- * run out, one is closed of the idle ones or of one caller's unfinished uploads, whichever are
- * more; when memory does, the one that has held some for longest. Used on the event loop only.
+ * run out, one is closed of the idle ones or of one caller's busy ones, whichever are more; when
+ * memory does, of the caller who holds most the one that has held some for longest. All who have
+ * shown no token count as one caller. Used on the event loop only.
  */
 public final class ConnectionLimiter {
   /** For all heads of requests, and the bytes that are not decoded yet. */
   private static final long MAX_INPUT_BYTES = 32 << 20;
 
-  private record Admitted(HttpServerRequest request, String caller) {}
+  private static final String STRANGERS = "";
 
   private final GatewayLimits limits;
   private final Map<HttpConnection, PacedRequestDecoder> open = new HashMap<>();
   private final Map<HttpConnection, Long> idleSince = new LinkedHashMap<>();
-  private final Map<HttpConnection, Admitted> admitted = new LinkedHashMap<>();
+  private final Map<HttpConnection, HttpServerRequest> busy = new LinkedHashMap<>();
+  private final Map<HttpConnection, String> lastCallers = new HashMap<>();
   private final MemoryShares input = new MemoryShares(MAX_INPUT_BYTES);
   private final MemoryShares unread;
 
@@ -55,27 +56,36 @@ public final class ConnectionLimiter {
   }
 
   private HttpConnection mostDispensable() {
-    return admitted.values().stream()
-        .filter(it -> !it.request.isEnded())
-        .collect(groupingBy(Admitted::caller, mapping(it -> it.request.connection(), toList())))
-        .values()
-        .stream()
+    return busy.keySet().stream().collect(groupingBy(this::callerOf)).values().stream()
         .max(comparingInt(List::size))
-        .filter(uploads -> uploads.size() >= idleSince.size())
-        .map(uploads -> uploads.get(0))
+        .filter(ofOneCaller -> ofOneCaller.size() >= idleSince.size())
+        .map(this::oldestUploadOrNewest)
         .orElseGet(() -> idleSince.keySet().iterator().next());
   }
 
+  private HttpConnection oldestUploadOrNewest(List<HttpConnection> connections) {
+    return connections.stream()
+        .filter(it -> !busy.get(it).isEnded())
+        .findFirst()
+        .orElse(connections.get(connections.size() - 1));
+  }
+
+  private String callerOf(HttpConnection connection) {
+    return lastCallers.getOrDefault(connection, STRANGERS);
+  }
+
   public void begin(HttpServerRequest request) {
-    idleSince.remove(request.connection());
+    if (isOpen(request)) {
+      idleSince.remove(request.connection());
+      busy.put(request.connection(), request);
+    }
   }
 
   /** Lets the body come. The caller is null on a route that needs no token. */
   public void admit(HttpServerRequest request, Caller caller) {
     PacedRequestDecoder decoder = open.get(request.connection());
     if (decoder != null) {
-      String who = caller == null ? "" : caller.account();
-      admitted.put(request.connection(), new Admitted(request, who));
+      lastCallers.put(request.connection(), caller == null ? STRANGERS : caller.account());
       decoder.admitted();
     }
   }
@@ -96,7 +106,7 @@ public final class ConnectionLimiter {
   public void end(HttpServerRequest request) {
     PacedRequestDecoder decoder = open.get(request.connection());
     if (decoder != null) {
-      admitted.remove(request.connection());
+      busy.remove(request.connection());
       idleSince.put(request.connection(), System.nanoTime());
       decoder.answered();
     }
@@ -126,7 +136,8 @@ public final class ConnectionLimiter {
     unread.set(connection, 0);
     open.remove(connection);
     idleSince.remove(connection);
-    admitted.remove(connection);
+    busy.remove(connection);
+    lastCallers.remove(connection);
   }
 
   /** What the open connections hold of one kind of memory, in the order in which they began to. */
@@ -151,8 +162,18 @@ public final class ConnectionLimiter {
       shares.compute(connection, (same, before) -> bytes == 0 ? null : bytes);
       total += growth;
       while (growth > 0 && total > limit && shares.size() > 1) {
-        close(shares.keySet().iterator().next());
+        close(oldestOfGreediestCaller());
       }
+    }
+
+    private HttpConnection oldestOfGreediestCaller() {
+      Map<String, Long> totals = new HashMap<>();
+      shares.forEach((holder, bytes) -> totals.merge(callerOf(holder), bytes, Long::sum));
+      String most = Collections.max(totals.entrySet(), Map.Entry.comparingByValue()).getKey();
+      return shares.keySet().stream()
+          .filter(holder -> callerOf(holder).equals(most))
+          .findFirst()
+          .orElseThrow();
     }
   }
 }
