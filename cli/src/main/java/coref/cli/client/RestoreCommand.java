@@ -50,6 +50,12 @@ public final class RestoreCommand implements Callable<Integer> {
           "Goes on above this epoch too. Give the last that the old service published, if that was after the export.")
   long above;
 
+  @Option(
+      names = "--keep-shared-tokens",
+      description =
+          "Leaves the shared read and write tokens valid, unless the export lists them as revoked. Give it only if they were not revoked after the export.")
+  boolean keepSharedTokens;
+
   @Option(names = "--abort", description = "Drops what has been uploaded, and restores nothing.")
   boolean abort;
 
@@ -68,7 +74,8 @@ public final class RestoreCommand implements Callable<Integer> {
       throw new BadInputException("--abort takes neither --above nor --some-slices.");
     }
     RestoreClient client =
-        new RestoreClient(service.client(TIMEOUT), spec.commandLine().getErr()::println);
+        new RestoreClient(service.client(TIMEOUT), spec.commandLine().getErr()::println)
+            .keepingSharedTokens(keepSharedTokens);
     if (abort) {
       client.abort();
       spec.commandLine().getOut().println("Dropped what had been uploaded.");

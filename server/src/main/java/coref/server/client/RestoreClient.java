@@ -40,18 +40,34 @@ public final class RestoreClient {
   private static final long MAX_SUBMITTED_BYTES = 50_000L * StagedChunk.TARGET_BYTES;
 
   private final long maxSubmittedBytes;
+  private final boolean keepSharedTokens;
   private final CorefClient client;
   private final Consumer<String> progress;
 
+  /** Shared tokens that the export does not list as revoked stay valid. */
   public RestoreClient(CorefClient client, Consumer<String> progress) {
     this(client, progress, MAX_SUBMITTED_BYTES);
   }
 
   /** An export that is not sliced, and larger than this, is submitted as several slices. */
   public RestoreClient(CorefClient client, Consumer<String> progress, long maxSubmittedBytes) {
+    this(client, progress, maxSubmittedBytes, true);
+  }
+
+  private RestoreClient(
+      CorefClient client,
+      Consumer<String> progress,
+      long maxSubmittedBytes,
+      boolean keepSharedTokens) {
     this.maxSubmittedBytes = maxSubmittedBytes;
+    this.keepSharedTokens = keepSharedTokens;
     this.client = client;
     this.progress = progress;
+  }
+
+  /** If not, a restore revokes the shared tokens where they may be the old service's. */
+  public RestoreClient keepingSharedTokens(boolean keep) {
+    return new RestoreClient(client, progress, maxSubmittedBytes, keep);
   }
 
   /**
@@ -188,7 +204,7 @@ public final class RestoreClient {
     }
     new AuditClient(client).importFrom(slice.folder().resolve(ExportFolder.AUDIT_TRAIL));
     if (header.part() == 0) {
-      new RestrictionsClient(client).importFrom(slice.folder(), progress);
+      new RestrictionsClient(client).importFrom(slice.folder(), keepSharedTokens, progress);
     }
     progress.accept("Uploaded " + slice.folder());
     int count = submissionsOf(slice);

@@ -25,14 +25,16 @@ record RestrictionsClient(CorefClient client) {
   private static final String PATH = "/v1/restrictions";
   private static final Set<String> SHARED_TOKENS = Set.of("read", "write");
 
-  private record Restrictions(Set<String> revoked, boolean logSearches) {
+  /** The issuer is null for an export of an older version. */
+  private record Restrictions(Set<String> revoked, boolean logSearches, String issuer) {
     static Restrictions of(JsonNode json) {
       Set<String> revoked = new TreeSet<>();
       json.path("revoked_shared_tokens").forEach(role -> revoked.add(role.asText()));
       if (!SHARED_TOKENS.containsAll(revoked) || !json.path("log_searches").isBoolean()) {
         throw new BadInputException(EXPORT_FILE + " is damaged. Nothing was restored.");
       }
-      return new Restrictions(revoked, json.path("log_searches").booleanValue());
+      return new Restrictions(
+          revoked, json.path("log_searches").booleanValue(), json.path("issuer").textValue());
     }
   }
 
@@ -44,25 +46,29 @@ record RestrictionsClient(CorefClient client) {
     }
   }
 
-  /** Returns once they hold at every node. */
-  void importFrom(Path export, Consumer<String> progress) throws IOException, InterruptedException {
+  /**
+   * Returns once they hold at every node. No export knows of a revocation that came after it, so
+   * shared tokens that may be the old service's are revoked too, unless they are to be kept.
+   */
+  void importFrom(Path export, boolean keepSharedTokens, Consumer<String> progress)
+      throws IOException, InterruptedException {
     Path file = export.resolve(EXPORT_FILE);
     Restrictions wanted =
         Files.exists(file)
             ? Restrictions.of(JSON.readTree(file.toFile()))
             : inTrail(export.resolve(ExportFolder.AUDIT_TRAIL));
-    for (String role : wanted.revoked) {
+    Restrictions here = Restrictions.of(client.get(PATH));
+    boolean mayBeTheSame = wanted.issuer == null || wanted.issuer.equals(here.issuer);
+    boolean endsAll = mayBeTheSame && !keepSharedTokens;
+    for (String role : new TreeSet<>(endsAll ? SHARED_TOKENS : wanted.revoked)) {
       client.delete("/v1/tokens/" + role);
     }
     if (wanted.logSearches) {
       client.putInOrder("/v1/audit/settings", Map.of("log_searches", true));
     }
-    Set<String> valid = new TreeSet<>(SHARED_TOKENS);
-    valid.removeAll(Restrictions.of(client.get(PATH)).revoked);
-    for (String role : valid) {
+    if (endsAll && !wanted.revoked.containsAll(SHARED_TOKENS)) {
       progress.accept(
-          "The shared %s token is valid here. If it was revoked after the export, run `coref token revoke %s`."
-              .formatted(role, role));
+          "The shared read and write tokens are revoked here, since they may have been after the export. `coref token create` gives personal ones.");
     }
   }
 
@@ -85,6 +91,6 @@ record RestrictionsClient(CorefClient client) {
       }
     }
     revoked.retainAll(SHARED_TOKENS);
-    return new Restrictions(revoked, logSearches);
+    return new Restrictions(revoked, logSearches, null);
   }
 }

@@ -38,6 +38,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Restores the export of a service of three shards into one of five. */
@@ -169,6 +170,30 @@ class RestoreTest {
 
     assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(401);
     assertThat(fixture.get("/v1/restrictions").json().path("log_searches").asBoolean()).isTrue();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"same, 401", "unknown, 401", "other, 200"})
+  void sharedTokensThatMayHaveBeenRevokedAfterTheExportEnd(String adminToken, int status)
+      throws Exception {
+    Path export = folder.resolve("unrestricted");
+    try (GatewayFixture old = new GatewayFixture(folder.resolve("old"), GatewayLimits.DEFAULT)) {
+      old.resolve(GatewayFixture.mentions(0, 2));
+      new ExportClient(old.client(), export).write("latest", 0, 1);
+    }
+    Path file = export.resolve("restrictions.json");
+    if (adminToken.equals("unknown")) {
+      Files.delete(file);
+    } else if (adminToken.equals("other")) {
+      Files.writeString(
+          file, Files.readString(file).replace(GatewayFixture.TOKENS.fingerprint(), "other"));
+    }
+    new ExportFolder(export).complete(Files.readAllBytes(export.resolve("snapshot.json")), 0, 1);
+
+    client().keepingSharedTokens(false).restore(List.of(export), verifier, 0);
+
+    assertThat(fixture.get("/v1/me").status()).isEqualTo(status);
+    assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(status);
   }
 
   @Test
