@@ -34,21 +34,35 @@ public final class Founding {
   public static String found(NodeConfig via, Duration limit)
       throws IOException, InterruptedException {
     VoterEnsemble founders = VoterEnsemble.initial(via.seeds());
-    StatusClient statuses = StatusClient.of(via);
     String id = awaitNewFounders(via, founders, limit);
+    long deadline = System.nanoTime() + limit.toNanos();
     for (NodeAddress founder : founders.voters()) {
-      byte[] proposed = id.getBytes(UTF_8);
-      var answer = statuses.call(founder, NodePort.SUPERVISOR, RpcMethod.FOUND, proposed);
+      id = propose(StatusClient.of(via), founder, id, deadline);
+    }
+    return id;
+  }
+
+  /** Returns the id that the founder has taken. A busy one may miss a call, so it is repeated. */
+  private static String propose(
+      StatusClient statuses, NodeAddress founder, String id, long deadline)
+      throws IOException, InterruptedException {
+    while (true) {
       String taken =
-          answer.thenApply(it -> new String(it, UTF_8)).exceptionally(failure -> "").join();
-      if (taken.isEmpty()) {
+          statuses
+              .call(founder, NodePort.SUPERVISOR, RpcMethod.FOUND, id.getBytes(UTF_8))
+              .thenApply(it -> new String(it, UTF_8))
+              .exceptionally(failure -> "")
+              .join();
+      if (!taken.isEmpty()) {
+        return taken;
+      }
+      if (System.nanoTime() - deadline > 0) {
         throw new IOException(
             "The seed %s did not take part in the founding. Read its logs/node.log, and run this again."
                 .formatted(founder));
       }
-      id = taken;
+      Thread.sleep(POLL_MILLIS);
     }
-    return id;
   }
 
   /** Returns the id to propose. */

@@ -2,8 +2,11 @@ package coref.cluster.storage;
 
 import static coref.cluster.storage.StorageTestCluster.await;
 import static coref.cluster.storage.StorageTestCluster.retry;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
@@ -12,10 +15,12 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.rpc.StatusClient;
+import coref.cluster.rpc.StatusServer;
 import coref.cluster.zookeeper.ClusterDiscovery;
 import coref.cluster.zookeeper.Founding;
 import coref.cluster.zookeeper.LostVoters;
 import coref.cluster.zookeeper.NodeRegistration;
+import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperClients;
@@ -24,9 +29,11 @@ import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -97,6 +104,35 @@ class IdentityTest {
   }
 
   @Test
+  void theFoundingAsksASeedAgainThatMissesACall() throws Exception {
+    List<StatusServer> seeds = new ArrayList<>();
+    try (StorageTestCluster fixture = new StorageTestCluster(dir, NEVER_LOST)) {
+      fixture.plan(3);
+      AtomicInteger calls = new AtomicInteger();
+      for (NodeConfig node : fixture.cluster.nodes()) {
+        NodeStatus empty = new NodeStatus(0, "", VoterEnsemble.known(node), false, Map.of());
+        seeds.add(
+            new StatusServer(
+                node,
+                NodePort.SUPERVISOR,
+                () -> empty,
+                (call, id) ->
+                    calls.incrementAndGet() == 2
+                        ? failedFuture(new IOException("slow"))
+                        : completedFuture(id)));
+      }
+      try {
+        assertThat(Founding.found(fixture.node(0), StorageTestCluster.TIMEOUT)).isNotEmpty();
+        assertThat(calls).hasValueGreaterThan(3);
+      } finally {
+        for (StatusServer seed : seeds) {
+          seed.close();
+        }
+      }
+    }
+  }
+
+  @Test
   @Tag("slow")
   void emptyFoldersAreFoundedOnceAndStrangersStayOut() throws Exception {
     try (StorageTestCluster fixture = new StorageTestCluster(dir, NEVER_LOST)) {
@@ -118,8 +154,14 @@ class IdentityTest {
       NodeAddress elsewhere = new NodeAddress("127.0.0.1", 200);
       NodeConfig stranger = like(first, dir + "/stranger", elsewhere, first.seeds(), Map.of());
       NodeIdentity.found(stranger, "another");
-      assertThatThrownBy(() -> new ClusterDiscovery(stranger, Optional.empty()))
-          .hasMessageContaining("another cluster than that of the seeds");
+      // Seeds that are silent for a second are not heard.
+      Throwable refusal =
+          retry(
+              () ->
+                  Optional.ofNullable(
+                          catchThrowable(() -> new ClusterDiscovery(stranger, Optional.empty())))
+                      .orElseThrow(() -> new IOException("The stranger was not refused")));
+      assertThat(refusal).hasMessageContaining("another cluster than that of the seeds");
       assertThat(
               StatusClient.of(stranger)
                   .askAll(first.seeds(), NodePort.VOTER_STATUS, VoterStatus.class))

@@ -202,6 +202,7 @@ class VoterFaultsTest {
       awaitLoggedByAll(voters, voters.session(2));
       voters.kill(1, 2, 3);
       Path log = newestLog(voters, 3);
+      List<String> earlier = DurableFiles.names(log.getParent(), "snapshot.*");
       for (int id = 1; id <= 3; id++) {
         voters.start(id);
       }
@@ -209,8 +210,10 @@ class VoterFaultsTest {
       voters.kill(1, 2, 3);
       endBefore(log, "/kept");
       // A leader takes one when its term begins, and then has no need of the older log.
-      for (String snapshot : DurableFiles.names(log.getParent(), "snapshot\\.[^0].*")) {
-        Files.delete(log.resolveSibling(snapshot));
+      for (String snapshot : DurableFiles.names(log.getParent(), "snapshot.*")) {
+        if (!earlier.contains(snapshot)) {
+          Files.delete(log.resolveSibling(snapshot));
+        }
       }
       for (int id = 1; id <= 3; id++) {
         voters.start(id);
