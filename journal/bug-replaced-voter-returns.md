@@ -16,4 +16,7 @@ It also found a new one: a fourth voter could leave while another was behind, an
 The model leaves out old copies, lists that lag, and the steps within an election. Also `RecoveryQuorumTest` and `IdentityTest`.
 
 **Cost.** Two empty disks of three with no list of their own, or three of five, need the operator. The first read of each epoch waits for one fsync, for at most 0.2 s.
-Old *copies* of most of an earlier list's disks still cannot be told from a loss of power, until a node that knows better is heard.
+
+**Open:** the same with an old *copy* in place of one empty disk, or of both (`old-copies-of-the-founders`). Two of three voters can change the list while the third is away.
+If those two then go back to before the change, the three disks are byte for byte what a loss of power at that moment would have left, and none of them names a newer node. So no rule can refuse the one and return from the other.
+Either one of three voters could never be replaced, or three voters could never start again by themselves. A change of four or five voters is on three disks, so it takes three stale ones to forget it.
