@@ -341,6 +341,7 @@ class UsersTest {
     json.remove("changedAt");
     json.path("tokens").forEach(token -> ((ObjectNode) token).remove("issuer"));
     Files.writeString(table, json.toString());
+    Files.delete(folder.resolve("access/users.json.checked"));
     start();
     assertThat(send(old, "GET", "/v1/me", "").status()).isEqualTo(200);
     GatewayFixture.await(() -> !trail(Map.of("action", "upgrade_tokens")).isEmpty());

@@ -1,10 +1,10 @@
 package coref.store.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.store.AccessStore;
-import coref.store.DurableFiles;
 import coref.store.log.LogEntry;
 import java.io.IOException;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -25,9 +25,10 @@ final class LocalAccessStore implements AccessStore {
 
   LocalAccessStore(Path folder) throws IOException {
     this.folder = folder;
-    Path usersFile = folder.resolve(USERS);
     users =
-        Files.exists(usersFile) ? new Versioned(0, Files.readAllBytes(usersFile)) : Versioned.NONE;
+        MirroredFile.read(folder.resolve(USERS))
+            .map(json -> new Versioned(0, json.getBytes(UTF_8)))
+            .orElse(Versioned.NONE);
     for (long number : LogFile.numbers(folder, "audit")) {
       Path file = folder.resolve(number + ".audit");
       try {
@@ -57,7 +58,7 @@ final class LocalAccessStore implements AccessStore {
       return false;
     }
     appendAudit(auditRecord);
-    DurableFiles.replace(folder.resolve(USERS), bytes);
+    MirroredFile.write(folder.resolve(USERS), new String(bytes, UTF_8));
     users = new Versioned(expectedVersion + 1, bytes);
     return true;
   }

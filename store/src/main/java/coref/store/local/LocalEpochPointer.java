@@ -1,7 +1,5 @@
 package coref.store.local;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import coref.store.DurableFiles;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
@@ -14,9 +12,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.Optional;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /** One file for each retained snapshot. The one with the highest number is the newest. */
 final class LocalEpochPointer implements EpochPointer {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalEpochPointer.class);
+
   private final Path folder;
   private final PurgeTracker purges;
   private volatile Manifest latest;
@@ -36,6 +38,7 @@ final class LocalEpochPointer implements EpochPointer {
     this.folder = folder;
     long[] epochs = DurableFiles.numbers(folder, "manifest");
     if (epochs.length > 0) {
+      requireNewest(epochs[epochs.length - 1]);
       // A process that was killed may have renamed a manifest and not synced it.
       DurableFiles.sync(folder);
       latest = read(epochs[epochs.length - 1]);
@@ -45,15 +48,16 @@ final class LocalEpochPointer implements EpochPointer {
         first--;
       }
       oldest = epochs[first];
+      noteNewest(latest.epoch());
     } else if (mayBeNew) {
       latest = Manifest.empty(shards, System.currentTimeMillis());
       DurableFiles.replace(fileOf(0), latest.toBytes());
     } else {
       throw new IOException(folder + " has lost its manifests. Restore the folder from a backup");
     }
-    refitRequests = readCounter(refitFile());
-    retryRequests = readCounter(retryFile());
-    tickets = readCounter(ticketFile());
+    refitRequests = MirroredFile.readCounter(refitFile());
+    retryRequests = MirroredFile.readCounter(retryFile());
+    tickets = MirroredFile.readCounter(ticketFile());
     if (Files.exists(attemptsFile())) {
       attempts = EpochAttempts.fromBytes(Files.readAllBytes(attemptsFile()));
     }
@@ -62,8 +66,24 @@ final class LocalEpochPointer implements EpochPointer {
     }
   }
 
-  static long readCounter(Path file) throws IOException {
-    return Files.exists(file) ? Long.parseLong(Files.readString(file).strip()) : 0;
+  /** The log that the missing snapshot has taken up is trimmed, so an older one would lack it. */
+  private void requireNewest(long found) throws IOException {
+    long newest = Long.parseLong(DurableFiles.readChecked(newestFile()).orElse("0").strip());
+    if (found < newest) {
+      throw new IOException(
+          ("%s is missing. Restore the folder from a backup. Or delete %s to go on from epoch %d,"
+                  + " and repeat all mentions, erasures and decisions since then")
+              .formatted(fileOf(newest), newestFile(), found));
+    }
+  }
+
+  /** The manifest has published the epoch already, so a full disk must not fail this. */
+  private void noteNewest(long epoch) {
+    try {
+      DurableFiles.replaceChecked(newestFile(), epoch + "\n");
+    } catch (IOException e) {
+      LOG.warn("{} stays behind for now: {}", newestFile(), e.toString());
+    }
   }
 
   @Override
@@ -100,6 +120,7 @@ final class LocalEpochPointer implements EpochPointer {
           "epoch " + next.epoch() + " does not follow the newest, " + latest.epoch());
     }
     DurableFiles.replace(fileOf(next.epoch()), next.toBytes());
+    noteNewest(next.epoch());
     if (next.epoch() > latest.epoch() + 1) {
       oldest = next.epoch();
     }
@@ -165,7 +186,7 @@ final class LocalEpochPointer implements EpochPointer {
   @Override
   public synchronized void requestRefit() throws IOException {
     long requests = Math.max(refitRequests, latest.refitRequests()) + 1;
-    DurableFiles.replace(refitFile(), (requests + "\n").getBytes(UTF_8));
+    MirroredFile.writeCounter(refitFile(), requests);
     refitRequests = requests;
   }
 
@@ -177,7 +198,7 @@ final class LocalEpochPointer implements EpochPointer {
   @Override
   public synchronized void requestRetry() throws IOException {
     long requests = Math.max(retryRequests, latest.resolution().quarantine().retryRequests()) + 1;
-    DurableFiles.replace(retryFile(), (requests + "\n").getBytes(UTF_8));
+    MirroredFile.writeCounter(retryFile(), requests);
     retryRequests = requests;
   }
 
@@ -188,7 +209,7 @@ final class LocalEpochPointer implements EpochPointer {
 
   @Override
   public synchronized long nextTicket() throws IOException {
-    DurableFiles.replace(ticketFile(), (tickets + 1 + "\n").getBytes(UTF_8));
+    MirroredFile.writeCounter(ticketFile(), tickets + 1);
     return ++tickets;
   }
 
@@ -208,6 +229,10 @@ final class LocalEpochPointer implements EpochPointer {
 
   private Path fileOf(long epoch) {
     return folder.resolve(epoch + ".manifest");
+  }
+
+  private Path newestFile() {
+    return folder.resolve("newest");
   }
 
   private Path refitFile() {

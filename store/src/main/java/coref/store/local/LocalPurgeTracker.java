@@ -1,7 +1,5 @@
 package coref.store.local;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import coref.store.DurableFiles;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.PurgeTracker;
@@ -86,10 +84,10 @@ final class LocalPurgeTracker implements PurgeTracker {
   }
 
   private long read(String counter) throws IOException {
-    return LocalEpochPointer.readCounter(counters.resolve(counter));
+    return MirroredFile.readCounter(counters.resolve(counter));
   }
 
   private void write(String counter, long value) throws IOException {
-    DurableFiles.replace(counters.resolve(counter), (value + "\n").getBytes(UTF_8));
+    MirroredFile.writeCounter(counters.resolve(counter), value);
   }
 }

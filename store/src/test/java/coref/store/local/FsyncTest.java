@@ -69,7 +69,13 @@ final class FsyncTest {
             return null;
           };
       assertThat(callsBeforeTheEndOf(publish))
-          .endsWith("write epochs/.1.manifest.tmp", "sync epochs/.1.manifest.tmp", "sync epochs");
+          .endsWith(
+              "write epochs/.1.manifest.tmp",
+              "sync epochs/.1.manifest.tmp",
+              "sync epochs",
+              "write epochs/.newest.tmp",
+              "sync epochs/.newest.tmp",
+              "sync epochs");
     }
   }
 
