@@ -202,7 +202,9 @@ public final class EpochResolver {
     } else if (biased) {
       state = refitController.standStill(workers, state, epoch);
     } else if (given == null) {
-      boolean needed = refit || totals.get(CounterNames.OUTGROWN) > 0;
+      // A refit's own review can make a row shrink and grow again, which must not call for another.
+      boolean unseen = read > 0 || state.model().corpusSize() != size.mentions();
+      boolean needed = refit || (unseen && totals.get(CounterNames.OUTGROWN) > 0);
       state = refitController.afterSearch(workers, previous, state, size, needed && !refitted);
     }
 

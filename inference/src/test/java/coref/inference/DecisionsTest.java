@@ -6,6 +6,7 @@ import static coref.model.Decision.Kind.SAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.InferenceSettings.PlacementStrategy;
 import coref.inference.dataflow.RowReader;
@@ -275,6 +276,36 @@ final class DecisionsTest {
     before.keySet().removeAll(List.of("a1", "b1", "w5", "s0"));
     assertThat(epoch(false)).containsAllEntriesOf(before);
     assertThat(List.of(entityOf.get("a1"), entityOf.get("b1"))).contains(before.get("a0"));
+  }
+
+  @Test
+  void epochsEndThoughAnEntityThatIsTooLargeToMoveHasOnlyDecidedMentionsAndTwoCandidates() {
+    resolver.close();
+    // Large entities would use up all rounds, however many.
+    InferenceSettings settings =
+        new InferenceSettings(1, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 2, 700, 0);
+    resolver = new InMemoryResolver(4, 2, settings, MODEL);
+    add("a", 4, "Maria Okafor", MARIA);
+    add("t", 6, "Wei Dorsen", Map.of());
+    add("u", 6, "Tomas Lindqvist", Map.of());
+    epoch(false);
+    IntStream.range(1, 4).forEach(i -> make(SAME, "a0", "a" + i));
+    IntStream.range(1, 6).forEach(i -> make(SAME, "t0", "t" + i));
+    IntStream.range(1, 6).forEach(i -> make(SAME, "u0", "u" + i));
+    make(DIFFERENT, "t0", "u0");
+    advance(false);
+
+    resolver.limitTaskBytes(8 << 10);
+    for (String id : corpus.keySet()) {
+      if (!id.startsWith("a")) {
+        mentions.add(
+            new Mention(id, null, Mention.Type.PERSON, "Maria Okafor", MARIA, null, 1, Map.of()));
+      }
+    }
+    IntStream.range(0, 5).forEach(i -> advance(false));
+
+    assertThat(resolver.totals().get(CounterNames.NOT_TRANSFERRED)).isPositive();
+    assertThat(resolver.resolution().settled()).isTrue();
   }
 
   @Test

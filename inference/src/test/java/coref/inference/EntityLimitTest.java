@@ -24,6 +24,10 @@ import org.junit.jupiter.api.Test;
 
 final class EntityLimitTest {
   private static final Map<String, String> NUMBER = Map.of("identifier", "40417735");
+  private static final Map<String, String> HOUSED =
+      Map.of("identifier", "40417735", "address", "17 polwick Road");
+  private static final Map<String, String> BORN =
+      Map.of("birth_date", "1961-03-14", "email", "mo@dorsen.example");
 
   private final Map<String, Mention> corpus = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -37,14 +41,9 @@ final class EntityLimitTest {
 
   @Test
   void publishedEntitiesThatAreTooLargeToMoveMergeInSteps() {
-    Map<String, String> one = Map.of("identifier", "40417735", "address", "17 polwick Road");
-    Map<String, String> other = Map.of("birth_date", "1961-03-14", "email", "mo@dorsen.example");
-    Map<String, String> both = new HashMap<>(one);
-    both.putAll(other);
-    List<Mention> apart = new ArrayList<>(copies("a", "Maria Okafor", one));
-    apart.addAll(copies("b", "Maria Lindqvist", other));
-    List<Mention> links = new ArrayList<>(copies("c", "Maria Okafor", both));
-    links.addAll(copies("d", "Maria Lindqvist", both));
+    List<Mention> apart = new ArrayList<>(copies("a", "Maria Okafor", HOUSED));
+    apart.addAll(copies("b", "Maria Lindqvist", BORN));
+    List<Mention> links = links();
     assertThat(entitiesAfter(List.of(apart), InferenceSettings.STANDARD)).isEqualTo(2);
     assertThat(entitiesAfter(List.of(apart, links), InferenceSettings.STANDARD)).isOne();
 
@@ -57,6 +56,45 @@ final class EntityLimitTest {
       assertThat(resolver.resolution().settled()).isFalse();
       assertThat(resolver.resolve(send(List.of())).entities()).isOne();
       InvariantChecker.of(resolver, corpus);
+    }
+  }
+
+  @Test
+  void aMergeInStepsIsUndoneIfItsEvidenceIsErasedMeanwhile() {
+    List<Mention> apart = new ArrayList<>(copies("b0", "Maria Lindqvist", BORN));
+    IntStream.range(0, 5).forEach(i -> apart.addAll(copies("a" + i, "Maria Okafor", HOUSED)));
+    List<Mention> links = links();
+    try (InMemoryResolver resolver =
+        new InMemoryResolver(2, 1, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
+      resolver.resolve(send(apart));
+      resolver.limitTaskBytes(8 << 10);
+      resolver.advance(send(links), false);
+
+      links.forEach(link -> corpus.remove(link.id()));
+      resolver.resolve(
+          TestPopulation.source(links.stream().map(link -> Mention.tombstone(link.id())).toList()));
+
+      assertThat(resolver.totals().get(CounterNames.TRANSFERRED)).isPositive();
+      assertThat(entitiesOf("b", resolver)).hasSize(1).isNotEqualTo(entitiesOf("a", resolver));
+      assertThat(resolver.resolution().entities()).isEqualTo(2);
+    }
+  }
+
+  @Test
+  void aRowThatShrinksAndGrowsAgainWithoutNewMentionsCallsForNoFurtherRefit() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 1, InferenceSettings.STANDARD, null)) {
+      resolver.resolve(send(new TestPopulation(1).mentions("m", 300, 70)));
+      String first = resolver.model().version();
+      resolver.intercept(
+          stage -> stage.then((shard, exchange, sums) -> sums.add(CounterNames.OUTGROWN, 1)));
+
+      resolver.advance(send(new TestPopulation(1).mentions("n", 30, 70)), false);
+      for (int i = 0; i < 10 && !resolver.resolution().settled(); i++) {
+        resolver.advance();
+      }
+
+      assertThat(resolver.model().version()).isNotEqualTo(first);
+      assertThat(resolver.resolution().settled()).isTrue();
     }
   }
 
@@ -117,6 +155,14 @@ final class EntityLimitTest {
   private MentionInput send(List<Mention> mentions) {
     mentions.forEach(mention -> corpus.put(mention.id(), mention));
     return TestPopulation.source(mentions);
+  }
+
+  private static List<Mention> links() {
+    Map<String, String> both = new HashMap<>(HOUSED);
+    both.putAll(BORN);
+    List<Mention> links = new ArrayList<>(copies("c", "Maria Okafor", both));
+    links.addAll(copies("d", "Maria Lindqvist", both));
+    return links;
   }
 
   private static List<Mention> copies(String prefix, String name, Map<String, String> attrs) {

@@ -54,9 +54,16 @@ public record RoundContext(
             && entity(id, row, model()).indexedBytes() > settings.movableBytes());
   }
 
-  /** Whether it has to join another entity in steps. What is not published is not indexed yet. */
+  /**
+   * Whether it has to join another entity in steps. What is not published is not indexed yet, and a
+   * step takes fewer than half of the mentions, which of two is none.
+   */
   public boolean movesInSteps(long id, byte[] row) {
-    return isTooLargeToMove(id, row) && entity(id, row, model()).published();
+    if (!isTooLargeToMove(id, row)) {
+      return false;
+    }
+    StoredEntity entity = entity(id, row, model());
+    return entity.published() && entity.size() > 2;
   }
 
   public RoundContext with(BlockingMode mode) {

@@ -47,6 +47,8 @@ public record FormSuperEntitiesStage(RoundContext context) implements Stage {
       counters.add(CounterNames.TRANSFERRING, marked);
       counters.add(CounterNames.PAGES_MOVED, 1);
       leaves = false;
+      // It probes again after the step. Before that it would only find the same edges, for ever.
+      otherKeys = new long[0];
     }
     if (leaves) {
       new SuperEntityMember(entity, row, best.keys(), best.gain(), otherKeys)

@@ -1,5 +1,6 @@
 package coref.inference.stages.attach;
 
+import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -65,7 +66,11 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
           reworked.add(entity);
           List<NewMention> excess =
               takeExcess(shard.get(context.tables().entities(), entity), revisions);
-          revise(worker.load(entity), revisions, worker, exchange);
+          if (revise(worker.load(entity), revisions, worker, exchange)) {
+            // Unless another step follows, it is sampled: the evidence may have gone meanwhile.
+            shard.put(InferenceTables.UNSETTLED, entity, new byte[0]);
+            counters.add(CounterNames.UNSETTLED, 1);
+          }
           if (!excess.isEmpty()) {
             resolve(Sharding.colocatedKey(entity, ~entity + 1), excess, worker);
           }
@@ -149,8 +154,11 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
     return unsettled;
   }
 
-  /** A revised mention starts alone, since it may have become someone else's. */
-  public static void revise(
+  /**
+   * A revised mention starts alone, since it may have become someone else's. Returns whether this
+   * was a step of a merge instead, which is taken on trust.
+   */
+  public static boolean revise(
       StoredEntity entity, List<SummaryRevision> all, SuperEntityWorker worker, Exchange exchange) {
     worker.subtractScore(entity);
     List<MoveUnit> remaining = SummaryRevision.remaining(entity, all, worker.model(), exchange);
@@ -179,6 +187,7 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
     } else {
       worker.sample(group, Sampler::enqueueAll);
     }
+    return merging;
   }
 
   private void revisit(long id, long[] keys, SuperEntityWorker worker) {
