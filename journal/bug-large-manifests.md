@@ -11,4 +11,7 @@ The newest two stay in ZooKeeper on purpose. In a blob, the newest would be lost
 **Test.** `ClusterStorageTest.manifestsOfAnySizeArePublishedAndOnlyTheNewestStayInZooKeeper`.
 
 **Cost.** Two new forms of znode. Beyond the 16 MB, a publish also writes a blob, and an old epoch's first read fetches one. A voter's heap has to hold three of the newest manifests.
-If all copies of such a blob are lost, its epoch cannot be read, and a new distributor collects no garbage until that epoch is retired.
+If all copies of such a blob are lost, its epoch cannot be read, and a new distributor keeps the blobs that it may name until it is retired.
+
+**A lost archive, found in review.** A salvage reads older manifests, and failed for ever on a lost one, since no epoch is retired while a salvage is due. It now passes that epoch over (`SalvagerTest`).
+The collector stopped at it, and so trimmed no log and ended no purge for the length of the retention. It now spares only what that manifest may name (`EpochLoopTest.aManifestThatCannotBeRead...`).

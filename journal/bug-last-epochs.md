@@ -10,4 +10,4 @@ A restore takes any export that an epoch can follow. `--above` may use half of t
 
 **Test.** `LocalServiceTest.nearTheLastEpochNothingMoreIsTakenAndAllIsKept`, `RestoreSubmissionTest`, `EpochRateLimitTest`.
 
-**Cost.** After some minutes of a steady feed, a small `serve` publishes once a second and not twenty times. A service that does reach the end can only be read and exported.
+**Cost.** After some minutes of a steady feed, a small `serve` publishes once a second and not twenty times. A service that does reach the end can only be read and exported (`cases/no-epochs-left`).

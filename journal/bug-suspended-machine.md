@@ -7,6 +7,6 @@
 **Fix.** Their holders use `LeaseClock`, which also counts every forward jump of the wall clock. Those who wait a lease out keep the monotonic clock, so a wrong wall clock can only end a lease early.
 If a hypervisor hides the pause from both clocks, nothing on the machine can tell. Only a quorum round for every request would cover that.
 
-**Test.** `LeaseClockTest`. No real machine was suspended.
+**Test.** `LeaseClockTest`. No real machine was suspended. `cases/hidden-suspension` shows what remains.
 
 **Cost.** A lock and a reading of the wall clock for each use of a lease.

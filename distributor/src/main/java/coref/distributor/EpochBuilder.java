@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.store.lsm.SegmentCache;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
@@ -185,7 +186,11 @@ final class EpochBuilder {
     return next;
   }
 
-  EpochWorkers.Factory workers() {
+  SegmentCache segments() {
+ return environment.segments();
+}
+
+ EpochWorkers.Factory workers() {
     return factory;
   }
 
@@ -356,6 +361,7 @@ final class EpochBuilder {
       Set<Long> added = blobsOf(WriteSegmentsStage.stacks(written));
       added.removeAll(blobsOf(built.segments()));
       environment.storage().blobs().deleteAll(List.copyOf(added));
+environment.segments().dropCopies(added);
     }
 
     private static Set<Long> blobsOf(List<List<Segment>> stacks) {

@@ -393,9 +393,9 @@ public final class EpochLoop implements AutoCloseable {
     }
   }
 
-  private static void discardAttempts(GarbageCollector collector) throws DeposedException {
-    try {
-      collector.discardAttempts();
+  private void discardAttempts(GarbageCollector collector) throws DeposedException {
+ try {
+ builder.segments().dropCopies(collector.discardAttempts());
     } catch (IOException e) {
       LOG.warn("the failed attempt's blobs stay for now: {}", e.toString());
     }

@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.store.snapshot.ErasureState;
 import static coref.store.StorageContract.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -71,6 +72,7 @@ final class EpochLoopTest {
   }
 
   private volatile boolean deposed;
+ private volatile long unreadableEpoch = -1;
   private volatile PublishInterceptor publisher = next -> pointer().publish(next);
 
   @BeforeEach
@@ -153,7 +155,10 @@ final class EpochLoopTest {
                   if (deposed && method.getName().equals("retireBefore")) {
                     throw new DeposedException("another leads");
                   }
-                  idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
+                  if (method.getName().equals("at") && arguments[0].equals(unreadableEpoch)) {
+ throw new IOException("no copy of its manifest can be read");
+ }
+ idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
                   return method.invoke(pointer(), arguments);
                 });
     record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer) implements Storage {
@@ -355,7 +360,8 @@ final class EpochLoopTest {
         });
     await(() -> pointer().latest().epoch() == 2);
     assertThat(storedBlobs()).isEqualTo(blobsOf(first, pointer().latest()));
-  }
+ assertThat(folder.resolve("segments").toFile().list()).hasSameSizeAs(storedBlobs());
+ }
 
   @Test
   void aNewDistributorDiscardsALongAttemptOfItsPredecessorBeforeItBeginsAgain() throws Exception {
@@ -523,4 +529,31 @@ final class EpochLoopTest {
     sleeper.collect();
     assertThat(storedBlobs()).containsAll(blobsOf(latest));
   }
+
+  @Test
+  void aManifestThatCannotBeReadKeepsOnlyWhatItMayNameAndHoldsUpNoPurge() throws Exception {
+    Manifest first = publishFiles(1);
+    Manifest second = publishFiles(1);
+    unreadableEpoch = first.epoch();
+    local.storage.blobs().write(new byte[1], second.epoch());
+    AtomicLong clock = new AtomicLong();
+    GarbageCollector collector = new GarbageCollector(watchedStorage(), Duration.ofDays(1), clock::get);
+    collector.onPublished(second);
+    collector.collect();
+    assertThat(storedBlobs()).isEqualTo(blobsOf(first, second));
+
+    Manifest third = publishFiles(1);
+    ErasureState purged = new ErasureState(1, 1, 1, 1, 3, 4, 0, false, 1, null, 0);
+    Manifest fourth = new Manifest(4, 0, Cut.EMPTY, ResolutionState.EMPTY, third.segments(), EpochReport.NONE);
+    fourth = fourth.with(fourth.provenance().with(purged));
+    pointer().publish(fourth);
+    pointer().publish(new Manifest(5, 0, Cut.EMPTY, ResolutionState.EMPTY, 0, third.stacks(), EpochReport.NONE, fourth.provenance()));
+    unreadableEpoch = 4;
+    collector.onPublished(pointer().latest());
+    clock.addAndGet(Duration.ofMinutes(1).toNanos());
+    collector.collect();
+    assertThat(storedBlobs()).isEqualTo(blobsOf(third));
+    assertThat(pointer().purges().collected()).isOne();
+  }
+
 }

@@ -1,5 +1,8 @@
 package coref.distributor;
 
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.TableFamily;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.distributor.disk.DiskBudget;
@@ -143,6 +146,20 @@ final class FullDiskTest {
     files.pointer().requestRefit();
     publish();
     assertThat(resolution().refit()).isNotNull();
+  }
+
+  @Test
+  void derivedTablesThatAreLostAreMadeAgainWhereTheyDoNotFitTwice() throws Exception {
+    Segment lost = snapshot.segments().get(0).stream().filter(it -> it.family() != TableFamily.RECORD).findFirst().orElseThrow();
+    disk.delete(lost.blob());
+    long derived = snapshot.segments().stream().flatMap(List::stream).filter(it -> it.family() != TableFamily.RECORD).mapToLong(Segment::bytes).sum();
+    disk.leave(derived * 3 / 4);
+    DataLoss loss = new DataLoss(snapshot.epoch(), List.of(new DataLoss.LostLedger(lost.blob(), DataLoss.Kind.DERIVED, 0, null, List.of())));
+    assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss)).hasStackTraceContaining("No space left");
+    collector.discardAttempts();
+    snapshot = builder.salvager().salvage(snapshot, loss);
+    publish();
+    requireWholeAndExact();
   }
 
   private ResolutionState resolution() {

@@ -65,6 +65,11 @@ public final class DiskReserve {
     }
   }
 
+  /** Whether the failure comes from {@link #require}, or from a disk that is full. */
+  public static boolean isLackOfSpace(Throwable failure) {
+    return failure != null && (String.valueOf(failure.getMessage()).startsWith("No space left") || isLackOfSpace(failure.getCause()));
+  }
+
   private static long bytesIn(Path folder) {
     File[] files = Objects.requireNonNullElse(folder.toFile().listFiles(), new File[0]);
     return Arrays.stream(files).mapToLong(File::length).sum();

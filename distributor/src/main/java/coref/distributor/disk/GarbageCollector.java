@@ -1,5 +1,8 @@
 package coref.distributor.disk;
 
+import java.util.NavigableSet;
+import java.util.TreeSet;
+import java.io.UncheckedIOException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.store.BlobStore;
@@ -69,8 +72,13 @@ public final class GarbageCollector implements AutoCloseable {
   /** A purge needs the room of the snapshots before this epoch. */
   private volatile long roomNeededBefore;
 
-  /** Those of the epochs up to {@link #indexed}. */
+  /** Those of the epochs up to {@link #indexed}, but for the {@link #unread}. */
   private final ReferencedBlobs referenced = new ReferencedBlobs();
+
+  private final NavigableSet<Long> unread = new TreeSet<>();
+
+  /** A purge has left no retained snapshot that names a blob from before this epoch. */
+  private long retainedSince;
 
   private long indexed = -1;
   private long trimmed = -1;
@@ -152,7 +160,7 @@ public final class GarbageCollector implements AutoCloseable {
     if (expired > retired && storage.pointer().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
       expired = retired; // A salvage finds rows of a lost segment in the snapshot before it.
     }
-    if (expired > retired || dated > stripped) {
+    if (expired > retired || dated > stripped || !unread.isEmpty()) {
       if (expired > retired && expired > storage.pointer().oldest()) {
         storage.pointer().retireBefore(expired);
       }
@@ -205,19 +213,20 @@ public final class GarbageCollector implements AutoCloseable {
    *
    * <p>The order makes it safe. Whatever is listed before this distributor is confirmed to lead was
    * written for it or for an earlier one, and those can publish nothing after that.
+   *
+   * @return the blobs that it has deleted
    */
-  public void discardAttempts() throws IOException, DeposedException {
+ public List<Long> discardAttempts() throws IOException, DeposedException {
     List<BlobStore.ListedBlob> listed = storage.blobs().list();
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
-    delete(listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.AUDIT);
+    return delete(listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.AUDIT);
   }
 
-  private void delete(List<BlobStore.ListedBlob> listed, Predicate<BlobStore.ListedBlob> garbage)
-      throws IOException {
-    storage
-        .blobs()
-        .deleteAll(listed.stream().filter(garbage).map(BlobStore.ListedBlob::id).toList());
+  private List<Long> delete(List<BlobStore.ListedBlob> listed, Predicate<BlobStore.ListedBlob> garbage) throws IOException {
+    List<Long> ids = listed.stream().filter(garbage).map(BlobStore.ListedBlob::id).toList();
+    storage.blobs().deleteAll(ids);
+    return ids;
   }
 
   /** The newest epoch that has been published for so long, or 0. */
@@ -238,15 +247,29 @@ public final class GarbageCollector implements AutoCloseable {
     // here.
     long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
     for (long epoch = Math.max(oldest, indexed + 1); epoch <= latest.epoch(); epoch++) {
-      Manifest manifest =
-          epoch == latest.epoch() ? latest : storage.pointer().at(epoch).orElse(null);
-      if (manifest == null) {
-        throw new IOException("epoch " + epoch + " was retained a moment ago, and is gone");
-      }
-      referenced.add(manifest);
+      unread.add(epoch);
       indexed = epoch;
     }
+    unread.headSet(oldest).clear();
+    try {
+      for (; !unread.isEmpty(); unread.pollLast()) {
+        long epoch = unread.last();
+        referenced.add(
+            epoch == latest.epoch()
+                ? latest
+                : storage.pointer().at(epoch).orElseThrow(() -> new IOException("It is retired")));
+      }
+    } catch (IOException | UncheckedIOException e) {
+      LOG.warn("Epoch {} cannot be read, so all older blobs stay: {}", unread.last(), e.toString());
+    }
     referenced.retireBefore(oldest);
+    retainedSince = oldest >= latest.erasures().purgedEpoch() ? latest.erasures().rewrittenEpoch() : 0;
+  }
+
+  /** A manifest that cannot be read may name any blob of its own epoch or an earlier one. */
+  private boolean mayBeReferenced(BlobStore.ListedBlob blob) {
+    return referenced.contains(blob.id())
+        || (blob.epoch() >= retainedSince && unread.ceiling(blob.epoch()) != null);
   }
 
   private void deleteBlobs(Manifest latest) throws IOException, DeposedException {
@@ -257,7 +280,7 @@ public final class GarbageCollector implements AutoCloseable {
             blob.isStaged()
                 ? !latest.isEmpty()
                 : blob.epoch() <= latest.epoch()
-                    && !referenced.contains(blob.id())
+                    && !mayBeReferenced(blob)
                     && !manifests.contains(blob.id()));
   }
 

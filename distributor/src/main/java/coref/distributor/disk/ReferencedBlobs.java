@@ -15,20 +15,23 @@ final class ReferencedBlobs {
 
   private final Map<Long, BlobReference> uses = new HashMap<>();
 
-  /** Takes snapshots in the order of their epochs. */
   void add(Manifest snapshot) {
     for (List<Segment> stack : snapshot.segments()) {
       for (Segment segment : stack) {
         long spareBytes = segment.family() == TableFamily.RECORD ? 0 : segment.bytes();
-        uses.put(segment.blob(), new BlobReference(snapshot.epoch(), spareBytes));
+        use(segment.blob(), new BlobReference(snapshot.epoch(), spareBytes));
       }
     }
     for (String address : snapshot.resolution().modelAddresses()) {
-      uses.put(Manifest.blobOfModel(address), new BlobReference(snapshot.epoch(), 0));
+      use(Manifest.blobOfModel(address), new BlobReference(snapshot.epoch(), 0));
     }
     if (snapshot.provenance().salvage() != null) {
-      uses.put(snapshot.provenance().salvage().listBlob(), new BlobReference(snapshot.epoch(), 0));
+      use(snapshot.provenance().salvage().listBlob(), new BlobReference(snapshot.epoch(), 0));
     }
+  }
+
+  private void use(long blob, BlobReference reference) {
+    uses.merge(blob, reference, (one, other) -> one.lastEpoch > other.lastEpoch ? one : other);
   }
 
   boolean contains(long blob) {

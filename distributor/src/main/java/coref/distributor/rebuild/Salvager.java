@@ -1,5 +1,11 @@
 package coref.distributor.rebuild;
 
+import coref.store.DiskReserve;
+import coref.store.BlobStore;
+import coref.distributor.disk.DiskBudget;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.FormatVersions;
+import java.io.UncheckedIOException;
 import static java.util.stream.Collectors.toSet;
 
 import coref.inference.context.InferenceSettings;
@@ -52,6 +58,8 @@ import org.slf4j.LoggerFactory;
 public final class Salvager {
   private static final Logger LOG = LoggerFactory.getLogger(Salvager.class);
 
+  private static final int MANIFEST_ATTEMPTS = 3;
+
   private final TaskEnvironment environment;
   private final EpochWorkers.Factory workers;
   private final InferenceSettings settings;
@@ -84,9 +92,9 @@ public final class Salvager {
             .map(DataLoss.LostLedger::id)
             .collect(toSet());
     if (dataLoss.irreplaceable().isEmpty()) {
-      return rebuilder.rebuild(published, lostBlobs::contains);
-    }
-    Counters parts = new Counters();
+      return rebuildDerived(published, lostBlobs);
+}
+ Counters parts = new Counters();
     Orders orders = Orders.read(environment.storage().access());
     // After the orders, each of which is therefore in this cut or in the snapshot.
     Cut cut = environment.storage().log().cut(published.cut());
@@ -141,6 +149,27 @@ public final class Salvager {
         base.stacks(),
         base.report(),
         base.provenance().after(salvage).with(erasures));
+  }
+
+  /**
+   * Queries go on with what is left of the old tables, unless one process has the only disk, and
+   * that cannot hold them beside the new ones. A cluster can be given another node.
+   */
+  private Manifest rebuildDerived(Manifest published, Set<Long> lost) throws IOException {
+    try {
+      return rebuilder.rebuild(published, lost::contains);
+    } catch (IOException | RuntimeException e) {
+      // After any other failure they stay, since a salvage may need them.
+      if (DiskReserve.isLackOfSpace(e)
+          && environment.storage().blobs().replicationFactor() == 1
+          && !published.provenance().format().equals(FormatVersions.FIRST)) {
+        LOG.warn("The old derived tables are deleted to make room. Queries wait for the new ones");
+        List<Long> old = published.segments().stream().flatMap(List::stream).filter(it -> it.family() != TableFamily.RECORD).map(Segment::blob).toList();
+ environment.storage().blobs().deleteAll(old);
+ environment.segments().dropCopies(old);
+      }
+      throw e;
+    }
   }
 
   /** Leaves out the decision events that the next epoch reads anyway, with their notes. */
@@ -223,8 +252,7 @@ public final class Salvager {
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
       Counters notes =
           running.run(
-              new RewriteRecordStage(
-                  published.epoch() + 1, damaged, lostSegments(published, dataLoss), Set.of()));
+              new RewriteRecordStage(published.epoch() + 1, damaged, lostSegments(environment.storage().pointer(), published, dataLoss), Set.of()));
       rewritten = WriteSegmentsStage.stacks(notes);
       notes.payloads().forEach(note -> listParts.addPayload(RewriteRecordStage.listIn(note)));
     }
@@ -256,10 +284,9 @@ public final class Salvager {
 
   /**
    * Looks back for the last snapshot without each lost segment. Not past a purge or a salvage,
-   * which have left out on purpose what those before them hold.
+   * which have left out on purpose what those before them hold. A manifest may have been lost with the segment, and is passed over then.
    */
-  private Map<Long, LostSegment> lostSegments(Manifest published, DataLoss dataLoss)
-      throws IOException {
+  static Map<Long, LostSegment> lostSegments(EpochPointer pointer, Manifest published, DataLoss dataLoss) throws IOException {
     Provenance.SalvageInfo last = published.provenance().salvage();
     long earliest =
         Math.max(published.erasures().rewrittenEpoch(), last == null ? 0 : last.epoch());
@@ -268,12 +295,19 @@ public final class Salvager {
     Map<Long, LostSegment> lost = new TreeMap<>();
     sought.forEach(it -> lost.put(it.id(), new LostSegment(it.downNodes(), List.of())));
     for (long epoch = published.epoch() - 1; epoch >= earliest && !sought.isEmpty(); epoch--) {
-      Manifest older = environment.storage().pointer().at(epoch).orElse(null);
-      if (older == null || !older.provenance().format().equals(published.provenance().format())) {
+      Optional<List<List<Segment>>> older;
+      try {
+        older = stacksAt(pointer, epoch, published.provenance().format());
+      } catch (IOException e) {
+        var unused = pointer.attempts(); // Fails if it is the pointer that is out of reach.
+        LOG.warn("The salvage cannot read epoch {}: {}", epoch, e.toString());
+        continue;
+      }
+      if (older.isEmpty()) {
         break;
       }
       for (DataLoss.LostLedger ledger : List.copyOf(sought)) {
-        List<Segment> record = Segment.recordOf(older.segments().get(ledger.shard()));
+        List<Segment> record = Segment.recordOf(older.get().get(ledger.shard()));
         if (record.stream().noneMatch(segment -> segment.blob() == ledger.id())) {
           lost.put(ledger.id(), new LostSegment(ledger.downNodes(), record));
           sought.remove(ledger);
@@ -281,6 +315,19 @@ public final class Salvager {
       }
     }
     return lost;
+  }
+
+  /** Empty unless that epoch is retained, and in this format. */
+  private static Optional<List<List<Segment>>> stacksAt(EpochPointer pointer, long epoch, FormatVersions format) throws IOException {
+    for (int attempt = 1; ; attempt++) {
+      try {
+        return pointer.at(epoch).filter(it -> it.provenance().format().equals(format)).map(Manifest::segments);
+      } catch (IOException | UncheckedIOException e) {
+        if (attempt == MANIFEST_ATTEMPTS) {
+          throw new IOException(e);
+        }
+      }
+    }
   }
 
   private long store(List<byte[]> parts, long epoch) throws IOException {

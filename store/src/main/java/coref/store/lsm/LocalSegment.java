@@ -125,15 +125,20 @@ final class LocalSegment implements SegmentBytes {
     return file == null || !Files.exists(file.path());
   }
 
+  /** A reader then looks for another copy, as if this one were corrupt. */
+  synchronized void closeFile() {
+    if (file != null) {
+      file.close();
+    }
+  }
+
   /** Nobody may be reading, now or later. */
   synchronized void close() {
     if (reader != null && !closed) {
       reader.close();
     }
     closed = true;
-    if (file != null) {
-      file.close();
-    }
+ closeFile();
   }
 
   private void repair(FileBytes corrupt) {

@@ -1,5 +1,7 @@
 package coref.store.lsm;
 
+import java.util.Collection;
+import static java.util.stream.Collectors.toSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.store.BlobStore;
@@ -217,6 +219,27 @@ public final class SegmentCache implements AutoCloseable {
         writing.remove(file);
       }
       Files.deleteIfExists(file);
+    }
+  }
+
+  /**
+   * Frees at once the room that this node's copies of deleted blobs take. The sweeper needs a
+   * minute, in which repeated attempts would take that room from each other. Views of them fail.
+   */
+  public void dropCopies(Collection<Long> deleted) throws IOException {
+    Set<String> ids = deleted.stream().map(String::valueOf).collect(toSet());
+    for (String name : DurableFiles.names(folder, "[0-9]+-[0-9a-f]+\\.segment")) {
+      if (ids.contains(name.substring(0, name.indexOf('-')))) {
+        Path file = folder.resolve(name);
+        CacheEntry use;
+        synchronized (this) {
+          use = uses.get(file);
+        }
+        Files.deleteIfExists(file);
+        if (use != null) {
+          use.copy.closeFile();
+        }
+      }
     }
   }
 
