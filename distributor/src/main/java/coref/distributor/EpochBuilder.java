@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import coref.store.lsm.SegmentCache;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
@@ -39,6 +38,7 @@ import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
+import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.IdleSearchProgress;
@@ -187,10 +187,10 @@ final class EpochBuilder {
   }
 
   SegmentCache segments() {
- return environment.segments();
-}
+    return environment.segments();
+  }
 
- EpochWorkers.Factory workers() {
+  EpochWorkers.Factory workers() {
     return factory;
   }
 
@@ -361,7 +361,7 @@ final class EpochBuilder {
       Set<Long> added = blobsOf(WriteSegmentsStage.stacks(written));
       added.removeAll(blobsOf(built.segments()));
       environment.storage().blobs().deleteAll(List.copyOf(added));
-environment.segments().dropCopies(added);
+      environment.segments().dropCopies(added);
     }
 
     private static Set<Long> blobsOf(List<List<Segment>> stacks) {

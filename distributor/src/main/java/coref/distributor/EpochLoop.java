@@ -394,8 +394,8 @@ public final class EpochLoop implements AutoCloseable {
   }
 
   private void discardAttempts(GarbageCollector collector) throws DeposedException {
- try {
- builder.segments().dropCopies(collector.discardAttempts());
+    try {
+      builder.segments().dropCopies(collector.discardAttempts());
     } catch (IOException e) {
       LOG.warn("the failed attempt's blobs stay for now: {}", e.toString());
     }

@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import coref.store.snapshot.ErasureState;
 import static coref.store.StorageContract.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -23,6 +22,7 @@ import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
@@ -72,7 +72,7 @@ final class EpochLoopTest {
   }
 
   private volatile boolean deposed;
- private volatile long unreadableEpoch = -1;
+  private volatile long unreadableEpoch = -1;
   private volatile PublishInterceptor publisher = next -> pointer().publish(next);
 
   @BeforeEach
@@ -156,9 +156,9 @@ final class EpochLoopTest {
                     throw new DeposedException("another leads");
                   }
                   if (method.getName().equals("at") && arguments[0].equals(unreadableEpoch)) {
- throw new IOException("no copy of its manifest can be read");
- }
- idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
+                    throw new IOException("no copy of its manifest can be read");
+                  }
+                  idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
                   return method.invoke(pointer(), arguments);
                 });
     record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer) implements Storage {
@@ -360,8 +360,8 @@ final class EpochLoopTest {
         });
     await(() -> pointer().latest().epoch() == 2);
     assertThat(storedBlobs()).isEqualTo(blobsOf(first, pointer().latest()));
- assertThat(folder.resolve("segments").toFile().list()).hasSameSizeAs(storedBlobs());
- }
+    assertThat(folder.resolve("segments").toFile().list()).hasSameSizeAs(storedBlobs());
+  }
 
   @Test
   void aNewDistributorDiscardsALongAttemptOfItsPredecessorBeforeItBeginsAgain() throws Exception {
@@ -537,17 +537,29 @@ final class EpochLoopTest {
     unreadableEpoch = first.epoch();
     local.storage.blobs().write(new byte[1], second.epoch());
     AtomicLong clock = new AtomicLong();
-    GarbageCollector collector = new GarbageCollector(watchedStorage(), Duration.ofDays(1), clock::get);
+    GarbageCollector collector =
+        new GarbageCollector(watchedStorage(), Duration.ofDays(1), clock::get);
     collector.onPublished(second);
     collector.collect();
     assertThat(storedBlobs()).isEqualTo(blobsOf(first, second));
 
     Manifest third = publishFiles(1);
     ErasureState purged = new ErasureState(1, 1, 1, 1, 3, 4, 0, false, 1, null, 0);
-    Manifest fourth = new Manifest(4, 0, Cut.EMPTY, ResolutionState.EMPTY, third.segments(), EpochReport.NONE);
+    Manifest fourth =
+        new Manifest(4, 0, Cut.EMPTY, ResolutionState.EMPTY, third.segments(), EpochReport.NONE);
     fourth = fourth.with(fourth.provenance().with(purged));
     pointer().publish(fourth);
-    pointer().publish(new Manifest(5, 0, Cut.EMPTY, ResolutionState.EMPTY, 0, third.stacks(), EpochReport.NONE, fourth.provenance()));
+    pointer()
+        .publish(
+            new Manifest(
+                5,
+                0,
+                Cut.EMPTY,
+                ResolutionState.EMPTY,
+                0,
+                third.stacks(),
+                EpochReport.NONE,
+                fourth.provenance()));
     unreadableEpoch = 4;
     collector.onPublished(pointer().latest());
     clock.addAndGet(Duration.ofMinutes(1).toNanos());
@@ -555,5 +567,4 @@ final class EpochLoopTest {
     assertThat(storedBlobs()).isEqualTo(blobsOf(third));
     assertThat(pointer().purges().collected()).isOne();
   }
-
 }

@@ -1,9 +1,7 @@
 package coref.distributor;
 
-import coref.store.snapshot.DataLoss;
-import coref.store.snapshot.TableFamily;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.GarbageCollector;
@@ -22,9 +20,11 @@ import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
+import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.BlobModelStore;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.ThreadPoolWorkers;
@@ -150,12 +150,26 @@ final class FullDiskTest {
 
   @Test
   void derivedTablesThatAreLostAreMadeAgainWhereTheyDoNotFitTwice() throws Exception {
-    Segment lost = snapshot.segments().get(0).stream().filter(it -> it.family() != TableFamily.RECORD).findFirst().orElseThrow();
+    Segment lost =
+        snapshot.segments().get(0).stream()
+            .filter(it -> it.family() != TableFamily.RECORD)
+            .findFirst()
+            .orElseThrow();
     disk.delete(lost.blob());
-    long derived = snapshot.segments().stream().flatMap(List::stream).filter(it -> it.family() != TableFamily.RECORD).mapToLong(Segment::bytes).sum();
+    long derived =
+        snapshot.segments().stream()
+            .flatMap(List::stream)
+            .filter(it -> it.family() != TableFamily.RECORD)
+            .mapToLong(Segment::bytes)
+            .sum();
     disk.leave(derived * 3 / 4);
-    DataLoss loss = new DataLoss(snapshot.epoch(), List.of(new DataLoss.LostLedger(lost.blob(), DataLoss.Kind.DERIVED, 0, null, List.of())));
-    assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss)).hasStackTraceContaining("No space left");
+    DataLoss loss =
+        new DataLoss(
+            snapshot.epoch(),
+            List.of(
+                new DataLoss.LostLedger(lost.blob(), DataLoss.Kind.DERIVED, 0, null, List.of())));
+    assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss))
+        .hasStackTraceContaining("No space left");
     collector.discardAttempts();
     snapshot = builder.salvager().salvage(snapshot, loss);
     publish();

@@ -67,7 +67,9 @@ public final class DiskReserve {
 
   /** Whether the failure comes from {@link #require}, or from a disk that is full. */
   public static boolean isLackOfSpace(Throwable failure) {
-    return failure != null && (String.valueOf(failure.getMessage()).startsWith("No space left") || isLackOfSpace(failure.getCause()));
+    return failure != null
+        && (String.valueOf(failure.getMessage()).startsWith("No space left")
+            || isLackOfSpace(failure.getCause()));
   }
 
   private static long bytesIn(Path folder) {

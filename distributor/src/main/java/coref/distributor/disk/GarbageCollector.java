@@ -1,8 +1,5 @@
 package coref.distributor.disk;
 
-import java.util.NavigableSet;
-import java.util.TreeSet;
-import java.io.UncheckedIOException;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.store.BlobStore;
@@ -13,12 +10,15 @@ import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
+import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
 import java.util.List;
 import java.util.NavigableMap;
+import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -216,14 +216,16 @@ public final class GarbageCollector implements AutoCloseable {
    *
    * @return the blobs that it has deleted
    */
- public List<Long> discardAttempts() throws IOException, DeposedException {
+  public List<Long> discardAttempts() throws IOException, DeposedException {
     List<BlobStore.ListedBlob> listed = storage.blobs().list();
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
     return delete(listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.AUDIT);
   }
 
-  private List<Long> delete(List<BlobStore.ListedBlob> listed, Predicate<BlobStore.ListedBlob> garbage) throws IOException {
+  private List<Long> delete(
+      List<BlobStore.ListedBlob> listed, Predicate<BlobStore.ListedBlob> garbage)
+      throws IOException {
     List<Long> ids = listed.stream().filter(garbage).map(BlobStore.ListedBlob::id).toList();
     storage.blobs().deleteAll(ids);
     return ids;
@@ -263,7 +265,8 @@ public final class GarbageCollector implements AutoCloseable {
       LOG.warn("Epoch {} cannot be read, so all older blobs stay: {}", unread.last(), e.toString());
     }
     referenced.retireBefore(oldest);
-    retainedSince = oldest >= latest.erasures().purgedEpoch() ? latest.erasures().rewrittenEpoch() : 0;
+    retainedSince =
+        oldest >= latest.erasures().purgedEpoch() ? latest.erasures().rewrittenEpoch() : 0;
   }
 
   /** A manifest that cannot be read may name any blob of its own epoch or an earlier one. */

@@ -123,7 +123,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
             .toList();
     stacks = next;
     environment.storage().blobs().deleteAll(replaced);
-environment.segments().dropCopies(replaced);
+    environment.segments().dropCopies(replaced);
   }
 
   private static Set<Long> blobsOf(List<List<Segment>> stacks) {

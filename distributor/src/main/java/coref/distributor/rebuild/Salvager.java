@@ -1,11 +1,5 @@
 package coref.distributor.rebuild;
 
-import coref.store.DiskReserve;
-import coref.store.BlobStore;
-import coref.distributor.disk.DiskBudget;
-import coref.store.snapshot.EpochPointer;
-import coref.store.snapshot.FormatVersions;
-import java.io.UncheckedIOException;
 import static java.util.stream.Collectors.toSet;
 
 import coref.inference.context.InferenceSettings;
@@ -17,6 +11,7 @@ import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
 import coref.model.mentions.Mention;
+import coref.store.DiskReserve;
 import coref.store.Orders;
 import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;
@@ -24,7 +19,9 @@ import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.DataLoss.Kind;
+import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.ErasureState;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
@@ -34,6 +31,7 @@ import coref.store.worker.TaskEnvironment;
 import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -93,8 +91,8 @@ public final class Salvager {
             .collect(toSet());
     if (dataLoss.irreplaceable().isEmpty()) {
       return rebuildDerived(published, lostBlobs);
-}
- Counters parts = new Counters();
+    }
+    Counters parts = new Counters();
     Orders orders = Orders.read(environment.storage().access());
     // After the orders, each of which is therefore in this cut or in the snapshot.
     Cut cut = environment.storage().log().cut(published.cut());
@@ -164,9 +162,14 @@ public final class Salvager {
           && environment.storage().blobs().replicationFactor() == 1
           && !published.provenance().format().equals(FormatVersions.FIRST)) {
         LOG.warn("The old derived tables are deleted to make room. Queries wait for the new ones");
-        List<Long> old = published.segments().stream().flatMap(List::stream).filter(it -> it.family() != TableFamily.RECORD).map(Segment::blob).toList();
- environment.storage().blobs().deleteAll(old);
- environment.segments().dropCopies(old);
+        List<Long> old =
+            published.segments().stream()
+                .flatMap(List::stream)
+                .filter(it -> it.family() != TableFamily.RECORD)
+                .map(Segment::blob)
+                .toList();
+        environment.storage().blobs().deleteAll(old);
+        environment.segments().dropCopies(old);
       }
       throw e;
     }
@@ -252,7 +255,11 @@ public final class Salvager {
     try (EpochWorkers running = workers.begin(readable, settings.sliceMentions())) {
       Counters notes =
           running.run(
-              new RewriteRecordStage(published.epoch() + 1, damaged, lostSegments(environment.storage().pointer(), published, dataLoss), Set.of()));
+              new RewriteRecordStage(
+                  published.epoch() + 1,
+                  damaged,
+                  lostSegments(environment.storage().pointer(), published, dataLoss),
+                  Set.of()));
       rewritten = WriteSegmentsStage.stacks(notes);
       notes.payloads().forEach(note -> listParts.addPayload(RewriteRecordStage.listIn(note)));
     }
@@ -284,9 +291,11 @@ public final class Salvager {
 
   /**
    * Looks back for the last snapshot without each lost segment. Not past a purge or a salvage,
-   * which have left out on purpose what those before them hold. A manifest may have been lost with the segment, and is passed over then.
+   * which have left out on purpose what those before them hold. A manifest may have been lost with
+   * the segment, and is passed over then.
    */
-  static Map<Long, LostSegment> lostSegments(EpochPointer pointer, Manifest published, DataLoss dataLoss) throws IOException {
+  static Map<Long, LostSegment> lostSegments(
+      EpochPointer pointer, Manifest published, DataLoss dataLoss) throws IOException {
     Provenance.SalvageInfo last = published.provenance().salvage();
     long earliest =
         Math.max(published.erasures().rewrittenEpoch(), last == null ? 0 : last.epoch());
@@ -318,10 +327,14 @@ public final class Salvager {
   }
 
   /** Empty unless that epoch is retained, and in this format. */
-  private static Optional<List<List<Segment>>> stacksAt(EpochPointer pointer, long epoch, FormatVersions format) throws IOException {
+  private static Optional<List<List<Segment>>> stacksAt(
+      EpochPointer pointer, long epoch, FormatVersions format) throws IOException {
     for (int attempt = 1; ; attempt++) {
       try {
-        return pointer.at(epoch).filter(it -> it.provenance().format().equals(format)).map(Manifest::segments);
+        return pointer
+            .at(epoch)
+            .filter(it -> it.provenance().format().equals(format))
+            .map(Manifest::segments);
       } catch (IOException | UncheckedIOException e) {
         if (attempt == MANIFEST_ATTEMPTS) {
           throw new IOException(e);

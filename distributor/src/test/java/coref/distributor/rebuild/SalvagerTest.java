@@ -3,8 +3,8 @@ package coref.distributor.rebuild;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.schema.ResolutionState;
-import coref.store.log.Cut;
 import coref.store.compaction.LostSegment;
+import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
@@ -24,7 +24,8 @@ final class SalvagerTest {
 
   private static Manifest snapshot(long epoch, long blob) {
     List<Segment> stack = List.of(new Segment(TableFamily.RECORD, blob, 1, 0, 0, Long.MAX_VALUE));
-    return new Manifest(epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, List.of(stack), EpochReport.NONE);
+    return new Manifest(
+        epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, List.of(stack), EpochReport.NONE);
   }
 
   @Test
@@ -41,9 +42,12 @@ final class SalvagerTest {
           return Optional.of(before);
         };
     EpochPointer pointer =
-        (EpochPointer) Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {EpochPointer.class}, secondIsLost);
+        (EpochPointer)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {EpochPointer.class}, secondIsLost);
     DataLoss loss =
-        new DataLoss(3, List.of(new DataLoss.LostLedger(LOST, DataLoss.Kind.RECORD, 0, null, List.of())));
+        new DataLoss(
+            3, List.of(new DataLoss.LostLedger(LOST, DataLoss.Kind.RECORD, 0, null, List.of())));
 
     assertThat(Salvager.lostSegments(pointer, snapshot(3, LOST), loss).get(LOST))
         .isEqualTo(new LostSegment(List.of(), before.segments().get(0)));

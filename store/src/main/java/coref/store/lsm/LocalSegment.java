@@ -138,7 +138,7 @@ final class LocalSegment implements SegmentBytes {
       reader.close();
     }
     closed = true;
- closeFile();
+    closeFile();
   }
 
   private void repair(FileBytes corrupt) {

@@ -1,8 +1,7 @@
 package coref.store.lsm;
 
-import java.util.Collection;
-import static java.util.stream.Collectors.toSet;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.toSet;
 
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
@@ -23,6 +22,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
 import java.util.ArrayList;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
