@@ -6,7 +6,7 @@
 
 **Fix.** A change is dropped if its connection has closed; that is looked at after its place in the order is fixed. Since a close can be lost too, our clients draw a ticket before their first try.
 An older ticket loses: a decision by the order that it always had, a change of rights or settings with a 409. A removal yields to no ticket, or its target could hold it off.
-A client that sends no ticket is safe only if its close arrives with its request.
+A client that sends no ticket is safe only if its close arrives with its request (`late-request-without-ticket`). No fix is possible short of refusing such clients: the late try is the same bytes as a new request.
 
 **Test.** `UsersTest`: `aDecisionWhoseClientHasHungUpIsNotStored`, `aLateTryWithATicketUndoesNothing`.
 

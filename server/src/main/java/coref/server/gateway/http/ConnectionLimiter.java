@@ -42,6 +42,7 @@ public final class ConnectionLimiter {
   }
 
   public void opened(HttpConnection connection, HttpServerOptions options) {
+    PacedAcceptor.installAbove(context(connection).channel());
     PacedRequestDecoder decoder =
         new PacedRequestDecoder(options, bytes -> input.set(connection, bytes));
     context(connection).pipeline().replace("httpDecoder", "httpDecoder", decoder);
