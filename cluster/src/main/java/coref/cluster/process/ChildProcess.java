@@ -30,6 +30,11 @@ public final class ChildProcess {
 
   private static final long GRACE_SECONDS = 3;
 
+  /** The exit codes after SIGKILL and SIGTERM. */
+  private static final List<Integer> KILLED = List.of(137, 143);
+
+  private static final String FOLLOWS_A_CRASH = "coref.followsACrash";
+
   private final NodeConfig node;
   private final ChildSpec child;
   private final Path pidFile;
@@ -47,12 +52,18 @@ public final class ChildProcess {
 
   private long startedNanos = System.nanoTime() - START_INTERVAL_NANOS;
   private volatile Process process;
+  private boolean crashed;
 
   public ChildProcess(NodeConfig node, ChildSpec child) {
     this.node = node;
     this.child = child;
     this.pidFile = node.path("pids").resolve(child.name() + ".pid");
     killOrphan();
+  }
+
+  /** In a child: whether its last process failed by itself, and was not killed. */
+  public static boolean followsACrash() {
+    return Boolean.getBoolean(FOLLOWS_A_CRASH);
   }
 
   public String name() {
@@ -68,6 +79,7 @@ public final class ChildProcess {
   public void supervise(ClusterMembers members) throws InterruptedException {
     if (process != null && !process.isAlive()) {
       LOG.warn("The {} exited with code {}", name(), process.exitValue());
+      crashed = !KILLED.contains(process.exitValue());
       awaitStop();
     }
     boolean wanted = child.wanted().test(members);
@@ -117,6 +129,7 @@ public final class ChildProcess {
     startedNanos = System.nanoTime();
     List<String> command = new ArrayList<>(List.of(JvmOptions.java(), "-Dcoref.role=" + name()));
     command.addAll(JvmOptions.options(node, name()));
+    command.add("-D" + FOLLOWS_A_CRASH + "=" + crashed);
     command.add("-Xms16m");
     command.add("-Xmx" + child.heapMb() + "m");
     command.addAll(child.jvmOptions());

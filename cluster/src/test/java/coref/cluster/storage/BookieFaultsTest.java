@@ -150,6 +150,20 @@ class BookieFaultsTest {
     assertThat(retry(() -> storage.blobs().read(blob))).isEqualTo(CONTENT);
   }
 
+  /** Its journal may be the one copy that outlasts two other disks. */
+  @Test
+  void aBookieThatIsKilledInEachStartKeepsItsJournal() throws Exception {
+    NodeConfig node = holders.get(0);
+    Path log = node.path("logs/bookie.log");
+    List<Long> bookie = pause(List.of(node));
+    int before = Files.readString(log).length();
+    DurableFiles.replaceChecked(Bookies.folder(node).resolve("failed-starts"), "3\n");
+    kill(bookie);
+
+    await("its check", () -> Files.readString(log).indexOf("has every entry", before) > 0);
+    assertThat(Files.readString(log).substring(before)).doesNotContain("cannot start");
+  }
+
   @Test
   void aCopyThatHasMovedAwayIsFoundWhenTheOthersAreLost() throws Exception {
     drain(holders.get(0), () -> {});

@@ -4,6 +4,7 @@ import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.process.ChildProcess;
 import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +15,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * Gets a bookie going whose files keep it from starting. Starts are counted on the disk, since a
- * damaged file can end the process without an exception.
+ * damaged file can end the process without an exception. A kill says nothing about the files, and
+ * begins the count anew.
  *
  * <p>What a start has to load is the journal and the two indexes. The indexes are made again from
  * the entry logs, and what only the journal had is refilled. The cause may be another, though, and
@@ -45,7 +47,10 @@ final class UnloadableFiles {
 
   /** Counts the start as failed, until {@link #afterStart}. */
   void beforeStart(LedgerClient ledgers, HistoryMark mark) throws IOException {
-    int failed = DurableFiles.readChecked(starts).map(n -> Integer.parseInt(n.strip())).orElse(0);
+    int failed =
+        ChildProcess.followsACrash()
+            ? DurableFiles.readChecked(starts).map(n -> Integer.parseInt(n.strip())).orElse(0)
+            : 0;
     try {
       if (failed >= MAX_FAILED_STARTS && clearIfSafe(new LedgerInventory(ledgers), mark)) {
         failed = 0;
