@@ -39,6 +39,9 @@ public final class RestoreClient {
   /** A submission names each chunk, and has to fit in one request. */
   private static final long MAX_SUBMITTED_BYTES = 50_000L * StagedChunk.TARGET_BYTES;
 
+  /** A guess. A request has room for mentions that take eight times as much. */
+  private static final long BYTES_PER_MENTION = 2_000;
+
   private final long maxSubmittedBytes;
   private final boolean keepSharedTokens;
   private final CorefClient client;
@@ -49,7 +52,7 @@ public final class RestoreClient {
     this(client, progress, MAX_SUBMITTED_BYTES);
   }
 
-  /** An export that is not sliced, and larger than this, is submitted as several slices. */
+  /** An export or a slice that is larger than this is submitted as several slices. */
   public RestoreClient(CorefClient client, Consumer<String> progress, long maxSubmittedBytes) {
     this(client, progress, maxSubmittedBytes, true);
   }
@@ -128,14 +131,24 @@ public final class RestoreClient {
         .export();
   }
 
+  /** All slices have to be divided alike, and a machine may see only one: so by what each says. */
   private int submissionsOf(ExportFolder slice) throws IOException {
+    ExportFolder.Header header = slice.header();
+    long bytes =
+        header.parts() == 1
+            ? sizeOf(slice)
+            : header.claim().mentions() / header.parts() * BYTES_PER_MENTION;
+    return Math.toIntExact(1 + bytes / maxSubmittedBytes);
+  }
+
+  private static long sizeOf(ExportFolder slice) throws IOException {
     long bytes = 0;
     for (ExportFile kind : ExportFile.values()) {
       for (Path file : slice.files(kind)) {
         bytes += Files.size(file);
       }
     }
-    return slice.header().parts() > 1 ? 1 : Math.toIntExact(1 + bytes / maxSubmittedBytes);
+    return bytes;
   }
 
   /**
@@ -217,7 +230,7 @@ public final class RestoreClient {
       complete =
           submit(
               new RestoreSubmission(
-                  header.claim(), header.part() + i, header.parts() * count, above, some));
+                  header.claim(), header.part() * count + i, header.parts() * count, above, some));
     }
     return complete;
   }

@@ -134,6 +134,18 @@ class RestoreTest {
   }
 
   @Test
+  void soIsEachSliceOfOneAndAllMachinesDivideAlike() throws Exception {
+    RestoreClient client = new RestoreClient(fixture.client(), line -> {}, 5_000);
+    assertThat(client.restoreSome(slices.subList(1, 2), verifier, 0)).isEmpty();
+    assertThat(client.restoreSome(slices.subList(0, 1), verifier, 0)).isPresent();
+
+    assertThat(fixture.client().get("/v1/restore").path("export").asText())
+        .endsWith(" slices")
+        .doesNotEndWith(" 2 slices");
+    assertRestored();
+  }
+
+  @Test
   void theAuditTrailComesBackOnceAndSaysThatItWasImported() throws Exception {
     List<String> exported = Files.readAllLines(whole.folder().resolve("audit.ndjson"));
     assertThat(client().restoreSome(slices.subList(0, 1), verifier, 0)).isEmpty();
