@@ -11,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
@@ -26,6 +27,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -215,8 +217,10 @@ class BookieFaultsTest {
     byte[] ofAnOlderVersion =
         new LedgerMetadataSerDe()
             .serialize(LedgerMetadataBuilder.from(ledger).replaceEnsembleEntry(0, doubled).build());
+    LedgerInventory inventory = new LedgerInventory(ledgers);
+    Set<BookieId> up = inventory.bookiesUp();
     commit(List.of(Op.setData(LedgerZnodes.znodeOf(blob), ofAnOlderVersion, -1)));
-    assertThat(retry(fixture.storage(1)::health).shortOfCopies()).isPositive();
+    assertThat(inventory.count(up, new BookieZones(Map.of())).underReplicated()).isPositive();
     kill(pause(List.of(holders.get(0)))); // Or else its next audit finds it.
     await("three bookies", () -> Set.copyOf(holders()).size() == 3);
     assertThat(holders()).allMatch(this::hasTheBlob);

@@ -85,7 +85,7 @@ public final class BookieMain {
     }
   }
 
-  /** A bookie deletes each ledger that ZooKeeper does not list: under another cluster's, all. */
+  /** A disk serves one cluster only. This also guards one that has no {@link HistoryMark} yet. */
   private static void checkCluster(NodeConfig node, LedgerClient ledgers) throws Exception {
     byte[] proposed = NodeIdentity.clusterOf(node).getBytes(UTF_8);
     LedgerClient.createIfAbsent(ledgers.zooKeeper(), CLUSTER_ID, proposed);
