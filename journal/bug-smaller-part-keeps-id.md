@@ -11,3 +11,5 @@ Cases: `smaller-part-keeps-id`, `largest-part`, `largest-part-inherits`.
 **Test.** `EpochBuilderTest.anIdGoesToItsLargestPartWhenThatComesTogetherLate`, in one pass and in several.
 
 **Cost.** One more stage in each epoch, three if entities merged, and five if one is renamed. An entity whose row is too large to move (6 MB on a node of 4 GiB) is not renamed.
+
+**Still open.** So there the smaller part can keep the id: `large-part-loses-id`. A new id would have to come in steps, as a merge does.
