@@ -12,3 +12,5 @@ and rechecked in further batches of the same pass.
 **Tests.** `EpochBuilderTest.anErasureRechecksItsOwnChainAndNotThoseThatItIsDifferentFrom`, `DecisionsTest.everyDecisionStandsHoweverLongItsChainAndHoweverManyComeAtOnce`.
 
 **Cost.** A former partner keeps one end of the deleted "different" in its summary, eight bytes with no effect, until it is next rechecked or the tables are rebuilt.
+
+**Still open.** One chain of "same" is regrouped whole, so a smaller pass does not make that less: `chain-outgrows-heap`. The next step is to extract only the mentions whose constraints have changed.
