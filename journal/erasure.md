@@ -1,5 +1,7 @@
 # Erasure: a tombstone, and a purge that is the one rebuild
 
+**A purge [now goes in steps](bug-purge-holds-epochs.md), between the epochs.**
+
 A court can order a mention removed, and coref could not do it. An operator who tried the nearest thing, a revision named `REDACTED`, still found the old address in the log,
 a segment and a blob, and `/v1/conflicts` went on serving the old name. Everything was built on "nothing is ever deleted". [What it does now](../docs/erasure.md).
 

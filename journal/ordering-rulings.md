@@ -25,5 +25,5 @@ be revoked before any snapshot has it.
 
 **Unknown mentions are refused,** with a 404 that names them. Keeping the decision until its mentions
 come would turn a typo into a decision that waits for ever, and would make every new mention look for
-one. Mentions are never deleted, so what the gateway has seen stays true. The price is that a program
+one. Mentions were never deleted then, so what the gateway had seen stayed true. ([Erasure](erasure.md) came later, and takes a mention's decisions with it.) The price is that a program
 has to wait for a snapshot between sending mentions and deciding on them.

@@ -39,5 +39,5 @@ A decision's term is 10^10, a million times any other. The chart keeps the scale
 ## Left undone
 
 A browser rewrites `.` and `..` in a path, even percent-encoded, so a mention with one of those two ids is listed but cannot be opened.
-A decision's author is the name that was typed at sign-in: there is one token for each role, not for each person. The backlog shown
+A decision's author was the name that was typed at sign-in, until [each person got a token](named-users.md). The backlog shown
 is that of the node that serves the page, and of the epoch under way. Only Chromium is tested.

@@ -4,7 +4,7 @@
 
 A voter with an empty disk [waits for witnesses](voters-with-old-disks.md), since it cannot tell "never voted" from "forgot". So the loss of
 one node could stall a cluster for good while a founder or a newcomer had yet to catch up. We had found that by reading, and had made
-`cluster up` and two tests wait the moment out. Reviewers rightly called that weaker. Both cases are now reproduced, and the waits are gone.
+`cluster up` and two tests wait the moment out. That was weaker. Both cases are now reproduced, and the waits are gone.
 
 | | |
 | --- | --- |
