@@ -34,8 +34,7 @@ public class NodePlugin implements SparkPlugin {
   /** Spark makes the plug-in by its name, so this is the only way to reach it. */
   private static volatile ExecutorRegistry registry;
 
-  private record ExecutorReady(String executor, String node, String application)
-      implements Serializable {}
+  record ExecutorReady(String executor, String node, String application) implements Serializable {}
 
   /** The driver answers whether the executor should go on. */
   private record Activity(String executor, boolean worked) implements Serializable {}

@@ -356,6 +356,17 @@ class SparkDriverTest {
     }
   }
 
+  /** The executors of that second application could fetch no stage from this driver. */
+  @Test
+  @Order(14)
+  void aDriverThatWasRegisteredTwiceIsGivenUp() throws Exception {
+    assertThat(fixture.driver.isStopped()).isFalse();
+    new NodePlugin()
+        .driverPlugin()
+        .receive(new NodePlugin.ExecutorReady("0", "node0", "app-second"));
+    assertThat(fixture.driver.isStopped()).isTrue();
+  }
+
   private static void requireHaltedInATask(ProcessHandle executor) {
     assertThat(dir.resolve("halted-" + executor.pid())).exists();
   }
