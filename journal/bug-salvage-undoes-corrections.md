@@ -4,9 +4,9 @@
 
 **Cause.** Older rows took the place of a lost segment's, and the salvage reported only net differences.
 
-**Fix.** Decisions and revocations are [entered again](bug-salvage-revives-erased.md). One from before this version or a restore has only its entry in the trail, and is listed as `maybe-undone` if the record differs. Each mention whose row lies beneath a hole is listed as `maybe-older`, with its revision.
-Most revisions survive now anyway, [in what is left](bug-salvage-drops-readable-rows.md). Redirects in a hole are still lost, and not listed.
+**Fix.** Decisions and revocations are [entered again](bug-salvage-revives-erased.md). An upgrade and a restore copy those that they find (`ListOrdersStage`); a restore does so just after it is published, and a kill in between loses the copy. One that has only its entry in the trail is listed as `maybe-undone` if the record differs. Each mention whose row lies beneath a hole is listed as `maybe-older`, with its revision.
+Most revisions survive now anyway, [in what is left](bug-salvage-drops-readable-rows.md). Redirects in a hole are made again from the feed of changes, where that survives. The list names each shard that may have lost redirects, older bodies or changes. An old redirect that closes a circle leads nowhere.
 
-**Test.** `SalvageTest.erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed`.
+**Test.** `SalvageTest.erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed`, `aRestoresErasuresAndDecisionsOutlastTheirSegment` and `redirectsInALostBlockAreMadeAgainFromTheFeed`; `UpgradeTest`.
 
-**Cost.** The list can have up to two million more lines.
+**Cost.** The list can have up to two million more lines. An upgrade and a restore pass all erased ids and decisions through the distributor's memory.

@@ -218,6 +218,7 @@ public final class EpochLoop implements AutoCloseable {
       attempts.blocked("NoEpochsLeft", "The service has used its last epoch number");
       return false;
     }
+    rebuilder.keepRestoredOrders(published);
     DataLoss dataLoss = monitor.onPublished(published);
     if (!dataLoss.irreplaceable().isEmpty() && !storage.pointer().consent().covers(dataLoss)) {
       attempts.blocked("LostLedgers", dataLoss.advice());

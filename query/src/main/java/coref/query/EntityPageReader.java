@@ -13,9 +13,11 @@ import coref.query.shard.EntityMembersQuery;
 import coref.query.shard.MentionByHandleQuery;
 import coref.query.shard.ShardClient;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -28,7 +30,12 @@ import java.util.stream.Stream;
  */
 record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
   CompletableFuture<Optional<EntityListing>> read(long id) {
-    if (id == EntityIds.NONE) {
+    return read(id, new HashSet<>());
+  }
+
+  /** A salvage may have brought back an old redirect that closes a circle. */
+  private CompletableFuture<Optional<EntityListing>> read(long id, Set<Long> passed) {
+    if (id == EntityIds.NONE || !passed.add(id)) {
       return completedFuture(Optional.empty());
     }
     long from = cursor == null ? 0 : cursor.position();
@@ -38,7 +45,7 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
             members -> {
               EntityPreview entity = members.entity();
               if (entity == null) {
-                return read(members.successor());
+                return read(members.successor(), passed);
               }
               if (cursor != null && (cursor.listing() != id || from >= entity.size())) {
                 throw PageCursor.refused();

@@ -13,6 +13,7 @@ import coref.store.log.LogEntry;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -23,7 +24,8 @@ import java.util.TreeSet;
  * The erasures, decisions and revocations that were acknowledged, so that they outlast the loss of
  * the log or the record. A gateway copies each to the audit trail's store, after the log has it and
  * before it answers. An entry of the trail would not do: that is written first, also for a request
- * that is then refused. Like the trail, an order has ids and no text.
+ * that is then refused. An upgrade and a restore copy those that they find in the record. Like the
+ * trail, an order has ids and no text.
  *
  * @param erasures the ids of mentions
  * @param requestedErasures those that the trail's entries name, whatever became of the request
@@ -38,14 +40,27 @@ public record Orders(
     Map<String, Boolean> requestedDecisions,
     Set<Long> gaps) {
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int RECORD_BYTES = 16 << 10;
 
   /** The record for an entry of the log that holds one tombstone, or one decision event. */
   public static byte[] recordOf(LogEntry entry) {
-    ByteWriter out = new ByteWriter().varint(0);
-    entry.forEach(
-        tombstone -> out.bytes(entry.bytes()),
-        event -> out.bytes(LogEntry.of(event.withoutText()).bytes()));
-    return out.toBytes();
+    return recordsOf(List.of(entry)).get(0);
+  }
+
+  /** The records for any number of such entries. */
+  public static List<byte[]> recordsOf(List<LogEntry> entries) {
+    List<byte[]> records = new ArrayList<>();
+    for (Iterator<LogEntry> left = entries.iterator(); left.hasNext(); ) {
+      ByteWriter out = new ByteWriter().varint(0);
+      while (left.hasNext() && out.size() < RECORD_BYTES) {
+        LogEntry entry = left.next();
+        entry.forEach(
+            tombstone -> out.bytes(entry.bytes()),
+            event -> out.bytes(LogEntry.of(event.withoutText()).bytes()));
+      }
+      records.add(out.toBytes());
+    }
+    return records;
   }
 
   /** Such a record is no part of the trail that users see. No line of JSON begins as it does. */
@@ -80,8 +95,10 @@ public record Orders(
     if (isOrder(record)) {
       ByteReader in = new ByteReader(record.bytes());
       var unusedZero = in.varint();
-      new LogEntry(1, in.bytes())
-          .forEach(tombstone -> erasures.add(tombstone.id()), decisions::add);
+      while (in.hasMore()) {
+        new LogEntry(1, in.bytes())
+            .forEach(tombstone -> erasures.add(tombstone.id()), decisions::add);
+      }
     } else if (Arrays.equals(record.bytes(), AuditRecord.inPlaceOfLost(record.number()).bytes())) {
       gaps.add(record.number());
     } else {

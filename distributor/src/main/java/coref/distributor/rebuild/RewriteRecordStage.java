@@ -6,6 +6,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.dataflow.Workers;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ShardLookup;
@@ -80,6 +81,15 @@ record RewriteRecordStage(
         });
     if (found[0] > most) {
       list.add("more-maybe-older", shard, found[0] - most);
+    }
+    if (rows.hasHoles(InferenceTables.REDIRECTS)) {
+      list.add("redirects", shard);
+    }
+    if (rows.hasHoles(InferenceTables.SUPERSEDED) || rows.hasHoles(InferenceTables.CONFLICTS)) {
+      list.add("old-bodies", shard);
+    }
+    if (rows.hasHoles(IndexTables.HISTORY)) {
+      list.add("changes", shard);
     }
     return list.toBytes();
   }

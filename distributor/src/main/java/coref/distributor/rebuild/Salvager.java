@@ -11,6 +11,7 @@ import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
 import coref.model.mentions.Mention;
+import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.Orders;
 import coref.store.compaction.LostSegment;
@@ -118,6 +119,9 @@ public final class Salvager {
       } else {
         ledgers.add("segment", ledger.id(), ledger.shard());
       }
+    }
+    if (!orders.gaps().isEmpty()) {
+      ledgers.add("orders", orders.gaps().size());
     }
     if (dataLoss.count(Kind.LOG) > 0) {
       appendAgain(orders);
@@ -285,7 +289,12 @@ public final class Salvager {
         damaged.containsKey(published.sharding().shardOf(DecisionStore.FIRST_KEY));
     List<DecisionEvent> decisions = decisionsDamaged ? orders.decisions() : List.of();
     Map<String, Boolean> asked = decisionsDamaged ? orders.requestedDecisions() : Map.of();
-    listParts.add(passes.run(pipeline -> repair.run(pipeline, erasures, decisions, asked)));
+    listParts.add(
+        passes.run(
+            pipeline -> {
+              pipeline.run(QueryIndex.recoverRedirects(repair.damaged()));
+              return repair.run(pipeline, erasures, decisions, asked);
+            }));
     return passes.result(published.resolution(), published.provenance());
   }
 

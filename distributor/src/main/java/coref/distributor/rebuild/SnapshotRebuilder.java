@@ -7,6 +7,7 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
 import coref.query.index.QueryIndex;
+import coref.store.AccessStore;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.snapshot.FormatVersions;
@@ -44,6 +45,9 @@ public final class SnapshotRebuilder {
   private long nextPollAt = System.nanoTime();
   private int restoresOutOfMemory;
 
+  /** Those of the last restore that was built. They are kept only if that is published. */
+  private List<byte[]> restoredOrders = List.of();
+
   public SnapshotRebuilder(
       TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings) {
     this.environment = environment;
@@ -78,9 +82,34 @@ public final class SnapshotRebuilder {
 
   /** Fails for the first epoch of a restore that was aborted, since mentions are taken again. */
   public void requireNotAborted(Manifest next) throws IOException {
-    Provenance.RestoreInfo restore = next.provenance().restore();
-    if (restore != null && restore.epoch() == next.epoch() && !staging.state().isComplete()) {
+    if (isFirstOfRestore(next) && !staging.state().isComplete()) {
       throw new IOException("The restore was aborted");
+    }
+  }
+
+  private static boolean isFirstOfRestore(Manifest snapshot) {
+    Provenance.RestoreInfo restore = snapshot.provenance().restore();
+    return restore != null && restore.epoch() == snapshot.epoch();
+  }
+
+  /** Has the erasures and decisions of a restore that was just published outlast a salvage. */
+  public void keepRestoredOrders(Manifest published) throws IOException {
+    if (isFirstOfRestore(published) && !restoredOrders.isEmpty()) {
+      keep(restoredOrders);
+    }
+    restoredOrders = List.of();
+  }
+
+  private List<byte[]> ordersIn(Manifest snapshot) throws IOException {
+    try (EpochWorkers running = workers.begin(snapshot, settings.sliceMentions())) {
+      return running.run(new ListOrdersStage()).payloads();
+    }
+  }
+
+  private void keep(List<byte[]> orders) throws IOException {
+    AccessStore access = environment.storage().access();
+    for (byte[] record : orders) {
+      access.appendAudit(record);
     }
   }
 
@@ -91,12 +120,16 @@ public final class SnapshotRebuilder {
         published.resolution().mentions(),
         published.provenance().format().label(),
         FormatVersions.CURRENT.label());
-    return rebuild(published, blob -> false);
+    Manifest upgraded = rebuild(published, blob -> false);
+    keep(ordersIn(upgraded)); // An older version kept none.
+    return upgraded;
   }
 
   private Manifest restore(Manifest empty, List<RestoreSubmission> slices) throws IOException {
     try {
-      return new Restorer(environment, workers, settings, empty, slices).run();
+      Manifest restored = new Restorer(environment, workers, settings, empty, slices).run();
+      restoredOrders = ordersIn(restored);
+      return restored;
     } catch (Restorer.InconsistentExportException e) {
       staging.refuse(e.getMessage());
       throw e;

@@ -6,8 +6,10 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.IndexTables;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.query.index.EntityChange.Kind;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
@@ -21,6 +23,8 @@ import java.util.Iterator;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * Records the entities that an epoch created, merged, split and erased, at their home shard. It is
@@ -53,6 +57,40 @@ public final class ChangeHistory {
       Map<Long, byte[]> rows = new LinkedHashMap<>();
       shard.scan(IndexTables.HISTORY, (key, row) -> rows.put(key, row) == null);
       rows.forEach((key, row) -> shard.put(IndexTables.HISTORY, key, row));
+    }
+  }
+
+  /** Makes each redirect that these shards lack, and that their feed still tells of. */
+  record RecoverRedirectsStage(Set<Integer> shards) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      if (!shards.contains(shard.index())) {
+        return;
+      }
+      Map<Long, EntityChange> retired = new TreeMap<>();
+      shard.scan(
+          IndexTables.HISTORY,
+          (key, row) -> {
+            long epochAndKind = (key - shard.sharding().firstKey(shard.index())) >> ROW_BITS;
+            Kind kind = EntityChange.KINDS.get((int) (epochAndKind & 3));
+            for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
+              EntityChange change = EntityChange.readFrom(epochAndKind >> 2, kind, in);
+              if (kind == Kind.CREATED || kind == Kind.SPLIT) {
+                retired.remove(change.entity());
+              } else if (shard.get(InferenceTables.REDIRECTS, change.entity()) == null) {
+                // Of one epoch's changes, the first has the largest share.
+                retired.merge(
+                    change.entity(),
+                    change,
+                    (one, next) -> one.epoch() < next.epoch() ? next : one);
+              }
+            }
+            return true;
+          });
+      retired.forEach(
+          (id, change) ->
+              ShardLookup.redirect(
+                  id, change.into().isEmpty() ? id : change.into().get(0).entity(), shard));
     }
   }
 

@@ -9,6 +9,7 @@ import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import coref.query.names.SearchName;
 import coref.store.snapshot.FormatVersions;
+import java.util.Set;
 
 /**
  * Keeps what queries need in step with the assignment: each entity's {@link EntityProfile}, each
@@ -59,5 +60,12 @@ public final class QueryIndex {
    */
   public static Stage moveHistoryToRecord() {
     return new ChangeHistory.RewriteHistoryStage();
+  }
+
+  /**
+   * Makes lost redirects again from the {@link ChangeHistory}. A repair of the record must follow.
+   */
+  public static Stage recoverRedirects(Set<Integer> damaged) {
+    return new ChangeHistory.RecoverRedirectsStage(damaged);
   }
 }

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static java.util.stream.Collectors.toMap;
@@ -9,10 +10,12 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
+import coref.model.codec.ByteReader;
 import coref.server.client.IngestClient;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
+import coref.store.BlobStore;
 import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;
 import coref.store.snapshot.Manifest;
@@ -22,6 +25,7 @@ import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
@@ -289,7 +293,7 @@ class SalvageTest {
 
     loseAllSinceTheFirstEpoch(1);
     lose(1, segment -> false);
-    salvage();
+    assertThat(lines(salvage(), "orders")).hasSize(1);
 
     assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
     assertThat(assignment()).hasSize(before.size() - 1);
@@ -316,6 +320,82 @@ class SalvageTest {
     assertThat(fixture.get("/v1/mentions/m100").status()).isEqualTo(410);
     assertThat(statusOf(made)).isEqualTo("held");
     assertThatThrownBy(feed::awaitSettled).hasMessageContaining("salvage");
+  }
+
+  @Test
+  void aRestoresErasuresAndDecisionsOutlastTheirSegment() throws Exception {
+    String erased = idsOnShard(0).get(0);
+    List<String> kept = idsOnShard(1);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    fixture.client().erase(erased);
+    String made = decide("different", kept.get(0), kept.get(10));
+    String revoked = decide("same", kept.get(20), kept.get(30));
+    fixture.client().delete("/v1/decisions/" + revoked);
+    fixture.resolve(people("m", 1, 3));
+    Path export = ExportContents.from(fixture.client(), folder).folder();
+    fixture.close();
+    Files.move(folder.resolve("data"), folder.resolve("exported"));
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    new RestoreClient(fixture.client(), line -> {})
+        .restore(List.of(export), ExportContents.verifier(folder), 0);
+    fixture.resolve(people("m", 1, 3));
+    fixture.close();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      newest = files.pointer().latest();
+    }
+
+    lose(0, segment -> segment.family() == TableFamily.RECORD);
+    List<List<String>> list = salvage();
+
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+    assertThat(statusOf(made)).isEqualTo("held");
+    assertThat(statusOf(revoked)).isEqualTo("revoked");
+    assertThat(list)
+        .contains(List.of("redirects", "0"), List.of("old-bodies", "0"), List.of("changes", "0"))
+        .doesNotContain(List.of("redirects", "1"));
+  }
+
+  @Test
+  void redirectsInALostBlockAreMadeAgainFromTheFeed() throws Exception {
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    ExportContents export = ExportContents.from(fixture.client(), folder);
+    assertThat(export.lines(ExportFile.REDIRECTS)).isNotEmpty();
+    fixture.close();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      newest = files.pointer().latest();
+    }
+    damageOneBlockOfRedirects();
+    lose(0, segment -> false);
+    GatewayFixture.await(
+        () -> {
+          for (String line : export.lines(ExportFile.REDIRECTS)) {
+            fixture.get("/v1/entities/" + line.substring(0, line.indexOf('\t')));
+          }
+          return lost().path("needs_salvage").asBoolean();
+        });
+
+    assertThat(lines(salvage(), "redirects")).isNotEmpty();
+    assertThat(ExportContents.from(fixture.client(), folder).lines(ExportFile.REDIRECTS))
+        .containsAll(export.lines(ExportFile.REDIRECTS));
+  }
+
+  private void damageOneBlockOfRedirects() throws Exception {
+    String header = "\tredirects\6PACKED";
+    for (BlobStore.ListedBlob blob : fixture.files.blobs().list()) {
+      Path file = folder.resolve("data/blobs/%d-%d.blob".formatted(blob.id(), blob.epoch()));
+      byte[] bytes =
+          newest.blobs().anyMatch(id -> id == blob.id()) ? Files.readAllBytes(file) : new byte[0];
+      int at = new String(bytes, ISO_8859_1).lastIndexOf(header);
+      if (at > 0) {
+        ByteReader in =
+            new ByteReader(Arrays.copyOfRange(bytes, at + header.length(), bytes.length));
+        long[] keysAndStart = {in.varint(), in.varint(), in.varint()};
+        bytes[(int) keysAndStart[2]] ^= 1;
+        Files.write(file, bytes);
+        return;
+      }
+    }
+    throw new AssertionError("no segment has redirects");
   }
 
   private String statusOf(String decision) throws Exception {

@@ -11,6 +11,7 @@ import coref.server.client.ExportClient;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.store.BlobStore;
+import coref.store.Orders;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;
@@ -72,6 +73,10 @@ class UpgradeTest {
           .isEqualTo(200);
     }
     assertThat(merged).as("retired ids").isPositive();
+    Orders kept = Orders.read(gateway.files.access());
+    assertThat(kept.decisions()).as("for a salvage").anyMatch(event -> event.revokes());
+    assertThat(kept.erasures().contains("erased"))
+        .isEqualTo(gateway.get("/v1/mentions/erased").status() == 410);
     assertGoesOn();
   }
 

@@ -67,6 +67,13 @@ public final class SurvivingRows implements AutoCloseable {
     return rows;
   }
 
+  /** Whether rows of this table may be lost. */
+  public boolean hasHoles(Table table) {
+    return stored.stream()
+        .anyMatch(
+            it -> it instanceof DamagedSegment damaged && !damaged.holes(table.id()).isEmpty());
+  }
+
   /** Visits each row that a lost one may have replaced, in the order of keys for each segment. */
   public void scanInDoubt(Table table, RowReader.Visitor visitor) {
     for (int i = 0; i < stored.size(); i++) {

@@ -125,6 +125,19 @@ public record DecisionState(
         .toList();
   }
 
+  /** Events that lead to this state. */
+  public List<DecisionEvent> events() {
+    List<DecisionEvent> events = new ArrayList<>(others);
+    events.add(new DecisionEvent(decision, false, made));
+    events.add(new DecisionEvent(decision, true, revoked));
+    if (events.stream().noneMatch(one -> one.attribution().ticket() == lastMade)) {
+      events.add(
+          new DecisionEvent(decision, false, new Attribution(lastMade, made.time(), "", "")));
+    }
+    events.removeIf(one -> one.attribution().ticket() == 0);
+    return events;
+  }
+
   DecisionState withOutcome(boolean inForce, List<Decision> contradicts) {
     return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts, others);
   }
