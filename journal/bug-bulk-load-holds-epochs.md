@@ -11,3 +11,5 @@ The distributor still takes a large cut in passes by name, since the log of an e
 **Test.** `NodeOptionsTest`, and `CutDebouncerTest.aFullCutIsTakenAtOnceHoweverFastTheFeeds`.
 
 **Cost.** [As measured when it was added](bulk-load.md#what-it-gains), and not again: 9 million mentions on three nodes settle in 1,237 s and not 710, and 96 million on 32 nodes in 53 minutes and not 22.
+
+**The upgrade.** Three nodes of `3a1c9726` acknowledged a bulk load of 1.5 million mentions, and were killed before its epoch. Started with this version, they published all of them in one epoch.

@@ -14,7 +14,7 @@ A task that computes for ever still looks like a long one. Another distributor w
 
 **Test.** `ExecutorRegistryTest`, `ResignationPolicyTest`, `SparkDriverTest.aStageMakesProgressWhileItsTasksComputeAndNotOtherwise`, `EpochLoopTest.aLoopThatIsBlockedMakesNoProgressAndAnIdleOneDoes`.
 
-By hand, with the master killed and a stage that fails everywhere, the forgotten executor exited. Three nodes on two cores, beside four busy loops, loaded 600,000 mentions in epochs of up to 107 s, and no watchdog fired.
+By hand, with the master killed and a stage that fails everywhere, the forgotten executor exited. Three nodes on two cores, beside four busy loops, loaded 600,000 mentions in epochs of up to 107 s, and no watchdog fired. Nor did one in an epoch of 461 s, with 1.5 million mentions beside two busy loops.
 The status said `stalled` for about 10 s of the first epoch, on that cold cluster.
 
 **Cost.** One small message from each executor every 2 s, or 8 s in a large cluster. The status has a new field.
