@@ -8,6 +8,8 @@ from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
 import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
 from coref import Client, frames
 from running import ENVIRONMENT, LAUNCHER, Service, coref, started
 
@@ -146,3 +148,9 @@ def test_spark_refuses_what_one_process_refuses_and_writes_through_a_link(tmp_pa
     coref("resolve", tables / "3.csv", *options, "--out", link)
     assert link.is_symlink() and pipe.is_fifo() and target.read_text().startswith("0-4321")
     assert "also an input" in coref("resolve", target, "--format", "csv", *options, "--out", link, expect=2).stderr
+
+
+def test_a_duration_from_arrow_is_not_taken_for_a_number(tmp_path: Path) -> None:
+    row = {"id": ["1"], "type": ["person"], "name": ["Ann Lee"], "tenure": pa.array([86400], pa.duration("s"))}
+    pq.write_table(pa.table(row), tmp_path / "t.parquet")
+    assert '"tenure"' in coref("resolve", tmp_path / "t.parquet", "--out", tmp_path / "out.tsv", expect=2).stderr

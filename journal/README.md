@@ -141,3 +141,147 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [An outside check of the promises](an-outside-check.md)
 - [Fuzzing that luck cannot fail](fuzzing.md)
 - [Measuring the main job without flattering it](measuring-the-main-job.md)
+
+## Bugs
+
+One file for each bug that was mended after the review of `3a1c9726`: how it showed, its cause, the fix, its test, and what it cost. They are in the order of
+[their cases](../cases/README.md)' names. Those that are still open are [known issues](../README.md#known-issues).
+
+- [`restore --above` was ignored on a second run](bug-above-is-ignored.md)
+- [One import made the audit trail unreadable for good](bug-audit-import-blocks-trail.md)
+- [A reader could open an entity without `audit --about` showing it](bug-audit-misses-entity.md)
+- [No epoch was published during a bulk load](bug-bulk-load-holds-epochs.md)
+- [Bundled libraries had known advisories](bug-bundled-libraries.md)
+- [Thousands of one company's filings in one epoch stayed apart](bug-busy-company.md)
+- [A follower of the changes was not told of a restore](bug-changes-after-a-restore.md)
+- [`cluster down` through a link stopped nothing](bug-cluster-down-by-a-link.md)
+- [A cluster failed in a folder with an accent, and wrote outside one with a comma](bug-cluster-folder-names.md)
+- [In a vast corpus a placeholder identifier merged strangers](bug-common-values-at-size.md)
+- [The page called different values equal](bug-compare-says-equal.md)
+- [A copy of a cluster's folder ran on the original's data](bug-copied-cluster.md)
+- [Copies waited up to a quarter of an hour to move to a new zone](bug-copies-wait-for-a-zone.md)
+- [The right `read` alone got a body that a revision had replaced](bug-corrected-body-in-conflicts.md)
+- [A search for a crowded name missed its largest entities, and a bearer of the value](bug-crowded-name-search.md)
+- [`verify` passed an export whose trail was cut short](bug-damaged-audit-file.md)
+- [One damaged file of derived data stopped the epochs of `serve`](bug-damaged-derived-file.md)
+- [A damaged entry log was never freed, and no purge ended on its node](bug-damaged-entry-log.md)
+- [Mentions and the audit trail were readable by every local account](bug-data-readable-by-all.md)
+- [A date from Parquet moved back a day](bug-dates-with-a-zone.md)
+- [Similar names were missed within the documented bounds](bug-dead-names-hide-live.md)
+- [Revoking and deciding again were applied out of order](bug-decided-again-under-load.md)
+- [A decision that was made again was listed last](bug-decided-again.md)
+- [A bookie deleted on the word of any ZooKeeper, and of its own index](bug-deleting-on-doubt.md)
+- [One stray disk, or one node with wrong seeds, destroyed a cluster](bug-disk-of-an-earlier-cluster.md)
+- [A master that woke from a pause could still register a driver twice](bug-driver-registered-twice.md)
+- [A drain never ended if the node lost its files meanwhile](bug-emptied-while-draining.md)
+- [Erased text could stay in error messages and in temporary files](bug-erased-text-left-over.md)
+- [Entities went on showing the text of erased and corrected mentions](bug-erased-value-shown.md)
+- [A waiting mention could not be erased, and a mistyped id got no 404](bug-erasing-a-waiting-mention.md)
+- [Erasing an id with many bodies stopped all epochs](bug-erasing-many-conflicts.md)
+- [Erasing a mention with far-reaching decisions stopped all epochs](bug-erasure-stops-epochs.md)
+- [A feed's terminal escapes were printed raw](bug-escapes-in-a-bad-line.md)
+- [Epochs stopped for good after a fault had healed, and the status said that all was well](bug-executor-never-removed.md)
+- [`export` deleted a user's own files](bug-export-deletes-files.md)
+- [Two overlapping exports destroyed the backup](bug-exports-at-once.md)
+- [A stranger's flood of new connections shut the others out](bug-flood-of-connections.md)
+- [A copy that no reader could get counted as whole](bug-forgetful-bookie-index.md)
+- [Data was offered for salvage while a running node had all of it](bug-former-bookie.md)
+- [A frame and its Parquet gave different text, and some of Parquet's was wrong](bug-frames-and-parquet-differ.md)
+- [One disk that stopped answering stopped the epochs for good](bug-frozen-disk.md)
+- [A distributor with a full disk kept its post for a quarter of an hour](bug-full-disk-keeps-post.md)
+- [An entity that grew by revisions stopped all epochs](bug-grown-by-revisions.md)
+- [A damaged gzip file passed for a shorter one](bug-gzip-in-parts.md)
+- [One bit in a bookie's index, and it deleted its intact segments](bug-index-deletes-segments.md)
+- ["SMITH, J. R." was not "J. R. Smith"](bug-initials-in-any-order.md)
+- [A stopped export left no export, and none was synced](bug-interrupted-export.md)
+- [`ShareClass` and `share_class` were two keys](bug-keys-without-punctuation.md)
+- [Large entities never merged, and stopped growing](bug-large-entities-merge.md)
+- [Manifests outgrew ZooKeeper, and a long retention killed the voters](bug-large-manifests.md)
+- [Near epoch 2^28 a service deleted its data, and from 2^27 its backups were refused](bug-last-epochs.md)
+- [A day did not part a false merge](bug-late-evidence.md)
+- [A request that its client gave up undid a later revocation](bug-late-request-undoes.md)
+- [Answered reads had no audit entry after a crash](bug-logged-reads-and-a-crash.md)
+- [Rows of over 8 KB got a model that was fitted to nothing](bug-long-rows.md)
+- [A lost archive of the audit trail was never reported](bug-lost-audit-archive.md)
+- [A lost file put a day of sound mentions in quarantine](bug-lost-file-quarantines.md)
+- [`lost-voters` stayed in force, and could not help with two of four gone](bug-lost-voters.md)
+- [A client without a token could end a node's server](bug-many-headers.md)
+- [Many attribute keys exhausted the heap in the fit](bug-many-keys.md)
+- [From about a billion mentions, no bookie survived its start](bug-many-ledgers-restart.md)
+- [The status, or a scrape of the metrics, ended a large cluster's gateway](bug-many-ledgers-status.md)
+- [Users within the documented limit ran the voters out of memory](bug-many-tokens.md)
+- [A merge in steps left a false merge behind, and large entities kept the epochs going](bug-merge-in-steps.md)
+- [Some actions left no audit entry](bug-missing-audit-entries.md)
+- [A locale that is not installed garbled names](bug-missing-locale.md)
+- ["-" was the rarest of names](bug-nameless.md)
+- [A narrowed search returned an entity that lacks the value](bug-narrowing-by-a-strangers-value.md)
+- [A column of dicts or a struct lost its attributes](bug-nested-columns.md)
+- [New columns merged people with different names](bug-new-columns.md)
+- [Acknowledged notes of decisions were not stored](bug-notes-of-decisions.md)
+- [`resolve --out` wrote over its input](bug-out-is-an-input.md)
+- [A result that could not be written gave exit 0](bug-output-on-a-full-disk.md)
+- [Later evidence broke a decision](bug-outweighed-decision.md)
+- [On Spark a row was lost to an overlapping id](bug-overlapping-ids-on-spark.md)
+- [A paused gateway's late append left erased bytes](bug-paused-append.md)
+- [A ledger could name one bookie twice](bug-paused-rebuild.md)
+- [One hung supervisor stopped the epochs for good](bug-paused-supervisor.md)
+- [A person who files often fell apart](bug-prolific-person.md)
+- [Once an old salvage's list was lost, no purge could succeed](bug-purge-after-lost-list.md)
+- [A wrong wall clock started a purge, and a purge's back-off was forgotten](bug-purge-by-the-wall-clock.md)
+- [A purge dropped the search that an epoch had carried over](bug-purge-drops-carried-search.md)
+- [No epoch was published during a purge, which also needed the disk twice](bug-purge-holds-epochs.md)
+- [A purge reported done while an aborted restore's copy stayed](bug-purge-misses-aborted-restore.md)
+- [`purge --wait` hung if anybody erased meanwhile](bug-purge-waits-for-weeks.md)
+- [The Python client never left a node that answered 429](bug-python-stays-at-429.md)
+- [Two ditto marks swallowed 600 rows](bug-quote-in-a-tsv.md)
+- [Spark launched 33,550 executors in a minute](bug-read-only-spark-folder.md)
+- [On a nearly full disk, lost derived tables were never made again](bug-rebuild-on-a-full-disk.md)
+- [One reader could close a node to everybody](bug-reconcile-stalls-gateway.md)
+- [Without TLS, a stranger could pass a handshake on and make its own calls](bug-relayed-handshake.md)
+- [A removed administrator could let themselves in again](bug-removed-admin-returns.md)
+- [A repeat with its nested keys in another order was a conflict](bug-repeat-in-another-layout.md)
+- [With the seeds replaced, one damaged list of voters kept the cluster down](bug-replaced-seeds.md)
+- [A replaced voter and two empty disks made a quorum of the past](bug-replaced-voter-returns.md)
+- [A restore that could not fit was repeated for ever](bug-restore-into-a-smaller-heap.md)
+- [A restore of over 3 TB was impossible](bug-restore-of-many-chunks.md)
+- [A restore made revoked shared tokens valid again](bug-restore-revives-shared-tokens.md)
+- [Mentions that were acknowledged during a restore missed their epoch](bug-restore-skips-fresh.md)
+- [A decision got a 200, and was then revoked for the limit of 10,000](bug-room-after-revoking.md)
+- [One flipped bit kept a voter out for a whole term](bug-rotten-accepted-epoch.md)
+- [A bookie was called whole, and then collected its live copies](bug-rotten-entry-log.md)
+- [A flipped length in its journal kept a bookie down for good](bug-rotten-journal.md)
+- [`serve` took damage at the end of its log for a torn write](bug-rotten-log-end.md)
+- [One flipped bit in a follower's log stopped the cluster at its next election](bug-rotten-log-of-a-follower.md)
+- [One flipped bit in a voter's log made it lead with a tree of the past](bug-rotten-voter-log.md)
+- [One flipped bit in a voter's snapshot outvoted the right voter](bug-rotten-voter-snapshot.md)
+- [A salvage gave up what could still be read](bug-salvage-drops-readable-rows.md)
+- [A salvage gave up the data of a node that only restarted](bug-salvage-outruns-consent.md)
+- [After a salvage or a restore, ids that had been served named other people](bug-salvage-reuses-ids.md)
+- [A salvage undid erasures and revocations](bug-salvage-revives-erased.md)
+- [A salvage undid decisions and revisions, and reported no loss](bug-salvage-undoes-corrections.md)
+- [`cluster up` on an existing folder ignored its settings](bug-settings-are-ignored.md)
+- [`settled` was said while probes were carried over, and a refit was given up without a word](bug-settled-too-early.md)
+- [A flipped length could make a running follower forget an acknowledged write](bug-short-log-of-a-follower.md)
+- [A hung shard server was never given up](bug-silent-servers.md)
+- [Slices of two epochs all exited 0, and restored nothing](bug-slices-of-two-epochs.md)
+- [An upload over a slow link never finished](bug-slow-uplink.md)
+- [The loss of one small file took `serve` back in time](bug-small-files-of-serve.md)
+- [Smaller slips of the commands](bug-small-slips-of-the-commands.md)
+- [The smaller part of a split kept the id](bug-smaller-part-keeps-id.md)
+- [`--spark` replaced a link or a pipe](bug-spark-replaces-a-link.md)
+- [Bad mentions spoiled an identifier for good](bug-spoiled-identifier.md)
+- [A steady feed ran `serve` out of open files](bug-steady-feed-open-files.md)
+- [92 bytes from a stranger ended a voter](bug-stranger-ends-voters.md)
+- [The limits on connections made users pay for a flood](bug-stranger-evicts-users.md)
+- [A stranger could use up Spark's network memory](bug-stranger-fills-spark.md)
+- [A stranger could take over ZooKeeper's sessions](bug-stranger-keeps-session.md)
+- [A suspended machine kept its leases on the epoch and the tokens](bug-suspended-machine.md)
+- [Nodes that started on each other's disks erased the cluster](bug-swapped-disks.md)
+- [Changing the secret did not end personal tokens](bug-tokens-after-new-secret.md)
+- [Tomorrow's file displaced today's rows](bug-tomorrows-file.md)
+- [A second node with another's id stored data that no drain or purge knew of](bug-two-nodes-one-id.md)
+- [With three voters, writes were on two disks](bug-two-of-three-disks.md)
+- [Two unloadable bookies of four, or one of three, never started again](bug-unloadable-bookies.md)
+- [`ingest --wait` exited 0 after a salvage had given up its mentions](bug-wait-outlives-salvage.md)
+- [A weak secret could be guessed offline, at one HMAC a guess](bug-weak-secret.md)
+- [Replacing the seeds' machines founded a second cluster](bug-zone-of-the-seeds.md)

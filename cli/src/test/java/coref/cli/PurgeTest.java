@@ -187,7 +187,12 @@ final class PurgeTest {
     client.erase("other");
     await(() -> client.isErased("other"));
 
-    await(() -> pending() == 1); // For a moment it may be counted twice.
+    await(
+        () -> {
+          long pending = pending(); // For a moment it may be counted twice.
+          assertThat(pending).isPositive();
+          return pending == 1;
+        });
     assertThat(client.get("/v1/status").at("/purge/erasures_wanted").asLong()).isOne();
   }
 

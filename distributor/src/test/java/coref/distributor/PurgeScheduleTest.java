@@ -1,6 +1,7 @@
 package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.model.mentions.Mention;
 import coref.store.local.LocalStorage;
@@ -54,6 +55,14 @@ final class PurgeScheduleTest {
   void theTimeForWhichTheServiceWasDownCounts() {
     wall.addAndGet(Duration.ofDays(15).toMillis());
     assertThat(schedule.isDue(ERASED)).isTrue();
+  }
+
+  /** A known issue, which is expected to fail: it cannot be told from the test above. */
+  @Test
+  void aNewDistributorWhoseClockIsAheadStillBeginsAPurgeEarly() {
+    wall.addAndGet(Duration.ofDays(15).toMillis());
+    assertThatThrownBy(() -> assertThat(schedule.isDue(ERASED)).isFalse())
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

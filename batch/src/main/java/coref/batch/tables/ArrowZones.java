@@ -7,8 +7,10 @@ import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.util.Base64;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.stream.IntStream;
 
 /**
@@ -24,6 +26,7 @@ final class ArrowZones {
   private static final int FIELD_CHILDREN = 5;
   private static final int TIMESTAMP_TAG = 10;
   private static final int TIMESTAMP_ZONE = 1;
+  private static final int DURATION_TAG = 18;
 
   /** A forged schema can lead in circles. */
   private static final int MAX_FIELDS = 1 << 20;
@@ -32,6 +35,7 @@ final class ArrowZones {
 
   private final ByteBuffer bytes;
   private final Map<List<String>, ZoneId> zones = new HashMap<>();
+  private final Set<String> durations = new HashSet<>();
   private int fields;
 
   private ArrowZones(byte[] message) {
@@ -39,10 +43,19 @@ final class ArrowZones {
   }
 
   /** By the names of a column and of the timestamp, which are the same unless it is nested. */
-  static Map<List<String>, ZoneId> of(Map<String, String> metadata) {
+  Map<List<String>, ZoneId> zones() {
+    return zones;
+  }
+
+  /** The columns that hold durations, which Parquet has as bare numbers. */
+  Set<String> durations() {
+    return durations;
+  }
+
+  static ArrowZones of(Map<String, String> metadata) {
     String encoded = metadata.get("ARROW:schema");
     if (encoded == null) {
-      return Map.of();
+      return new ArrowZones(new byte[0]);
     }
     ArrowZones reader = new ArrowZones(Base64.getDecoder().decode(encoded));
     int message = reader.follow(reader.bytes.getInt(0) == -1 ? 8 : 4);
@@ -50,7 +63,7 @@ final class ArrowZones {
     reader
         .tables(schema, SCHEMA_FIELDS)
         .forEach(field -> reader.visit(reader.text(field, FIELD_NAME), field, 0));
-    return reader.zones;
+    return reader;
   }
 
   private void visit(String column, int field, int depth) {
@@ -58,6 +71,9 @@ final class ArrowZones {
       throw new IllegalArgumentException("the Arrow schema has no end");
     }
     int tag = slot(field, FIELD_TYPE_TAG);
+    if (tag != 0 && bytes.get(tag) == DURATION_TAG) {
+      durations.add(column);
+    }
     if (tag != 0 && bytes.get(tag) == TIMESTAMP_TAG) {
       String zone = text(follow(slot(field, FIELD_TYPE)), TIMESTAMP_ZONE);
       if (!zone.isEmpty()) {

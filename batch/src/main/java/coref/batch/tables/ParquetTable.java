@@ -33,7 +33,7 @@ final class ParquetTable implements InputTable {
   private final ParquetFileReader file;
   private final MessageType schema;
   private final Map<List<String>, ZoneId> zones;
-  private final Set<String> coded;
+  private final Set<String> coded = new HashSet<>();
   private RecordReader<Group> rows;
   private long left;
   private long number;
@@ -55,13 +55,16 @@ final class ParquetTable implements InputTable {
       throw new BadInputException(NOT_PARQUET);
     }
     try {
-      zones = ArrowZones.of(file.getFileMetaData().getKeyValueMetaData());
+      ArrowZones arrow = ArrowZones.of(file.getFileMetaData().getKeyValueMetaData());
+      zones = arrow.zones();
+      coded.addAll(arrow.durations());
     } catch (RuntimeException e) {
       file.close();
       throw new BadInputException(
           "its time zones cannot be read (" + e.getMessage() + "); write it again");
     }
-    coded = codedColumns(file.getFileMetaData().getKeyValueMetaData().getOrDefault("pandas", "{}"));
+    coded.addAll(
+        codedColumns(file.getFileMetaData().getKeyValueMetaData().getOrDefault("pandas", "{}")));
   }
 
   /** Pandas stores its periods, durations and intervals as numbers that only it can read back. */
@@ -153,7 +156,7 @@ final class ParquetTable implements InputTable {
     String name = schema.getFieldName(column);
     try {
       if (coded.contains(name)) {
-        throw new BadInputException("pandas has stored it as bare numbers");
+        throw new BadInputException("it is stored as bare numbers");
       }
       return conversion.apply(new ParquetText(name, zones));
     } catch (RuntimeException e) {

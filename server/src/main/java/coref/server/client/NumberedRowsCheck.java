@@ -9,7 +9,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
-import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Finds out whether a service has other rows under the ids of a table whose rows are numbered, as
@@ -20,12 +19,6 @@ public final class NumberedRowsCheck {
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int CONCURRENT_LOOKUPS = 8;
   private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
-
-  /** After this many unknown ids in a row, the earlier file has ended or has a gap. */
-  private static final int MAX_UNKNOWN_ROWS = 64;
-
-  /** From there on, this many ids are asked for while the gap doubles. */
-  private static final int SAMPLES = 32;
 
   private final CorefClient client;
   private final boolean vouchedFor;
@@ -51,46 +44,27 @@ public final class NumberedRowsCheck {
   /** Throws {@link BadInputException} for a row whose id names a different one. */
   public void require(Path file, IngestClient.LineFormat format)
       throws IOException, InterruptedException {
-    AtomicLong rows = new AtomicLong();
-    AtomicLong lastKnown = new AtomicLong();
     try (ParallelTasks lookups = new ParallelTasks(CONCURRENT_LOOKUPS)) {
       format.read(
-          file,
-          (line, number) -> {
-            long row = rows.incrementAndGet();
-            if (row > lastKnown.get() + MAX_UNKNOWN_ROWS) {
-              lookups.awaitAll();
-            }
-            long gap = row - lastKnown.get();
-            if (gap <= MAX_UNKNOWN_ROWS || gap % Long.highestOneBit(gap / SAMPLES) == 0) {
-              lookups.start(
-                  () -> {
-                    if (isKnown(parse(line), file + ":" + number)) {
-                      lastKnown.accumulateAndGet(row, Math::max);
-                    }
-                  });
-            }
-          });
+          file, (line, number) -> lookups.start(() -> require(parse(line), file + ":" + number)));
       lookups.awaitAll();
     }
   }
 
-  private boolean isKnown(Mention row, String place) throws IOException, InterruptedException {
+  private void require(Mention row, String place) throws IOException, InterruptedException {
     Optional<JsonNode> answer;
     try {
       answer = client.find("/v1/mentions/" + CorefClient.encode(row.id()));
     } catch (ErrorResponseException e) {
-      if (e.status() == 403 && vouchedFor) {
-        return false;
+      if (e.status() == 410 || (e.status() == 403 && vouchedFor)) {
+        return;
       }
       if (e.status() == 403) {
         throw new BadInputException(
             "With this token, which may not read, an earlier file of the same name cannot be ruled"
                 + " out. Pass --source with a name that no other table has had, such as today's date");
       }
-      if (e.status() == 410) {
-        return true;
-      }
+
       throw e;
     }
     if (answer.isPresent()) {
@@ -103,7 +77,6 @@ public final class NumberedRowsCheck {
                 .formatted(place, row.id()));
       }
     }
-    return answer.isPresent();
   }
 
   private static Mention parse(byte[] line) {
