@@ -255,6 +255,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [One flipped bit in a voter's log made it lead with a tree of the past](bug-rotten-voter-log.md)
 - [One flipped bit in a voter's snapshot outvoted the right voter](bug-rotten-voter-snapshot.md)
 - [A salvage gave up what could still be read](bug-salvage-drops-readable-rows.md)
+- [A salvage put mentions back into entities that they had left, and did not say so](bug-salvage-moves-survivors.md)
 - [A salvage gave up the data of a node that only restarted](bug-salvage-outruns-consent.md)
 - [After a salvage or a restore, ids that had been served named other people](bug-salvage-reuses-ids.md)
 - [A salvage undid erasures and revocations](bug-salvage-revives-erased.md)

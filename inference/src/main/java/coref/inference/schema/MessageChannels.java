@@ -64,7 +64,7 @@ public final class MessageChannels {
   public static final int REPAIR_MEMBERS = 41;
   public static final int REPAIR_TYPES = 42;
   public static final int REPAIR_LOST = 43;
-  public static final int REPAIR_EVICTIONS = 44;
+  public static final int REPAIR_VERDICTS = 44;
   public static final int REPAIR_NOT_ALONE = 45;
 
   // Looking for false merges after a batch job.

@@ -134,6 +134,7 @@ class SalvageTest {
     assertThat(gone).isBetween(before.size() / 4, before.size() / 2);
     assertThat(lost().at("/last_salvage/mentions").asLong()).isEqualTo(gone);
     assertThat(before).containsAllEntriesOf(after);
+    assertThat(lines(list, "maybe-moved")).isEmpty();
     assertThat(lines(list, "entity").mapToLong(line -> Long.parseLong(line.get(2))).sum())
         .isEqualTo(gone);
     assertThat(lines(list, "decision"))
@@ -231,6 +232,43 @@ class SalvageTest {
         .forEach(i -> assertThat(after).containsEntry("large" + i, before.get("large0")));
     assertItCanBeRestored();
     assertThatSendingAgainMendsIt();
+  }
+
+  /**
+   * Both their newer assignments and the rows of some of the entities that they joined are lost.
+   */
+  @Test
+  void mentionsThatFallBackIntoAnEntityThatTheyHadLeftAreListed() throws Exception {
+    List<String> revised = idsOnShard(1).subList(0, 30);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    first = newest;
+    fixture.resolve(
+        IntStream.range(0, revised.size())
+            .mapToObj(i -> mention(revised.get(i), 99 - i, "\"type\":\"person\",\"revision\":1"))
+            .collect(joining()));
+    before = assignment();
+    fixture.close();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      newest = files.pointer().latest();
+    }
+
+    loseAllSinceTheFirstEpoch(1);
+    lose(1, segment -> segment.family() != TableFamily.RECORD);
+    List<List<String>> list = salvage();
+
+    Map<String, String> after = assignment();
+    JsonNode feed =
+        fixture.get("/v1/changes?kind=merged,split&limit=1000&from=" + newest.epoch()).json();
+    List<String> told = new ArrayList<>();
+    feed.path("changes").forEach(change -> told.add(change.path("entity").asText()));
+    assertThat(revised)
+        .filteredOn(id -> !after.get(id).equals(before.get(id)) && !told.contains(before.get(id)))
+        .as("in another entity now, of which the feed says nothing")
+        .isNotEmpty()
+        .isSubsetOf(
+            Stream.concat(lines(list, "new-entity"), lines(list, "maybe-moved"))
+                .map(line -> line.get(1))
+                .toList());
   }
 
   @Test

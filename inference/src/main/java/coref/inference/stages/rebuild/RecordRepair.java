@@ -43,13 +43,16 @@ import java.util.TreeMap;
  *
  * <p>On a damaged shard any row may be missing or out of date. An entity's row lists its members,
  * so assignments are taken from those rows where they survive. Failing that a mention keeps its
- * last surviving assignment, and failing that it gets a new entity. The caller must have dropped
- * the entities and pages of any shard that has lost some of them.
+ * last surviving assignment, and is listed for it. If there is none, or that entity's row shows it
+ * to be out of date, the mention gets a new entity. The caller must have dropped the entities and
+ * pages of any shard that has lost some of them.
  *
  * @param damaged the shards that have lost segments of their record
  */
 public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     implements Serializable {
+  /** The list passes through the distributor's memory. */
+  private static final long MAX_LISTED = 2_000_000;
 
   /**
    * Returns counters whose notes are the parts of a {@link LossList}.
@@ -66,7 +69,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
         workers.run(new RequestPagesStage(this).then(new PromoteOlderBodiesStage(this)));
     lost.add(workers.run(new SendMembersStage(this)));
     lost.add(workers.run(new RepairAssignmentsStage(this, erasures)));
-    lost.add(workers.run(new CheckEntitiesStage()));
+    lost.add(workers.run(new CheckEntitiesStage(this)));
     lost.add(workers.run(new EvictMentionsStage(this)));
     lost.add(DecisionStages.repeat(workers, decisions, requested));
     lost.add(DecisionStages.dropOrphans(workers, resolution.generation()));
@@ -218,6 +221,7 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
                   .varint(Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON ? 1 : 0)
                   .varint(lookup.isQuarantined(handle) ? 1 : 0)
                   .varint(damaged ? 1 : 0)
+                  .varint(damaged && !members.contains(handle) ? 1 : 0)
                   .fixed64(handle);
             }
             return true;
@@ -249,32 +253,59 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
     }
   }
 
-  /** A shard that is not damaged sends one member for all that it has of an entity. */
-  private record MemberReport(boolean person, boolean quarantined, boolean damaged, long handle) {}
+  /**
+   * A shard that is not damaged sends one member for all that it has of an entity.
+   *
+   * @param unconfirmed whether its shard is damaged and no surviving entity lists it
+   */
+  private record MemberReport(
+      boolean person, boolean quarantined, boolean damaged, boolean unconfirmed, long handle) {}
 
   /**
-   * An out-of-date row may name a retired entity, be a revision of the other type, or bring a
-   * mention together with one in quarantine, which has to be alone.
+   * An out-of-date row may name an entity that is retired or that the mention has left, be a
+   * revision of the other type, or bring a mention together with one in quarantine, which has to be
+   * alone.
    */
-  private record CheckEntitiesStage() implements Stage {
+  private record CheckEntitiesStage(RecordRepair repair) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
           MessageChannels.REPAIR_TYPES,
           in ->
-              new MemberReport(in.varint() == 1, in.varint() == 1, in.varint() == 1, in.fixed64()),
-          (entity, members) -> {
+              new MemberReport(
+                  in.varint() == 1,
+                  in.varint() == 1,
+                  in.varint() == 1,
+                  in.varint() == 1,
+                  in.fixed64()),
+          (entity, reported) -> {
+            boolean denies =
+                reported.stream().anyMatch(MemberReport::unconfirmed) && listsAll(entity, shard);
+            List<MemberReport> members = new ArrayList<>();
+            for (MemberReport member : reported) {
+              if (denies && member.unconfirmed) {
+                evict(member, exchange);
+              } else {
+                members.add(member);
+              }
+            }
             if (shard.get(InferenceTables.REDIRECTS, entity) != null) {
               shard.delete(InferenceTables.REDIRECTS, entity);
               searchAgain(entity, shard);
             }
             members.sort(
                 Comparator.comparing(MemberReport::damaged)
+                    .thenComparing(MemberReport::unconfirmed)
                     .thenComparingLong(MemberReport::handle));
             for (MemberReport member : members) {
               if (member.person != members.get(0).person) {
-                exchange.send(MessageChannels.REPAIR_EVICTIONS, member.handle);
-              } else if (member.quarantined && members.size() > 1) {
+                evict(member, exchange);
+                continue;
+              }
+              if (member.unconfirmed) {
+                exchange.send(MessageChannels.REPAIR_VERDICTS, member.handle).varint(0);
+              }
+              if (member.quarantined && members.size() > 1) {
                 exchange.send(MessageChannels.REPAIR_NOT_ALONE, member.handle);
               }
             }
@@ -286,15 +317,42 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
       counts.forEach((entity, mentions) -> lost.add("entity", EntityIds.format(entity), mentions));
       lost.addTo(counters);
     }
+
+    /** Whether its row survives, and names no page, which might be lost. */
+    private boolean listsAll(long entity, Shard home) {
+      byte[] row = home.get(repair.tables().entities(), entity);
+      return row != null && EntityMembers.readFrom(new ByteReader(row)).pages().isEmpty();
+    }
+
+    private static void evict(MemberReport member, Exchange exchange) {
+      exchange.send(MessageChannels.REPAIR_VERDICTS, member.handle).varint(1);
+    }
   }
 
+  /** Also lists the mentions that stay on the word of a row that may be out of date. */
   private record EvictMentionsStage(RecordRepair repair) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
+      ShardLookup lookup = new ShardLookup(shard, repair.tables());
+      long most = MAX_LISTED / Math.max(1, repair.damaged.size());
+      long[] inDoubt = {0};
       exchange.forEach(
-          MessageChannels.REPAIR_EVICTIONS,
-          (handle, in) -> repair.assignNewEntity(handle, shard, lost));
+          MessageChannels.REPAIR_VERDICTS,
+          (handle, in) -> {
+            boolean evicted = in.varint() == 1;
+            if (evicted) {
+              repair.assignNewEntity(handle, shard, lost);
+            } else if (inDoubt[0]++ < most) {
+              lost.add(
+                  "maybe-moved",
+                  ShardLookup.idOf(shard.get(InferenceTables.MENTIONS, handle)),
+                  EntityIds.format(lookup.assignment(handle).entity()));
+            }
+          });
+      if (inDoubt[0] > most) {
+        lost.add("more-maybe-moved", shard.index(), inDoubt[0] - most);
+      }
       lost.addTo(counters);
       exchange.forEach(
           MessageChannels.REPAIR_NOT_ALONE,

@@ -1,11 +1,14 @@
 package coref.inference.stages.rebuild;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
+import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.QuarantineEntry;
@@ -14,9 +17,14 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.zip.GZIPInputStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -57,6 +65,62 @@ final class RecordRepairTest {
                   .isEqualTo(new QuarantineEntry(QuarantineEntry.NOT_ALONE, "a bug"));
             }
           });
+    }
+  }
+
+  @Test
+  void anAssignmentThatItsEntityDeniesIsGivenUp() throws IOException {
+    List<String> list = repairBeside(new EntityMembers(new long[] {0}, List.of()));
+
+    assertThat(list).singleElement().asString().startsWith("new-entity\tm1\t");
+  }
+
+  @Test
+  void anAssignmentThatNoEntityConfirmsIsListed() throws IOException {
+    String entity = EntityIds.format(7);
+    List<EntityMembers.MemberPage> lostPage = List.of(new EntityMembers.MemberPage(9, 1));
+
+    assertThat(repairBeside(null))
+        .containsExactly("maybe-moved\tm0\t" + entity, "maybe-moved\tm1\t" + entity);
+    assertThat(repairBeside(new EntityMembers(new long[] {0}, lostPage)))
+        .containsExactly("maybe-moved\tm1\t" + entity);
+    assertThat(repairBeside(new EntityMembers(new long[] {0, 1}, List.of()))).isEmpty();
+  }
+
+  /** The list for two mentions that are assigned to an entity with this row, or with none. */
+  private static List<String> repairBeside(EntityMembers members) throws IOException {
+    ByteWriter out = new ByteWriter();
+    if (members != null) {
+      members.writeTo(out);
+    }
+    byte[] row = out.toBytes();
+    try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+      workers.run(
+          (shard, exchange, counters) -> {
+            for (long handle = 0; handle < 2; handle++) {
+              ByteWriter body = new ByteWriter();
+              new Mention("m" + handle, null, Mention.Type.PERSON, "Ada King", Map.of(), null)
+                  .writeTo(body);
+              shard.put(InferenceTables.MENTIONS, handle, body.toBytes());
+              shard.put(
+                  InferenceTables.of(0).assignments(),
+                  handle,
+                  new Assignment(7, EntityIds.NONE).toRow());
+            }
+            if (row.length > 0) {
+              shard.put(InferenceTables.of(0).entities(), 7, row);
+            }
+          });
+      Counters lost =
+          new RecordRepair(ResolutionState.EMPTY, Set.of(0))
+              .run(workers, NO_ERASURES, List.of(), Map.of());
+      List<String> list = new ArrayList<>();
+      for (byte[] part : lost.payloads()) {
+        try (InputStream in = new GZIPInputStream(new ByteArrayInputStream(part))) {
+          new String(in.readAllBytes(), UTF_8).lines().forEach(list::add);
+        }
+      }
+      return list;
     }
   }
 

@@ -1,0 +1,12 @@
+# A salvage put mentions back into entities that they had left, and did not say so
+
+**How it showed.** The checker's seed 7101 (P86): two surviving mentions were in other entities afterwards. The list had them only as `maybe-older`, and the feed of changes said nothing.
+
+**Cause.** A mention's entity is in its assignment and in that entity's row. If both are lost, an older assignment applies, and the repair took it for certain.
+
+**Fix.** On a damaged shard, an assignment that no surviving entity confirms is in doubt. If the row of the entity that it names survives, has no pages and lacks the mention, it is wrong:
+the mention gets a `new-entity` line, and the search places it again. Otherwise nothing can tell, so the mention keeps the id and gets a `maybe-moved` line.
+
+**Test.** `RecordRepairTest`, and `SalvageTest.mentionsThatFallBackIntoAnEntityThatTheyHadLeftAreListed`. Seed 7101 was not run again, and the checker does not yet read `maybe-moved`.
+
+**Cost.** The list has two more kinds of line. Where entities are lost too, `maybe-moved` names many mentions that have not moved.
