@@ -42,6 +42,8 @@ public final class ExitCodes {
     }
     String message = failure.getMessage() == null ? failure.toString() : failure.getMessage();
     command.getErr().println(command.getCommandSpec().qualifiedName() + ": " + message);
+    // Shows where a failure arose. Off, since a trace buries the message. Turn it on to report a
+    // bug. No gain was measured, and the journal has no entry on it.
     if (System.getenv("COREF_DEBUG") != null) {
       failure.printStackTrace(command.getErr());
     }

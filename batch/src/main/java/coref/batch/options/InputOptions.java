@@ -53,9 +53,15 @@ public final class InputOptions implements Serializable {
       description = "Columns that are no evidence.")
   List<String> ignored = List.of();
 
+  // Lets a table without ids be read. Off, since such an id names another row once the file is
+  // edited or its name is used again. Turn it on if no column identifies a row. No gain was
+  // measured. See journal/tables-in.md and journal/bug-tomorrows-file.md.
   @Option(names = "--number-rows", description = "For a table without ids: uses FILE:LINE.")
   boolean numbered;
 
+  // Keeps apart the rows of tables whose ids overlap; two such tables once lost half of their rows.
+  // Off, since changed ids break the join back to the user's table. Turn it on if each table has
+  // its own numbering. See journal/wrong-answers.md.
   @Option(names = "--id-prefix", description = "For tables whose ids overlap: uses FILE:ID.")
   boolean prefixed;
 
@@ -66,12 +72,18 @@ public final class InputOptions implements Serializable {
           "With --number-rows or --id-prefix: stands for FILE in the ids, as in officers-2027-01-06.")
   String source;
 
+  // Lets tables repeat or revise each other, and saves one reading of them (not measured). Off,
+  // since ids that overlap by mistake would become conflicts. Turn it on if all tables use one
+  // numbering. See journal/wrong-answers.md.
   @Option(
       names = "--shared-ids",
       description =
           "An id means the same mention in every table, so rows that differ under it are conflicts.")
   boolean sharedIds;
 
+  // Gets the good rows of a flawed table in. Off, since no row may be left out unasked. Turn it on
+  // once you have seen the bad rows and can do without them. No gain was measured, and the journal
+  // has no entry on the switch; journal/tables-in.md is on reading tables.
   @Option(
       names = "--skip-bad-rows",
       description = "Leaves out, and reports, rows that make no mention, such as nameless ones.")

@@ -32,6 +32,8 @@ final class SparkConnection {
           // A lost executor's output is made again stage by stage, and each costs an attempt.
           "spark.stage.maxConsecutiveAttempts", "20",
           // A task belongs where its shard's writes are cached, not where most of its mail is.
+          // Turned on, it would fetch less mail over the network (not measured apart); try that
+          // only where the network is the limit. See journal/batch-on-spark.md for the caching.
           "spark.shuffle.reduceLocality.enabled", "false",
           // One shuffle file for each task, however few the shards.
           "spark.shuffle.sort.bypassMergeThreshold", "0",

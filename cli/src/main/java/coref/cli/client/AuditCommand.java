@@ -48,6 +48,10 @@ public final class AuditCommand implements Callable<Integer> {
   @Option(names = "--cursor", paramLabel = "N", description = "Where to begin; 0 by default.")
   String cursor = "0";
 
+  // Lets the trail say who found or opened an entity. Off in a new service, since each query then
+  // waits for a durable write, gets 503 while there can be none, and takes a few hundred bytes for
+  // good. Turn it on if people's reads must be accounted for. No gain was measured. See
+  // journal/named-users.md.
   @Option(
       names = "--log-searches",
       paramLabel = "on|off",

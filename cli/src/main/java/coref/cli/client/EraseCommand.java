@@ -24,6 +24,9 @@ public final class EraseCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "ID", description = "Their ids.")
   List<String> ids;
 
+  // Shows that no new answer has the mentions. Off, since an acknowledged erasure is safe, and this
+  // takes an epoch. Turn it on before you confirm an erasure to someone. No gain was measured. See
+  // journal/erasure.md.
   @Option(names = "--wait", description = "Returns once the newest snapshot has none of them.")
   boolean wait;
 

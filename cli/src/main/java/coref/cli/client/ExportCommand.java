@@ -46,6 +46,9 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(names = "--parts", paramLabel = "N", description = "How many slices there are.")
   Integer parts;
 
+  // Makes the export smaller (not measured), and keeps from its reader who did what. Off, since a
+  // backup needs the trail. Turn it on for an export that is no backup. The journal has no entry on
+  // the switch; journal/named-users.md is on the trail.
   @Option(names = "--no-audit", description = "Leaves the audit trail out.")
   boolean noAudit;
 

@@ -42,6 +42,9 @@ public final class IngestCommand implements Callable<Integer> {
   @Parameters(arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES)
   List<Path> files;
 
+  // Lets the next query see what was sent. Off, since the mentions are safe once acknowledged, and
+  // settling takes epochs. Turn it on if a script queries or exports next. No gain was measured.
+  // See journal/backpressure-and-waiting.md.
   @Option(names = "--wait", description = "Returns when a settled snapshot holds them all.")
   boolean await;
 
@@ -58,6 +61,9 @@ public final class IngestCommand implements Callable<Integer> {
       description = "Requests under way at once. By default two for each URL, and at least four.")
   Integer parallel;
 
+  // Saves one reading of the input (not measured), and a pipe's size in temporary disk. Off, since
+  // a bad line then leaves the input partly stored. Turn it on for a large feed that is known to be
+  // good. See journal/bug-small-slips-of-the-commands.md.
   @Option(
       names = "--no-check",
       description = "Sends at once. The lines before a bad one may then be stored.")

@@ -23,6 +23,9 @@ public final class QuarantineCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
 
+  // Gets quarantined mentions into the answers. Off, since they fail epochs again while the cause
+  // remains. Turn it on once that is mended, as by more memory. No gain was measured. See
+  // journal/quarantine.md.
   @Option(names = "--retry", description = "Has them all tried again. Needs the admin token.")
   boolean retry;
 

@@ -37,6 +37,9 @@ public final class RestoreCommand implements Callable<Integer> {
       description = "An export, or all of its slices.")
   List<Path> folders = new ArrayList<>();
 
+  // Lets several machines share the upload (gain not measured). Off, so that a missing slice is an
+  // error and is not waited for. Turn it on if the slices lie on different machines. See
+  // journal/one-rebuild.md and journal/bug-slices-of-two-epochs.md.
   @Option(
       names = "--some-slices",
       description =
@@ -50,12 +53,17 @@ public final class RestoreCommand implements Callable<Integer> {
           "Goes on above this epoch too. Give the last that the old service published, if that was after the export.")
   long above;
 
+  // Spares the clients new tokens. Off, since an export cannot know of a later revocation. Turn it
+  // on only if you know that there was none. No gain was measured. See
+  // journal/bug-restore-revives-shared-tokens.md.
   @Option(
       names = "--keep-shared-tokens",
       description =
           "Leaves the shared read and write tokens valid, unless the export lists them as revoked. Give it only if they were not revoked after the export.")
   boolean keepSharedTokens;
 
+  // Frees the disk of an upload (not measured). Off, since the upload is then lost. Turn it on if
+  // the wrong export was sent, or its other slices will not come. See journal/one-rebuild.md.
   @Option(names = "--abort", description = "Drops what has been uploaded, and restores nothing.")
   boolean abort;
 

@@ -37,6 +37,9 @@ public final class SalvageCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
 
+  // Lets the epochs go on without waiting for those nodes. Off, since it gives up for good what
+  // they may bring back. Turn it on only if their disks are destroyed. No gain was measured. See
+  // journal/lost-ledgers.md and journal/bug-salvage-outruns-consent.md.
   @Option(
       names = "--nodes-are-gone",
       description = "Also gives up ledgers that nodes which are down may still have.")

@@ -47,6 +47,8 @@ public final class SearchCommand implements Callable<Integer> {
       description = "The most mentions shown for each. By default 20.")
   int filings = 20;
 
+  // Gives scripts all fields in a fixed form. Off, since people read the text more easily. Turn it
+  // on if a program reads the output. No gain was measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Prints one JSON object for each entity.")
   boolean json;
 

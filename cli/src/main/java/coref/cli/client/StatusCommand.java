@@ -23,6 +23,8 @@ public final class StatusCommand implements Callable<Integer> {
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
 
+  // Gives scripts all fields in a fixed form. Off, since people read the text more easily. Turn it
+  // on if a program reads the output. No gain was measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Prints the answer of /v1/status.")
   boolean json;
 

@@ -26,6 +26,9 @@ public final class TokenCommand {
   void create(
       @Mixin ClientOptions service,
       @Parameters(paramLabel = "USER") String user,
+      // Limits what a leaked token can do. Off, since its user can then decide nothing. Turn it on
+      // for a token in a URL, since OpenRefine cannot send a header. No gain was measured. See
+      // journal/explanations-and-reconciliation.md.
       @Option(names = "--read-only", description = "One that may stand in a URL, for OpenRefine.")
           boolean readOnly)
       throws IOException, InterruptedException {

@@ -60,6 +60,9 @@ public final class VerifyCommand implements Callable<Integer> {
   @Option(names = "--threads", paramLabel = "N", description = "Default: one for each core.")
   int threads = Runtime.getRuntime().availableProcessors();
 
+  // Lets an export of an older model be checked at all. Off, since exit 0 promises that the score
+  // was recomputed. Turn it on when verify names it. The time saved was not measured. See
+  // journal/one-rebuild.md.
   @Option(
       names = "--no-score",
       description = "Checks all but the score. For an export whose model is of an older version.")

@@ -26,6 +26,9 @@ final class ClusterDrainCommand implements Callable<Integer> {
   @Option(names = "--id", description = "The node to drain. Default: the one in DIR.")
   String id;
 
+  // Keeps a node and its disk in the cluster. Off, since it is the opposite of this command. Turn
+  // it on if a drain was a mistake or the repair is done. No gain was measured, and the journal has
+  // no entry on the switch; journal/three-copies.md is on where copies go.
   @Option(names = "--undo", description = "Puts the node back in service.")
   boolean undo;
 

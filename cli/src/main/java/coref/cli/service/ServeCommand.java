@@ -46,6 +46,10 @@ public final class ServeCommand implements Callable<Integer> {
   @Option(names = "--host", paramLabel = "HOST", description = "The address to listen on.")
   String host = "127.0.0.1";
 
+  // Keeps tokens and records from whoever can read the network. Off, since it needs a certificate
+  // that the clients trust. Turn it on if they are on other machines and no proxy ends TLS. Its
+  // cost was not measured, and the journal has no entry on it; journal/tls-between-nodes.md is on
+  // the nodes' own TLS.
   @Option(names = "--tls-cert", paramLabel = "PEM", description = "A certificate chain, for HTTPS.")
   Path certificate;
 

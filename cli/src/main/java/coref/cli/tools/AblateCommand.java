@@ -67,12 +67,21 @@ public final class AblateCommand implements Runnable {
   @Option(names = "--seed", description = "Default: ${DEFAULT-VALUE}.")
   long seed;
 
+  // Shows how often proposals are accepted: uniform ones 0.02% of the time. Off, since it replaces
+  // the comparison of baselines. Turn it on after changing a proposal. See
+  // journal/moves-and-placement.md.
   @Option(names = "--acceptance", description = "Prints acceptance against temperature instead.")
   boolean acceptance;
 
+  // Shows what the idle search adds; temperature changed its score by .02% at most. 0 by default,
+  // so that the baselines compare the ordinary search alone. Raise it after changing the idle
+  // search. See journal/idle-search.md.
   @Option(names = "--idle-passes", description = "Of the idle search, after one has settled.")
   int idlePasses;
 
+  // Shows what annealing gains: up to .25% of the score, on five sets of seven. Off, since it
+  // replaces the comparison of baselines. Turn it on to choose a temperature. See
+  // journal/idle-search.md.
   @Option(
       names = "--annealing",
       description = "Prints what annealing adds to greedy moves, at each temperature, instead.")

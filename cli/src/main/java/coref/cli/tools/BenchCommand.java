@@ -105,11 +105,17 @@ public final class BenchCommand implements Callable<Integer> {
       description = "Default: ${DEFAULT-VALUE}.")
   int paceSeconds = 60;
 
+  // Saves the time and disk of an export (not measured). Off, since a fast run may be a wrong one.
+  // Turn it on when only times are compared and another run was verified, as in
+  // journal/cheaper-stages.md.
   @Option(
       names = "--no-verify",
       description = "Leaves out the export, and with it the score and F1.")
   boolean unverified;
 
+  // Finds what the days lose against resolving from scratch: .005 of F1 in its first run. Off,
+  // since it needs the time and memory of coref resolve. Turn it on after changing the search or
+  // the model. See journal/measuring-the-main-job.md.
   @Option(
       names = "--quality",
       description =
@@ -134,6 +140,8 @@ public final class BenchCommand implements Callable<Integer> {
       description = "How many clients share the sending. Start them together.")
   int parts = 1;
 
+  // Gives scripts all fields in a fixed form. Off, since people read the text more easily. Turn it
+  // on if a program reads the output. No gain was measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Prints JSON, and the tables on standard error.")
   boolean json;
 
@@ -186,6 +194,8 @@ public final class BenchCommand implements Callable<Integer> {
     log("starting " + nodes + " nodes in " + folder);
     LocalCluster cluster = new LocalCluster(folder);
     // A day has to pass without it, and it would run up the CPU time between days.
+    // It cuts the recall lost to the search from .017 to .007 (journal/idle-search.md). Turn it on
+    // with --set idle-search=30 to measure that.
     nodeOptions.settings.putIfAbsent("idle-search", "off");
     LocalCluster.Settings settings = nodeOptions.plan(nodes, port);
     cluster.plan(settings);

@@ -31,11 +31,15 @@ public final class EvaluateCommand implements Runnable {
   @Parameters(index = "1", paramLabel = "PREDICTED.tsv", description = "The assignment to score.")
   Path predicted;
 
+  // Lets a part of a corpus be scored. Off, since a prediction that lost mentions must not pass.
+  // Turn it on if they were left out on purpose, as in journal/the-model.md. No gain was measured.
   @Option(
       names = "--subset",
       description = "Scores only the predicted mentions, such as a base without its days.")
   boolean subset;
 
+  // Gives scripts all fields in a fixed form. Off, since people read the text more easily. Turn it
+  // on if a program reads the output. No gain was measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Prints one JSON object instead of a table.")
   boolean json;
 

@@ -69,6 +69,8 @@ public final class SearchLossCommand implements Callable<Integer> {
       description = "About how many mentions to draw. Default: ${DEFAULT-VALUE}.")
   int sample = ServiceSearchLoss.SAMPLE;
 
+  // Gives scripts all fields in a fixed form. Off, since people read the text more easily. Turn it
+  // on if a program reads the output. No gain was measured, and the journal has no entry on it.
   @Option(names = "--json", description = "Prints one JSON object.")
   boolean json;
 

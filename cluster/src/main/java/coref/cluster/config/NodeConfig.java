@@ -129,6 +129,9 @@ public record NodeConfig(
 
   /** The machines that may fail together with this one. Empty if it names none. */
   public String zone() {
+    // Zones let a cluster outlast the loss of a whole rack: six nodes lost nothing with one zone
+    // killed. Off, since only the operator knows which machines fail together. Name them if there
+    // are three or more. See journal/zones.md.
     return setting(ZONE).orElse("");
   }
 

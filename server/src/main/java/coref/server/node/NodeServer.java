@@ -112,6 +112,10 @@ public final class NodeServer implements Deployment {
     return URI.create(listener(node).scheme() + "://" + node.address().hostAndPort(NodePort.HTTP));
   }
 
+  // HTTPS keeps tokens and records from whoever can read the network. It is off without tls-cert,
+  // since it needs a certificate that the clients trust. Turn it on if they are on other machines
+  // and no proxy ends TLS. Its cost was not measured, and the journal has no entry on it;
+  // journal/tls-between-nodes.md is on the nodes' own TLS.
   private static ListenAddress listener(NodeConfig node) {
     return new ListenAddress(
         node.address().host(),

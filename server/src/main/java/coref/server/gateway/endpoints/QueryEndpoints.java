@@ -188,6 +188,9 @@ public final class QueryEndpoints {
         type == null ? null : MentionJson.type(type),
         attrs,
         request.limit(DEFAULT_HITS, SearchRequest.MAX_LIMIT),
+        // Also finds a record with a typo behind an exact namesake (how often was not measured).
+        // Off, since a search then takes 1,465 µs and not 22. Turn it on for people's searches, as
+        // our pages and clients do. See journal/a-lighter-directory.md.
         request.flag("similar"));
   }
 

@@ -84,6 +84,9 @@ public final class SalvageEndpoints {
   }
 
   public CompletableFuture<ApiResponse> salvage(ApiRequest request) {
+    // Lets the epochs go on without nodes that are down. Off, since it gives up for good what they
+    // may bring back. Turn it on only if their disks are destroyed. No gain was measured. See
+    // journal/lost-ledgers.md.
     boolean nodesAreGone = request.flag("nodes_are_gone");
     return epochs.readLatest(snapshot -> call(() -> consent(request, snapshot, nodesAreGone)));
   }
