@@ -10,7 +10,7 @@ from pathlib import Path
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
-from coref import Client, frames
+from coref import Client, Mention, frames
 from running import ENVIRONMENT, LAUNCHER, Service, coref, started
 
 
@@ -101,6 +101,41 @@ def test_plain_values_of_a_frame_and_of_its_parquet_are_the_same_text(service: S
     [stored] = json.loads(service.run("search", row["name"], "--json").stdout)["mentions"]
     [mention] = frames.mentions(frame)
     assert stored["attrs"] == mention.attrs and mention.attrs["hour"] == "03:04:05.12"
+
+
+def test_a_table_that_an_older_version_sent_first_is_a_repeat(service: Service, client: Client, tmp_path: Path) -> None:
+    born = pd.Timestamp("1971-04-09", tz="Europe/Berlin")
+    row = {"type": "person", "name": "Ludmila Oakhurst", "work": {"city": "York", "org": "Ouse"}, "born": born}
+    frame = pd.DataFrame([row | {"active": True, "#": 7, "hour": born.time(), "share": float("inf")}])
+    frame.to_parquet(tmp_path / "old.parquet")
+    # As the command and the client of version 0.1 read it.
+    of_file = {"work": "York Ouse", "born": "1971-04-08T23:00:00Z", "active": "true", "hour": "0"}
+    of_frame = {"work": "city; org", "born": "1971-04-09", "active": "True", "hour": "00:00:00", "share": "inf"}
+    stored = {"old.parquet:1": of_file, "old0": of_frame}
+    client.ingest([Mention(id, "person", row["name"], attrs) for id, attrs in stored.items()], wait=True)
+    conflicts = client._transport.send("GET", "/v1/snapshots/latest").json()["conflicts"]
+
+    client.ingest(frames.mentions(frame, number_rows=True, id_prefix="old"), wait=True)
+    service.run("ingest", tmp_path / "old.parquet", "--number-rows", "--wait")
+    assert client._transport.send("GET", "/v1/snapshots/latest").json()["conflicts"] == conflicts
+    assert {id: client.mention(id).mention.attrs for id in stored} == stored
+
+    [new] = frames.mentions(frame, number_rows=True, id_prefix="new")
+    client.ingest([new], wait=True)
+    shown = {"id": "new0", "type": "person", "name": row["name"], "attrs": new.attrs}
+    assert (
+        client._transport.send("GET", "/v1/mentions/new0").json()["mention"] == shown
+        and client.mention("new0").mention == new
+    )
+
+
+def test_parquet_is_read_in_each_of_its_compressions(service: Service, client: Client, tmp_path: Path) -> None:
+    codecs, context = ["none", "snappy", "gzip", "brotli", "lz4", "zstd"], "the information of the government " * 999
+    for codec in codecs:
+        table = pa.table({"id": [codec], "name": ["Tobiah Pressley"], "context": [context.strip()]})
+        pq.write_table(table, tmp_path / f"{codec}.parquet", compression=codec)
+    service.run("ingest", *tmp_path.glob("*.parquet"), "--type", "person", "--wait")
+    assert {client.mention(codec).mention.context for codec in codecs} == {context.strip()}
 
 
 def test_a_purge_is_awaited_also_on_a_service_of_an_older_version() -> None:

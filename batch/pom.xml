@@ -49,6 +49,11 @@
         </exclusion>
       </exclusions>
     </dependency>
+    <dependency>
+      <groupId>org.brotli</groupId>
+      <artifactId>dec</artifactId>
+      <version>0.1.2</version>
+    </dependency>
   </dependencies>
 
   <build>
@@ -77,6 +82,7 @@
                   <include>info.picocli:*</include>
                   <include>org.apache.parquet:*</include>
                   <include>io.airlift:aircompressor</include>
+                  <include>org.brotli:dec</include>
                   <include>commons-pool:commons-pool</include>
                   <include>org.locationtech.jts:jts-core</include>
                 </includes>
@@ -109,6 +115,10 @@
                 <relocation>
                   <pattern>io.airlift.compress</pattern>
                   <shadedPattern>coref.shaded.io.airlift.compress</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.brotli</pattern>
+                  <shadedPattern>coref.shaded.org.brotli</shadedPattern>
                 </relocation>
               </relocations>
               <filters>

@@ -4,4 +4,4 @@
 - **Cause:** the zone is only in Arrow's schema, in the file's metadata.
 - **Fix:** `ArrowZones` reads it.
 - **Test:** `test_commands.py`, `test_a_frame_and_its_parquet_give_the_same_mentions`.
-- **Cost:** Such rows have other bodies than an earlier version gave them: send them with a higher `revision`.
+- **Cost:** An earlier version gave such rows other bodies, [which count as the same](bug-tables-sent-again.md).

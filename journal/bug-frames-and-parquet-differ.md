@@ -4,4 +4,4 @@
 - **Cause:** the reader gave the stored number for any type that it did not know, and Python used `str`.
 - **Fix:** a time of day is text. Pandas' periods, durations and intervals are refused by name, and so are the durations of any writer that goes by way of Arrow. Python writes the rest as the commands do, so that files keep their meaning.
 - **Test:** `test_commands.py`, `test_plain_values_of_a_frame_and_of_its_parquet_are_the_same_text`.
-- **Cost:** A frame with such values has other bodies than an earlier version sent: `true` for `True`, and a `Z` after a time without a zone. Send it with a higher `revision`, or the rows are conflicts. 
+- **Cost:** An earlier version gave such rows other bodies, [which count as the same](bug-tables-sent-again.md).

@@ -4,4 +4,4 @@
 - **Cause:** a dict was taken for a list, and a struct for one value.
 - **Fix:** each entry is an attribute, by either way. The parts of a field, an address or a mapped column are still joined. A key that has another value already gets its column's name in front; before, that entry of a map was dropped.
 - **Test:** `test_commands.py`, `test_a_frame_and_its_parquet_give_the_same_mentions`.
-- **Cost:** Rows that an earlier version mangled now have other bodies: send them with a higher `revision`, or they are conflicts.
+- **Cost:** An earlier version gave such rows other bodies, [which count as the same](bug-tables-sent-again.md).

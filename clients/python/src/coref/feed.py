@@ -11,6 +11,7 @@ from .records import Mention, Snapshot, parse
 from .transport import Transport
 
 _REQUEST_BYTES = 1 << 20
+_MAX_LINE_BYTES = 1 << 20
 _POLL_SECONDS = 0.2
 _FAILURE_POLL_SECONDS = 5
 
@@ -95,14 +96,22 @@ def _portions(mentions: Iterable[Mention | Mapping[str, Any]]) -> Iterator[list[
     lines: list[bytes] = []
     size = 0
     for mention in mentions:
-        fields = vars(mention) if isinstance(mention, Mention) else mention
-        lines.append(json.dumps(fields, ensure_ascii=False, default=_as_dict).encode(errors="backslashreplace"))
+        lines.append(_line(mention))
         size += len(lines[-1])
         if size >= _REQUEST_BYTES:
             yield lines
             lines, size = [], 0
     if lines:
         yield lines
+
+
+def _line(mention: Mention | Mapping[str, Any]) -> bytes:
+    fields = vars(mention) if isinstance(mention, Mention) else mention
+    if earlier := getattr(mention, "earlier", None):
+        both = _line({**fields, "coref:earlier": vars(earlier)})
+        if len(both) <= _MAX_LINE_BYTES:
+            return both
+    return json.dumps(fields, ensure_ascii=False, default=_as_dict).encode(errors="backslashreplace")
 
 
 def _as_dict(value: object) -> dict[str, Any]:

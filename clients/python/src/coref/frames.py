@@ -11,6 +11,7 @@ from typing import Any, cast
 import pandas as pd
 
 from .client import Client
+from .earlier import with_earlier_reading
 from .records import Change, Decision, Entity, Mention, Type
 
 _FIELDS = ("id", "type", "name", "doc", "context", "revision")
@@ -44,7 +45,10 @@ def mentions(
     # Iterating would widen a short float, and 0.1 would become 0.10000000149.
     cells = (column.to_numpy() if column.dtype == "float32" else column for _, column in frame.items())
     rows = enumerate(zip(*cells, strict=True))
-    return (_mention(row, sources, whole, type, id_prefix, position) for position, row in rows)
+    present = (_mention(row, sources, whole, type, id_prefix, position) for position, row in rows)
+    known = {key: places for key, places in sources.items() if snake_case(key)}
+    pairs = zip(present, frame.itertuples(index=False, name=None), strict=True)
+    return (with_earlier_reading(mention, row, known) for mention, row in pairs)
 
 
 def table(records: Iterable[Mention | Entity | Decision | Change]) -> pd.DataFrame:

@@ -28,6 +28,7 @@ final class ColumnLayout {
   private final Map<String, List<Integer>> sources = new LinkedHashMap<>();
   private final Set<Integer> ignored = new HashSet<>();
   private final Set<Integer> mapped = new HashSet<>();
+  private final List<String> punctuationKeys;
 
   ColumnLayout(List<String> header, ColumnMapping mapping) {
     this.header = header;
@@ -38,6 +39,7 @@ final class ColumnLayout {
         .forEach((field, columns) -> sources.put(keyOf(field), findAll(field, columns)));
     sources.values().forEach(mapped::addAll);
     mapRemainingByName();
+    punctuationKeys = sources.keySet().stream().filter(key -> snakeCase(key).isEmpty()).toList();
     List<String> remedies = new ArrayList<>();
     if (isMissing("name", false)) {
       remedies.add("--map name=COLUMN (or name=FIRST+LAST)");
@@ -134,6 +136,17 @@ final class ColumnLayout {
 
   /** The row as a mention, which is yet to be checked. An empty cell counts as absent. */
   Mention mention(InputTable.InputRow row, String file, long number) {
+    return mention(row, file, number, /* asEarlier= */ false);
+  }
+
+  /**
+   * As version 0.1 read it, which dropped a column such as "#", and an entry whose key is taken.
+   */
+  Mention earlierMention(InputTable.InputRow row, String file, long number) {
+    return mention(row.earlier().get(), file, number, /* asEarlier= */ true);
+  }
+
+  private Mention mention(InputTable.InputRow row, String file, long number, boolean asEarlier) {
     if (row.cells().size() != header.size()) {
       throw new BadInputException(
           "the row has %d values and the header %d; put a value that holds the separator in quotes"
@@ -142,6 +155,9 @@ final class ColumnLayout {
     Map<String, String> values = new HashMap<>();
     sources.forEach((key, columns) -> values.put(key, join(row, columns)));
     values.values().removeIf(String::isEmpty);
+    if (asEarlier) {
+      values.keySet().removeAll(punctuationKeys);
+    }
     String id = mapping.numbered() ? Long.toString(number) : values.remove("id");
     if (id != null && (mapping.numbered() || mapping.prefixed())) {
       id = file + ":" + id;
@@ -153,7 +169,12 @@ final class ColumnLayout {
     long revision = revision(values.remove("revision"));
     for (int column = 0; column < header.size(); column++) {
       if (isSpread(row, column) && !ignored.contains(column)) {
-        spread(keyOf(header.get(column)), row.pairs().get(column).entries().get(), values);
+        Map<String, String> entries = row.pairs().get(column).entries().get();
+        if (asEarlier) {
+          entries.forEach(values::putIfAbsent);
+        } else {
+          spread(keyOf(header.get(column)), entries, values);
+        }
       }
     }
     return new Mention(id, doc, type, name, values, context, revision, Map.of());

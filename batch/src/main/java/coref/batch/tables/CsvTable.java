@@ -21,7 +21,6 @@ import java.nio.charset.Charset;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
-import java.util.Map;
 import java.util.zip.ZipException;
 
 /** RFC 4180 with a header, plain or gzipped. The header shows which separator is in use. */
@@ -108,7 +107,7 @@ final class CsvTable implements InputTable {
               "a double quote begins a value that seems to swallow the next rows; pass --quotes off if quotes are part of the values, or --quotes on if the value does span lines");
         }
         if (!cells.stream().allMatch(String::isBlank)) {
-          return new InputRow(cells, Map.of());
+          return new InputRow(cells);
         }
       }
       return null;

@@ -13,8 +13,14 @@ interface InputTable extends Closeable {
    *
    * @param cells one for each column, or fewer or more if the row is ragged; "" where it has none
    * @param pairs what Parquet's columns of maps and structs hold, by column
+   * @param earlier the same row with the text that version 0.1 gave its values
    */
-  record InputRow(List<String> cells, Map<Integer, NestedCell> pairs) {}
+  record InputRow(List<String> cells, Map<Integer, NestedCell> pairs, Supplier<InputRow> earlier) {
+    /** A row of plain text, which every version reads alike. */
+    InputRow(List<String> cells) {
+      this(cells, Map.of(), () -> new InputRow(cells));
+    }
+  }
 
   /** The keys and values of a map, or the fields of a struct. They are read only if needed. */
   record NestedCell(boolean isStruct, Supplier<Map<String, String>> entries) {}

@@ -44,6 +44,7 @@ final class ParquetTable implements InputTable {
           ParquetFileReader.open(
               new ParquetInput(input),
               ParquetReadOptions.builder(new PlainParquetConfiguration())
+                  .withCodecFactory(new ParquetCodecs())
                   .usePageChecksumVerification(true)
                   .build());
     } catch (IOException | RuntimeException e) {
@@ -112,7 +113,7 @@ final class ParquetTable implements InputTable {
       }
       left--;
       number++;
-      return row(rows.read());
+      return row(rows.read(), /* asEarlier= */ false);
     } catch (IOException | RuntimeException e) {
       // The library has no one exception for a damaged file.
       throw new BadInputException("unreadable Parquet (" + e.getMessage() + "); write it again");
@@ -124,24 +125,24 @@ final class ParquetTable implements InputTable {
   }
 
   /** A cell is converted when it is read, so that an ignored column can hold anything. */
-  private InputRow row(Group values) {
+  private InputRow row(Group values, boolean asEarlier) {
     Map<Integer, NestedCell> pairs = new HashMap<>();
     for (int i = 0; i < schema.getFieldCount(); i++) {
       int column = i;
       Type type = schema.getType(column);
-      if (ParquetText.holdsPairs(type)) {
+      if (ParquetText.holdsPairs(type) && !(asEarlier && ParquetText.isStruct(type))) {
         pairs.put(
             column,
             new NestedCell(
                 ParquetText.isStruct(type),
-                () -> convert(column, text -> text.pairs(values, column))));
+                () -> convert(column, asEarlier, text -> text.pairs(values, column))));
       }
     }
     List<String> cells =
         new AbstractList<>() {
           @Override
           public String get(int column) {
-            return convert(column, text -> text.of(values, column));
+            return convert(column, asEarlier, text -> text.of(values, column));
           }
 
           @Override
@@ -149,16 +150,16 @@ final class ParquetTable implements InputTable {
             return schema.getFieldCount();
           }
         };
-    return new InputRow(cells, pairs);
+    return new InputRow(cells, pairs, () -> row(values, /* asEarlier= */ true));
   }
 
-  private <T> T convert(int column, Function<ParquetText, T> conversion) {
+  private <T> T convert(int column, boolean asEarlier, Function<ParquetText, T> conversion) {
     String name = schema.getFieldName(column);
     try {
       if (coded.contains(name)) {
         throw new BadInputException("it is stored as bare numbers");
       }
-      return conversion.apply(new ParquetText(name, zones));
+      return conversion.apply(new ParquetText(name, asEarlier ? Map.of() : zones, asEarlier));
     } catch (RuntimeException e) {
       throw new BadInputException(
           "the column \"%s\" cannot be read as text (%s); convert it, or --ignore it"

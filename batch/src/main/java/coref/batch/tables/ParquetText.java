@@ -37,8 +37,10 @@ import org.apache.parquet.schema.Type;
  * One column's values as the text that a CSV of the same table would hold.
  *
  * @param zones see {@link ArrowZones}
+ * @param asEarlier whether to lose what version 0.1 lost, for an {@link
+ *     coref.model.mentions.EarlierReading}
  */
-record ParquetText(String column, Map<List<String>, ZoneId> zones) {
+record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEarlier) {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final Set<LogicalTypeAnnotation> TEXTS =
       Set.of(
@@ -86,7 +88,10 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones) {
     } else {
       for (int i = 0; i < group.getFieldRepetitionCount(0); i++) {
         Group entry = group.getGroup(0, i);
-        pairs.merge(of(entry, 0), of(entry, 1), (first, second) -> first + "; " + second);
+        pairs.merge(
+            of(entry, 0),
+            of(entry, 1),
+            (first, second) -> asEarlier ? second : first + "; " + second);
       }
     }
     return pairs;
@@ -117,23 +122,23 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones) {
   }
 
   /** Pandas keeps whole numbers as doubles once one is missing: 1971.0 is 1971, and NaN none. */
-  private static String real(String text) {
+  private String real(String text) {
     return switch (text) {
       case "NaN" -> "";
-      case "Infinity" -> "inf";
-      case "-Infinity" -> "-inf";
+      case "Infinity" -> asEarlier ? "" : "inf";
+      case "-Infinity" -> asEarlier ? "" : "-inf";
       default -> new BigDecimal(text).stripTrailingZeros().toPlainString();
     };
   }
 
-  private static String integer(long value, long mask, LogicalTypeAnnotation meaning, ZoneId zone) {
+  private String integer(long value, long mask, LogicalTypeAnnotation meaning, ZoneId zone) {
     if (meaning instanceof DateLogicalTypeAnnotation) {
       return LocalDate.ofEpochDay(value).toString();
     }
     if (meaning instanceof TimestampLogicalTypeAnnotation timestamp) {
       return time(Instant.EPOCH.plus(value, ChronoUnit.valueOf(timestamp.getUnit().name())), zone);
     }
-    if (meaning instanceof TimeLogicalTypeAnnotation time) {
+    if (meaning instanceof TimeLogicalTypeAnnotation time && !asEarlier) {
       return LocalTime.MIDNIGHT
           .plus(value, ChronoUnit.valueOf(time.getUnit().name()))
           .format(DateTimeFormatter.ISO_LOCAL_TIME);

@@ -2,6 +2,7 @@ package coref.batch.tables;
 
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.EarlierReading;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
@@ -20,7 +21,7 @@ public final class TableMentionReader implements Closeable {
   private final ColumnLayout layout;
   private final boolean lenient;
   private final Consumer<String> notes;
-  private byte[] line;
+  private InputTable.InputRow current;
   private Mention mention;
   private long skipped;
 
@@ -113,11 +114,12 @@ public final class TableMentionReader implements Closeable {
   private boolean take(InputTable.InputRow row) {
     try {
       // By way of JSON, so that a row has to meet just the rules that a line does.
-      line = MentionJson.toBytes(layout.mention(row, file.shortName(), number()));
+      byte[] line = MentionJson.toBytes(layout.mention(row, file.shortName(), number()));
       if (line.length > LineReader.MAX_LINE_BYTES) {
         throw new BadInputException("the row is over 1 MiB; shorten it, or --ignore a column");
       }
       mention = MentionJson.parse(line, 0, line.length);
+      current = row;
       return true;
     } catch (BadInputException e) {
       if (!lenient) {
@@ -138,9 +140,14 @@ public final class TableMentionReader implements Closeable {
     return mention;
   }
 
-  /** The current mention as a line of NDJSON. */
+  /** The current mention as a line of NDJSON for a service, which may have an earlier reading. */
   public byte[] line() {
-    return line;
+    try {
+      Mention earlier = layout.earlierMention(current, file.shortName(), number());
+      return MentionJson.toBytes(new EarlierReading(mention, earlier).toMention());
+    } catch (BadInputException refusedEarlier) {
+      return MentionJson.toBytes(mention);
+    }
   }
 
   /** The current row's line in CSV, or its count from 1 in Parquet. */

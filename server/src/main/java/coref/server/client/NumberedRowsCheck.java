@@ -3,6 +3,7 @@ package coref.server.client;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.EarlierReading;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.io.IOException;
@@ -69,7 +70,10 @@ public final class NumberedRowsCheck {
     }
     if (answer.isPresent()) {
       Mention held = parse(JSON.writeValueAsBytes(answer.get().path("mention")));
-      if (held.revision() == row.revision() && !held.equals(row)) {
+      EarlierReading read = EarlierReading.in(row).orElse(new EarlierReading(row, row));
+      if (held.revision() == row.revision()
+          && !held.equals(read.present())
+          && !held.equals(read.earlier())) {
         throw new BadInputException(
             ("%s: the service has a different row as \"%s\", from an earlier file of this name. Pass"
                     + " --source with a new name, such as today's date, to keep both; or --shared-ids"

@@ -14,6 +14,7 @@ import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
+import coref.model.mentions.EarlierReading;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.util.Arrays;
@@ -27,7 +28,8 @@ import java.util.function.Predicate;
  * <p>The highest revision of an id is the one resolved. Among different bodies of one revision, the
  * one whose JSON sorts first, byte by byte, wins. Every other body is kept too, as superseded or as
  * a conflict. What is stored depends only on the set of bodies ever sent, not on their order. A
- * body that differs from a stored one only in the layout of its JSON is a repeat.
+ * body that differs from a stored one only in the layout of its JSON is a repeat, and so is one
+ * whose {@link EarlierReading} is stored.
  *
  * <p>A {@linkplain Mention#tombstone tombstone} marks its id as erased, and no later body of that
  * id is stored. The mention itself is removed after the search of the same pass.
@@ -60,6 +62,38 @@ public record AdmitMentionsStage(int generation) implements Stage {
             }
           }
         });
+    exchange.forEachKey(
+        MessageChannels.REREAD_MENTIONS,
+        ByteReader::bytes,
+        (key, group) -> {
+          List<byte[]> unknown =
+              group.stream()
+                  .map(body -> EarlierReading.in(ShardLookup.mentionOf(body)).orElseThrow())
+                  .filter(reading -> !isStored(reading.earlier(), shard, lookup))
+                  .map(reading -> bodyOf(reading.present()))
+                  .toList();
+          admitAll(key, unknown, shard, lookup, counters);
+        });
+  }
+
+  /** Whether the body is resolved, superseded or a conflict. */
+  private static boolean isStored(Mention mention, Shard shard, ShardLookup lookup) {
+    long handle = lookup.handleOf(mention.id());
+    byte[] resolved = shard.get(InferenceTables.MENTIONS, handle);
+    if (resolved == null) {
+      return false;
+    }
+    byte[] body = bodyOf(mention);
+    return Arrays.equals(body, resolved)
+        || Arrays.equals(
+            body, shard.get(InferenceTables.SUPERSEDED, supersededKey(handle, mention, shard)))
+        || isConflict(handle, body, shard);
+  }
+
+  private static byte[] bodyOf(Mention mention) {
+    ByteWriter out = new ByteWriter();
+    mention.writeTo(out);
+    return out.toBytes();
   }
 
   private static boolean isTombstone(byte[] body) {
@@ -124,12 +158,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
 
   private static byte[] withoutLayout(byte[] body) {
     Mention mention = ShardLookup.mentionOf(body);
-    if (mention.extra().isEmpty()) {
-      return body;
-    }
-    ByteWriter out = new ByteWriter(body.length);
-    MentionJson.withoutLayout(mention).writeTo(out);
-    return out.toBytes();
+    return mention.extra().isEmpty() ? body : bodyOf(MentionJson.withoutLayout(mention));
   }
 
   /** Returns the handle. */
@@ -188,15 +217,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
   }
 
   public static void keepSuperseded(long handle, byte[] body, Shard shard, Counters counters) {
-    Mention mention = ShardLookup.mentionOf(body);
-    long key =
-        find(
-            shard,
-            InferenceTables.SUPERSEDED,
-            Sharding.colocatedKey(handle, Hashes.of(handle, mention.revision())),
-            row ->
-                ShardLookup.idOf(row).equals(mention.id())
-                    && ShardLookup.mentionOf(row).revision() == mention.revision());
+    long key = supersededKey(handle, ShardLookup.mentionOf(body), shard);
     byte[] rival = shard.get(InferenceTables.SUPERSEDED, key);
     if (rival != null && isRepeat(rival, body)) {
       return;
@@ -208,6 +229,16 @@ public record AdmitMentionsStage(int generation) implements Stage {
     if (rival != null) {
       keepConflict(handle, replaces ? rival : body, shard, counters);
     }
+  }
+
+  private static long supersededKey(long handle, Mention mention, Shard shard) {
+    return find(
+        shard,
+        InferenceTables.SUPERSEDED,
+        Sharding.colocatedKey(handle, Hashes.of(handle, mention.revision())),
+        row ->
+            ShardLookup.idOf(row).equals(mention.id())
+                && ShardLookup.mentionOf(row).revision() == mention.revision());
   }
 
   public static void keepConflict(long handle, byte[] body, Shard shard, Counters counters) {

@@ -12,6 +12,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.SendDecisionsStage;
 import coref.model.codec.ByteWriter;
+import coref.model.mentions.EarlierReading;
 
 /** Sends each mention of the source to the shard of its id. */
 public record ReadMentionsStage(
@@ -47,7 +48,10 @@ public record ReadMentionsStage(
         mention -> {
           long key = ShardLookup.keyOf(mention.id());
           mention.writeTo(body.clear());
-          exchange.send(MessageChannels.MENTIONS, key).bytes(body);
+          boolean reread = EarlierReading.in(mention).isPresent();
+          exchange
+              .send(reread ? MessageChannels.REREAD_MENTIONS : MessageChannels.MENTIONS, key)
+              .bytes(body);
           read[0]++;
           if (mention.isTombstone()) {
             if (quarantines) {
