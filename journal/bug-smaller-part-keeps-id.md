@@ -10,6 +10,18 @@ Cases: `smaller-part-keeps-id`, `largest-part`, `largest-part-inherits`.
 
 **Test.** `EpochBuilderTest.anIdGoesToItsLargestPartWhenThatComesTogetherLate`, in one pass and in several.
 
-**Cost.** One more stage in each epoch, three if entities merged, and five if one is renamed. An entity whose row is too large to move (6 MB on a node of 4 GiB) is not renamed.
+**Cost.** One more stage in each epoch, three if entities merged, and five if one is renamed.
 
-**Still open.** So there the smaller part can keep the id: `large-part-loses-id`. A new id would have to come in steps, as a merge does.
+## Where the smaller part is very large
+
+Case: `large-part-loses-id`, a known issue since the fix above.
+
+**Cause.** To the query index a new id is a move of all the entity's values, which one task had to take. So an entity of over 6 MB (on a node of 4 GiB) was not renamed.
+
+**Fix.** Any entity is renamed. The index takes only so many values of mentions that merely move, notes the others under the id that it still has for them (`POSTPONED_MOVES`),
+and catches up in further passes before the epoch is published. That holds for every cause of a move, so the split of such an entity no longer halves a pass in vain either.
+We decided against a new id in steps over several epochs: the snapshots between would show a split that is none.
+
+**Test.** `EpochBuilderTest.anIdGoesToItsLargestPartThoughTheOtherIsTooLargeToMoveAtOnce`.
+
+**Cost.** That epoch takes a further pass for each 3 to 6 MB of values that change their id. One more table, which is empty in every snapshot.

@@ -59,6 +59,7 @@ import java.util.Set;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Function;
 import java.util.function.LongSupplier;
+import java.util.function.ToLongFunction;
 
 /** Builds the snapshot that follows another, as far as durable segments. It publishes nothing. */
 final class EpochBuilder {
@@ -126,9 +127,20 @@ final class EpochBuilder {
               input,
               refit,
               pass == PassPosition.EARLIER ? null : QueryIndex::publishedSize);
-      QueryIndex.update(workers, outcome.resolution(), epoch, pass);
+      index(workers, outcome, epoch, pass, search);
       return outcome;
     };
+  }
+
+  private static void index(
+      FusingWorkers workers,
+      Result outcome,
+      long epoch,
+      PassPosition pass,
+      InferenceSettings search) {
+    long behind =
+        QueryIndex.update(workers, outcome.resolution(), epoch, pass, search.movableBytes());
+    outcome.totals().add(QueryIndex.BEHIND, behind);
   }
 
   /** Rebuilds with the same workers and settings. */
@@ -238,22 +250,24 @@ final class EpochBuilder {
       long start = System.nanoTime();
       new PassPlanner(this, attempts)
           .run(plan.passes(), built.resolution().quarantine().pending() > 0);
-      for (boolean left = totals.get(ErasedBodies.LEFT) > 0; left; ) {
-        left = deleteErasedBodies();
-      }
+      runFurtherPasses(
+          ErasedBodies.LEFT,
+          workers -> workers.run(ErasedBodies.deleteMore(search)).get(ErasedBodies.LEFT));
       return finish(start);
     }
 
-    /** A pass that resolves nothing. Returns whether another is needed. */
-    private boolean deleteErasedBodies() throws IOException {
-      try (EpochWorkers workers = factory.begin(built, mentions)) {
-        FusingWorkers pipeline = beginPass(workers);
-        boolean left = pipeline.run(ErasedBodies.deleteMore(search)).get(ErasedBodies.LEFT) > 0;
-        Counters written = write(pipeline, limits(allowance().mergedBytes()));
-        built = built.withSegments(WriteSegmentsStage.stacks(written));
-        written.sums().forEach(totals::add);
-        totals.add(PASSES, 1);
-        return left;
+    /** Passes that resolve nothing, for as long as work is left. The counter says if any is. */
+    private void runFurtherPasses(String counter, ToLongFunction<FusingWorkers> pass)
+        throws IOException {
+      for (long left = totals.get(counter); left > 0; ) {
+        try (EpochWorkers workers = factory.begin(built, mentions)) {
+          FusingWorkers pipeline = beginPass(workers);
+          left = pass.applyAsLong(pipeline);
+          Counters written = write(pipeline, limits(allowance().mergedBytes()));
+          built = built.withSegments(WriteSegmentsStage.stacks(written));
+          written.sums().forEach(totals::add);
+          totals.add(PASSES, 1);
+        }
       }
     }
 
@@ -277,8 +291,7 @@ final class EpochBuilder {
         }
         RoundContext context = RoundContext.after(before, search, models);
         SettleIds.run(pipeline, context, QueryIndex::publishedSize);
-        QueryIndex.update(
-            pipeline, outcome.resolution(), base.epoch() + 1, PassPosition.of(true, true));
+        index(pipeline, outcome, base.epoch() + 1, PassPosition.ONLY, search);
         // A cancelled task could still be storing blobs under the next epoch's number.
         writing.set(true);
         commit(outcome, pipeline, workers, true);
@@ -286,7 +299,16 @@ final class EpochBuilder {
       return Optional.of(finish(start));
     }
 
-    private Manifest finish(long start) {
+    private Manifest finish(long start) throws IOException {
+      runFurtherPasses(
+          QueryIndex.BEHIND,
+          workers ->
+              QueryIndex.update(
+                  workers,
+                  built.resolution(),
+                  base.epoch() + 1,
+                  PassPosition.LAST,
+                  search.movableBytes()));
       EpochReport report =
           new EpochReport(
               NANOSECONDS.toMillis(System.nanoTime() - start),

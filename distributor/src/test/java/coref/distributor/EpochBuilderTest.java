@@ -2,10 +2,12 @@ package coref.distributor;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.fail;
 
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -31,6 +33,7 @@ import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -58,8 +61,10 @@ final class EpochBuilderTest {
   }
 
   private void limitTasksTo(long bytes) {
-    InferenceSettings search =
-        InferenceSettings.STANDARD.withTaskBytes(bytes).withFullMentions(200);
+    use(InferenceSettings.STANDARD.withTaskBytes(bytes).withFullMentions(200));
+  }
+
+  private void use(InferenceSettings search) {
     builder =
         new EpochBuilder(
             local.environment,
@@ -165,6 +170,35 @@ final class EpochBuilderTest {
         .isEqualTo(30);
     build(1, i -> filing(100, 0, 0));
     assertThat(entitiesOf(101).get(100)).as("found by its keys").isEqualTo(after.get(30));
+  }
+
+  /**
+   * The larger part leaves over several passes, and the smaller is indexed anew in further ones.
+   */
+  @Test
+  void anIdGoesToItsLargestPartThoughTheOtherIsTooLargeToMoveAtOnce() throws IOException {
+    build(230, i -> filing(i, 0, i < 130 ? 0 : 20));
+    String id = entitiesOf(1).get(0);
+    assertThat(entitiesOf(230)).containsOnly(id);
+
+    use(InferenceSettings.STANDARD.withTaskBytes(300_000).withFullMentions(10));
+    Map<String, String> other = Map.of("identifier", "77120394");
+    build(
+        130,
+        i -> new Mention("m" + i, null, Mention.Type.COMPANY, "Vantrix", other, null, 1, Map.of()));
+
+    List<String> after = entitiesOf(230);
+    String renamed = after.get(130);
+    assertThat(after.subList(0, 130)).containsOnly(id);
+    assertThat(after.subList(130, 230)).containsOnly(renamed).doesNotContain(id);
+    SnapshotReader reader = local.reader(snapshot);
+    assertThat(Stream.of(id, renamed).map(one -> reader.entity(one, 1, null).join().orElseThrow()))
+        .extracting(listing -> listing.entity().name() + " " + listing.entity().size())
+        .containsExactly("Vantrix 130", "Northgate Ltd 100");
+    assertThat(reader.changes(ChangeFeed.of(1, 2, EntityChange.KINDS), 10).join().items())
+        .extracting(change -> change.kind() + " " + change.mentions())
+        .containsExactlyInAnyOrder("CREATED 100", "SPLIT 100");
+    scan(IndexTables.POSTPONED_MOVES, row -> fail("the index is behind"));
   }
 
   @Test

@@ -74,10 +74,11 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
     return client
         .query(new EntityMembersQuery(EntityIds.parse(entity.id()), 0, 1))
         .thenCompose(new EntityPageReader(client, 1, null)::mentionsOf)
-        .thenApply(first -> NameSpelling.shorten(first.get(0).name()))
+        .thenApply(first -> NameSpelling.of(first.get(0)))
         .thenApply(
             name ->
-                new EntityPreview(entity.id(), entity.type(), name, entity.size(), entity.attrs()));
+                new EntityPreview(
+                    entity.id(), name.type(), name.text(), entity.size(), entity.attrs()));
   }
 
   private CompletableFuture<List<Mention>> mentionsOf(EntityMembersQuery.Answer members) {

@@ -86,8 +86,8 @@ public record InferenceSettings(
   }
 
   /**
-   * The largest published entity that may move at once. One task has to rewrite all of its values
-   * in the index of names, and a smaller pass does not make that less.
+   * The largest published entity that one pass can move. One task has to rewrite all of its values
+   * in the index of names, so anything more waits for a further pass or a further epoch.
    */
   public long movableBytes() {
     return taskBytes / MOVE_EXPANSION;

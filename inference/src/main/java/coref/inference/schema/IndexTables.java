@@ -41,5 +41,11 @@ public final class IndexTables {
   /** During an epoch of several passes: entity id to its size before the epoch. */
   public static final Table PREVIOUS_SIZES = new Table(43, "old sizes", Kind.PACKED);
 
+  /**
+   * Between the passes of an epoch: handle to the entity under which this index still has a mention
+   * that has moved. It is empty in every snapshot.
+   */
+  public static final Table POSTPONED_MOVES = new Table(44, "postponed moves", Kind.PACKED);
+
   private IndexTables() {}
 }

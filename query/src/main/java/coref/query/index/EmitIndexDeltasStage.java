@@ -6,15 +6,21 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
+import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashMap;
 import java.util.Map;
 
@@ -22,20 +28,31 @@ import java.util.Map;
  * The query index's first stage. Each changed mention is reported to the entity that it left and
  * the one that it joined, and to the shard of its name. A text that comes or goes is also sent to
  * the {@link FuzzyNameIndex}.
+ *
+ * <p>One event can move any number of old mentions, as when a very large entity takes another id,
+ * and no smaller pass makes those fewer. So a home is sent only so many values of mentions that
+ * merely move. The others wait in {@link IndexTables#POSTPONED_MOVES} for a further pass.
+ *
+ * @param movableBytes about how much of those values all shards together send to one
  */
-record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) implements Stage {
+record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass, long movableBytes)
+    implements Stage {
+  /** Bounds what one pass writes for mentions that share their few values. */
+  private static final int MAX_RESUMED = 1 << 17;
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, resolution);
     ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
-    DeltaCombiner combiner = new DeltaCombiner(exchange, shard.sharding());
+    long maxTerms = movableBytes / Summary.BYTES_PER_VALUE / shard.sharding().shards();
+    DeltaCombiner combiner = new DeltaCombiner(exchange, shard.sharding(), maxTerms);
     shard.scan(
         InferenceTables.CHANGES,
         (handle, row) -> {
-          emit(lookup, handle, MentionChange.fromRow(row), flows, combiner);
+          emit(shard, lookup, handle, MentionChange.fromRow(row), flows, combiner);
           return true;
         });
+    resumeMoves(shard, lookup, combiner, counters);
     combiner.close();
     if (pass == PassPosition.ONLY) {
       flows.send(exchange);
@@ -43,28 +60,63 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
   }
 
   private static void emit(
+      Shard shard,
       ShardLookup lookup,
       long handle,
       MentionChange change,
       ChangeHistory.MentionFlows flows,
       DeltaCombiner combiner) {
     Assignment now = lookup.assignment(handle);
-    if (now == null) { // It was erased.
-      combiner.add(change.before().entity(), ProfileDelta.removing(change.replaced()), true);
+    if (change.before() == null) {
+      combiner.add(now.entity(), ProfileDelta.adding(lookup.effectiveMention(handle)), true);
       return;
     }
-    long entity = now.entity();
-    boolean sameText = change.before() != null && change.replaced() == null;
-    if (sameText && change.before().entity() == entity) {
+    long from = change.before().entity();
+    byte[] postponed = shard.get(IndexTables.POSTPONED_MOVES, handle);
+    if (postponed != null) {
+      from = new ByteReader(postponed).key();
+      shard.delete(IndexTables.POSTPONED_MOVES, handle);
+    }
+    if (now == null) { // It was erased.
+      combiner.add(from, ProfileDelta.removing(change.replaced()), true);
       return;
+    }
+    flows.add(from, now.entity());
+    if (change.replaced() != null) {
+      combiner.add(from, ProfileDelta.removing(change.replaced()), true);
+      combiner.add(now.entity(), ProfileDelta.adding(lookup.effectiveMention(handle)), true);
+    } else if (from != now.entity() && !move(lookup, handle, from, now.entity(), combiner)) {
+      shard.put(IndexTables.POSTPONED_MOVES, handle, new ByteWriter().key(from).toBytes());
+    }
+  }
+
+  private static void resumeMoves(
+      Shard shard, ShardLookup lookup, DeltaCombiner combiner, Counters counters) {
+    LongList moved = new LongArrayList();
+    shard.scan(
+        IndexTables.POSTPONED_MOVES,
+        (handle, row) -> {
+          long from = new ByteReader(row).key();
+          if (moved.size() < MAX_RESUMED
+              && move(lookup, handle, from, lookup.assignment(handle).entity(), combiner)) {
+            return moved.add(handle);
+          }
+          counters.add(QueryIndex.BEHIND, 1);
+          return false;
+        });
+    moved.forEach((long handle) -> shard.delete(IndexTables.POSTPONED_MOVES, handle));
+  }
+
+  /** Returns whether both homes had room for it. */
+  private static boolean move(
+      ShardLookup lookup, long handle, long from, long to, DeltaCombiner combiner) {
+    if (combiner.isFull(from) || combiner.isFull(to)) {
+      return false;
     }
     Mention mention = lookup.effectiveMention(handle);
-    if (change.before() != null) {
-      Mention before = sameText ? mention : change.replaced();
-      combiner.add(change.before().entity(), ProfileDelta.removing(before), !sameText);
-      flows.add(change.before().entity(), entity);
-    }
-    combiner.add(entity, ProfileDelta.adding(mention), !sameText);
+    combiner.add(from, ProfileDelta.removing(mention), false);
+    combiner.add(to, ProfileDelta.adding(mention), false);
+    return true;
   }
 
   /**
@@ -83,9 +135,20 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
     private final Map<NameSpelling, Integer> spellings = new LinkedHashMap<>();
     private final Map<Key, ProfileDelta.Accumulator> sums = new LinkedHashMap<>();
 
-    DeltaCombiner(Exchange exchange, Sharding sharding) {
+    /** For each home, the terms of the mentions that merely move. */
+    private final long[] movedTerms;
+
+    private final long maxMovedTerms;
+
+    DeltaCombiner(Exchange exchange, Sharding sharding, long maxMovedTerms) {
       this.exchange = exchange;
       this.sharding = sharding;
+      this.movedTerms = new long[sharding.shards()];
+      this.maxMovedTerms = maxMovedTerms;
+    }
+
+    boolean isFull(long entity) {
+      return movedTerms[sharding.shardOf(entity)] > maxMovedTerms;
     }
 
     void add(long entity, ProfileDelta mention, boolean textChanged) {
@@ -96,12 +159,17 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass) imple
           sendSpellings();
         }
       }
+      int terms = mention.terms().length;
       if (seen.addTo(entity, 1) < MAX_SENT_SINGLY) {
         send(entity, mention);
       } else {
-        sums.computeIfAbsent(
-                new Key(entity, spelling), key -> new ProfileDelta.Accumulator(exchange.budget()))
-            .add(mention);
+        ProfileDelta.Accumulator sum =
+            sums.computeIfAbsent(
+                new Key(entity, spelling), key -> new ProfileDelta.Accumulator(exchange.budget()));
+        terms = sum.add(mention);
+      }
+      if (!textChanged) {
+        movedTerms[sharding.shardOf(entity)] += terms;
       }
     }
 

@@ -115,8 +115,10 @@ record ProfileDelta(
       budget.reserve(HEAP_BYTES);
     }
 
-    void add(ProfileDelta more) {
+    /** Returns by how many values it has grown. The spelling is one. */
+    int add(ProfileDelta more) {
       int before = counts.size() + withdrawn.size();
+      int spellings = mentions == 0 ? 1 : 0;
       more.addWithdrawnTo(withdrawn);
       mentions += more.mentions;
       for (int i = 0; i < more.terms.length; i++) {
@@ -124,7 +126,9 @@ record ProfileDelta(
       }
       more.previewAttributes.forEach(
           previewAttribute -> previewAttribute.offer(previewAttributes, counts::get));
-      budget.reserve((long) HEAP_BYTES_PER_TERM * (counts.size() + withdrawn.size() - before));
+      int grown = counts.size() + withdrawn.size() - before;
+      budget.reserve((long) HEAP_BYTES_PER_TERM * grown);
+      return grown + spellings;
     }
 
     ProfileDelta total(NameSpelling spelling) {

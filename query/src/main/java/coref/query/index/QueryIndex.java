@@ -18,6 +18,9 @@ import java.util.Set;
  * brings crowded names the terms that their entities have under other names.
  */
 public final class QueryIndex {
+  /** A counter: the shards that have {@link IndexTables#POSTPONED_MOVES}. */
+  public static final String BEHIND = "index_behind";
+
   private QueryIndex() {}
 
   /**
@@ -26,19 +29,34 @@ public final class QueryIndex {
    */
   public static void update(
       FusingWorkers workers, ResolutionState resolution, long epoch, PassPosition pass) {
-    if (pass == PassPosition.EARLIER || pass == PassPosition.LAST) {
-      workers.defer(new MultiPassChanges.RecordOriginsStage());
+    var unused = update(workers, resolution, epoch, pass, Long.MAX_VALUE);
+  }
+
+  /**
+   * The same, with a limit to what mentions that merely move may bring to one shard. Returns {@link
+   * #BEHIND}. Unless that is 0, the epoch needs another {@link PassPosition#LAST} pass, which need
+   * have no changes of its own.
+   */
+  public static long update(
+      FusingWorkers workers,
+      ResolutionState resolution,
+      long epoch,
+      PassPosition pass,
+      long movableBytes) {
+    long behind = workers.run(new EmitIndexDeltasStage(resolution, pass, movableBytes)).get(BEHIND);
+    PassPosition position = behind > 0 ? PassPosition.EARLIER : pass;
+    Stage update = new UpdateQueryIndexStage(epoch, position);
+    Stage last = new IndexSharedTermsStage();
+    if (position == PassPosition.EARLIER || position == PassPosition.LAST) {
+      update = update.then(new MultiPassChanges.RecordOriginsStage());
     }
-    if (pass == PassPosition.LAST) {
-      workers.defer(new MultiPassChanges.SendMentionFlowsStage(resolution));
+    if (position == PassPosition.LAST) {
+      update = update.then(new MultiPassChanges.SendMentionFlowsStage(resolution));
+      last = last.then(new MultiPassChanges.WriteHistoryStage(epoch));
     }
-    workers.run(new EmitIndexDeltasStage(resolution, pass));
-    Stage update = new UpdateQueryIndexStage(epoch, pass);
-    workers.run(
-        pass == PassPosition.LAST
-            ? update.then(new MultiPassChanges.WriteHistoryStage(epoch))
-            : update);
-    workers.defer(new IndexSharedTermsStage());
+    workers.run(update);
+    workers.defer(last);
+    return behind;
   }
 
   /**

@@ -66,7 +66,7 @@ public final class SettleIds {
   /** Runs once no mention moves any more. A last stage may be left deferred. */
   public static long run(FusingWorkers workers, RoundContext context, PublishedSizes sizes) {
     if (workers.run(new SendDeparturesStage(context)).get(SENT) == 0
-        || workers.run(new ClaimLargestPartsStage(context, sizes)).get(SENT) == 0) {
+        || workers.run(new ClaimLargestPartsStage(sizes)).get(SENT) == 0) {
       return 0;
     }
     long renamed = workers.run(new ChooseIdsStage(context, sizes)).get(RENAMED);
@@ -115,8 +115,7 @@ public final class SettleIds {
     }
   }
 
-  private record ClaimLargestPartsStage(RoundContext context, PublishedSizes sizes)
-      implements Stage {
+  private record ClaimLargestPartsStage(PublishedSizes sizes) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
@@ -126,7 +125,7 @@ public final class SettleIds {
             long stayed =
                 sizes.of(shard, id) - departures.stream().mapToLong(Share::mentions).sum();
             Share largest = largest(new Share(id, stayed), departures);
-            if (largest.entity != id && mayBeRenamed(id, shard, context)) {
+            if (largest.entity != id) {
               new Share(id, largest.mentions)
                   .send(MessageChannels.ID_CLAIMS, largest.entity, exchange);
               counters.add(SENT, 1);
@@ -148,12 +147,6 @@ public final class SettleIds {
       }
       return largest;
     }
-  }
-
-  /** To the index of names a new id is a move of the whole entity. */
-  private static boolean mayBeRenamed(long id, Shard home, RoundContext context) {
-    byte[] row = home.get(context.tables().entities(), id);
-    return row == null || !context.isTooLargeToMove(id, row);
   }
 
   /** Each entity that has a stronger claim than its id's, or none, leaves for its new home. */
@@ -178,7 +171,7 @@ public final class SettleIds {
               return;
             }
             StoredEntity entity = worker.load(id);
-            if (entity != null && mayBeRenamed(id, shard, context)) {
+            if (entity != null) {
               long next =
                   strongest.entity == id
                       ? worker.allocateId(id, entity.units().get(0))
