@@ -9,7 +9,7 @@ Also `salvage-ignores-older-epoch` and `salvage-ignores-cached-copy`.
 **Fix.** `SurvivingRows` takes the node's own copy if that is intact, or else pieces the file together from the entries that any bookie has, and uses each block that passes its check (`DamagedSegment`).
 The holes are filled from the last snapshot without that segment. No snapshot expires while a segment of the record is listed as lost.
 
-A table's damaged index is made again from its blocks, up to the first that is damaged too. A segment without its list of tables, which is at its end, is one hole. The caches of other nodes are not asked.
+A table's damaged index is made again from its blocks, up to the first that is damaged too. A segment without its list of tables is [read by its landmarks](bug-salvage-without-a-footer.md). The caches of other nodes are not asked.
 
 **Test.** `SurvivingRowRewriterTest`.
 

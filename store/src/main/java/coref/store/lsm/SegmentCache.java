@@ -201,6 +201,9 @@ public final class SegmentCache implements AutoCloseable {
       int checksum;
       try (OutputStream out = DiskReserve.guard(folder, Files.newOutputStream(file))) {
         SegmentWriter writer = new SegmentWriter(out, true);
+        if (family == TableFamily.RECORD) {
+          writer.addLandmarks();
+        }
         contents.writeTo(writer);
         if (writer.isEmpty()) {
           return Optional.empty();

@@ -11,7 +11,7 @@ import java.util.TreeMap;
 
 /**
  * The blocks of a segment that pass their checks. The others are <em>holes</em>: keys of which it
- * is not known what the segment said. Without its list of tables, it is one hole.
+ * is not known what the segment said. Without its list of tables, its {@link Landmarks} stand in, and a table of which they do not tell is one hole.
  */
 public final class DamagedSegment implements Layer, AutoCloseable {
   /** From the first key of a hole to its last, by table. */
@@ -21,7 +21,6 @@ public final class DamagedSegment implements Layer, AutoCloseable {
   private final long firstKey;
   private final long lastKey;
 
-  /** Null if nothing can be read. */
   private final SegmentReader reader;
 
   /** Reads the whole file, which it closes in the end. Only these keys count. */
@@ -29,11 +28,22 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     this.file = file;
     this.firstKey = firstKey;
     this.lastKey = lastKey;
-    this.reader = open(file);
+    SegmentReader listed = open(file);
+    if (listed != null) {
+      reader = listed;
+    } else {
+      Landmarks found = Landmarks.find(file);
+      reader = new SegmentReader(file, found);
+      for (int table = 0; table < Table.MAX_TABLES; table++) {
+        if ((found.unknown() & 1L << table) != 0) {
+          holes.put(table, new TreeMap<>(Map.of(firstKey, lastKey)));
+        }
+      }
+    }
     tables().forEach(table -> holes.put(table.id(), reader.damagedKeys(table.id())));
   }
 
-  /** The start of the file may be gone, but the list of tables is checked with the version. */
+  /** Null without the list of tables. The file's start may be gone: the list's check covers the version. */
   private static SegmentReader open(FileBytes file) {
     for (int version = SegmentWriter.VERSION; version >= SegmentReader.OLDEST_VERSION; version--) {
       try {
@@ -48,7 +58,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
   /** From the first key of each of the table's holes to its last, among the keys that count. */
   public NavigableMap<Long, Long> holes(int table) {
     NavigableMap<Long, Long> within = new TreeMap<>();
-    (reader == null ? Map.of(firstKey, lastKey) : holes.getOrDefault(table, new TreeMap<>()))
+    holes.getOrDefault(table, new TreeMap<>())
         .forEach(
             (first, last) -> {
               if (first <= lastKey && last >= firstKey) {
@@ -63,7 +73,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
       return false;
     }
     Map.Entry<Long, Long> hole = holes.containsKey(table) ? holes.get(table).floorEntry(key) : null;
-    return reader == null || (hole != null && key <= hole.getValue());
+    return hole != null && key <= hole.getValue();
   }
 
   @Override
@@ -78,12 +88,12 @@ public final class DamagedSegment implements Layer, AutoCloseable {
 
   @Override
   public List<Table> tables() {
-    return reader == null ? List.of() : reader.tables();
+    return reader.tables();
   }
 
   @Override
   public long cleared() {
-    return reader == null ? 0 : reader.cleared();
+    return reader.cleared();
   }
 
   @Override
@@ -116,9 +126,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
 
   @Override
   public void close() {
-    if (reader != null) {
-      reader.close();
-    }
+    reader.close();
     file.close();
   }
 }

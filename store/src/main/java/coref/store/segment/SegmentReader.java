@@ -45,6 +45,13 @@ public final class SegmentReader implements Layer {
     tables = List.copyOf(found);
   }
 
+  /** For a segment whose list of tables is lost. */
+  SegmentReader(SegmentBytes bytes, Landmarks found) {
+    cleared = found.cleared();
+    tables = found.headers().stream().map(TableHeader::table).toList();
+    found.headers().forEach(it -> readers[it.table().id()] = new TableReader(bytes, it));
+  }
+
   public static SegmentReader of(byte[] segment) {
     return new SegmentReader(SegmentBytes.wrap(segment));
   }

@@ -14,8 +14,8 @@ import java.util.Optional;
  * Writes a segment, table by table. The same rows give the same bytes.
  *
  * <pre>
- * segment  = magic version table* contents contents-length contents-checksum
- * table    = (block check)* index filter
+ * segment  = magic version table* landmark? contents contents-length contents-checksum
+ * table    = landmark? (block check)* index filter landmark?
  * contents = cleared-tables count header*
  * </pre>
  *
@@ -32,12 +32,18 @@ public final class SegmentWriter {
   private final List<TableHeader> headers = new ArrayList<>();
   private final Map<Integer, byte[]> borrowed = new HashMap<>();
   private long cleared;
+  private boolean hasLandmarks;
 
   /** Text is not worth compressing in a segment that lives for one epoch only. */
   public SegmentWriter(OutputStream stream, boolean compressText) throws IOException {
     this.out = new ChecksummedOutput(stream);
     this.compressText = compressText;
     out.next().fixed64(MAGIC).fixed32(VERSION);
+  }
+
+  /** Adds {@link Landmarks} from here on. They are worth their room if no rebuild can mend a loss. */
+  public void addLandmarks() {
+    hasLandmarks = true;
   }
 
   /** Has text compressed as the layer's is, unless a later call finds another dictionary for it. */
@@ -51,17 +57,25 @@ public final class SegmentWriter {
   public void write(Table table, RowCursor rows) throws IOException {
     boolean compressed = compressText && table.kind().isText();
     Optional<byte[]> dictionary = Optional.ofNullable(borrowed.get(table.id()));
-    try (TableWriter writer = new TableWriter(out, table, compressed, dictionary)) {
+    try (TableWriter writer = new TableWriter(out, table, compressed, dictionary, opening -> mark(Optional.of(opening)))) {
       while (rows.next()) {
         writer.add(rows.key(), rows.row(), rows.isPatch());
       }
       if (!writer.isEmpty()) {
-        headers.add(writer.finish());
+        TableHeader header = writer.finish();
+        headers.add(header);
+        mark(Optional.of(header.withDictionary(new byte[0])));
       }
     }
   }
 
-  /** Hides the older layers' rows of these tables: one bit for each. */
+  private void mark(Optional<TableHeader> header) throws IOException {
+    if (hasLandmarks) {
+      Landmarks.write(out, cleared, headers, header);
+    }
+  }
+
+  /** Hides the older layers' rows of these tables: one bit for each. Call it first. */
   public void clear(long tables) {
     cleared |= tables;
   }
@@ -73,6 +87,7 @@ public final class SegmentWriter {
 
   /** Ends the segment, and returns the checksum of all its bytes. The stream stays open. */
   public int finish() throws IOException {
+    mark(Optional.empty());
     ByteWriter contents = new ByteWriter().fixed64(cleared).varint(headers.size());
     headers.forEach(header -> header.writeTo(contents));
     byte[] bytes = contents.toBytes();

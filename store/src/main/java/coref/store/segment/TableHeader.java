@@ -27,8 +27,17 @@ record TableHeader(
     return index - start + indexBytes + dictionary.length;
   }
 
-  /** With an equal dictionary in place of its own. */
-  TableHeader sharing(byte[] equal) {
+  /** As much as is known before the first block is written. */
+  static TableHeader opening(Table table, long firstKey, byte[] dictionary) {
+    return new TableHeader(table, firstKey, Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, dictionary);
+  }
+
+  /** For blocks that lie somewhere between these offsets. */
+  TableHeader withoutIndex(long from, long to) {
+    return new TableHeader(table, firstKey, lastKey, from, 0, to, 0, 0, 0, dictionary);
+  }
+
+  TableHeader withDictionary(byte[] other) {
     return new TableHeader(
         table,
         firstKey,
@@ -39,7 +48,7 @@ record TableHeader(
         indexBytes,
         indexChecksum,
         keysPerLine,
-        equal);
+        other);
   }
 
   void writeTo(ByteWriter out) {

@@ -50,7 +50,7 @@ final class TableReader {
     this.bytes = bytes;
     this.dictionary =
         header.dictionary().length == 0 ? null : TextDictionary.open(header.dictionary());
-    this.header = dictionary == null ? header : header.sharing(dictionary.stored());
+    this.header = dictionary == null ? header : header.withDictionary(dictionary.stored());
   }
 
   LayerRow get(long key) {

@@ -17,11 +17,16 @@ final class TableWriter implements AutoCloseable {
   /** A full block, and its last key. */
   private record FullBlock(byte[] bytes, long last) {}
 
+  /** Writes what goes before the first block. */
+  interface Opener {
+    void open(TableHeader opening) throws IOException;
+  }
+
   private final ChecksummedOutput out;
   private final Table table;
   private final boolean compressed;
   private final Optional<byte[]> borrowed;
-  private final long start;
+  private final Opener opener;
   private final LongArrayList keys = new LongArrayList();
   private final ByteWriter index = new ByteWriter();
   private final ByteWriter block = new ByteWriter();
@@ -30,17 +35,18 @@ final class TableWriter implements AutoCloseable {
   private final List<FullBlock> waiting = new ArrayList<>();
 
   private long waitingBytes;
+  private long start;
   private int blocks;
   private byte[] dictionary = new byte[0];
   private ZstdCompressCtx compressor;
   private long last;
 
-  TableWriter(ChecksummedOutput out, Table table, boolean compressed, Optional<byte[]> borrowed) {
+  TableWriter(ChecksummedOutput out, Table table, boolean compressed, Optional<byte[]> borrowed, Opener opener) {
     this.borrowed = borrowed;
     this.out = out;
     this.table = table;
     this.compressed = compressed;
-    this.start = out.position();
+    this.opener = opener;
   }
 
   void add(long key, byte[] row, boolean patch) throws IOException {
@@ -72,6 +78,7 @@ final class TableWriter implements AutoCloseable {
     return keys.isEmpty();
   }
 
+  /** Not for a table that is empty. */
   TableHeader finish() throws IOException {
     seal();
     writeWaiting();
@@ -118,6 +125,10 @@ final class TableWriter implements AutoCloseable {
               ? borrowed.get()
               : TextCodec.dictionary(waiting.stream().map(FullBlock::bytes).toList(), isLarge());
       compressor = TextCodec.compressor(dictionary);
+    }
+    if (blocks == 0) {
+      opener.open(TableHeader.opening(table, keys.getLong(0), dictionary));
+      start = out.position();
     }
     for (FullBlock fullBlock : waiting) {
       byte[] stored = compressed ? compressor.compress(fullBlock.bytes) : fullBlock.bytes;

@@ -9,6 +9,7 @@ import coref.store.local.LocalStorage;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
+import coref.store.segment.DamagedSegment;
 import coref.store.segment.Layer;
 import coref.store.segment.RowCursor;
 import coref.store.snapshot.Segment;
@@ -17,6 +18,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
@@ -87,6 +89,63 @@ class SurvivingRowRewriterTest {
       bytes[bytes.length / 2] ^= 1;
       Files.write(cachedCopyOf(merged, dir), bytes);
       assertThat(salvage(merged, List.of())).isEqualTo(rows);
+    }
+  }
+
+  @Test
+  void aSegmentThatIsCutShortKeepsEveryBlockBeforeTheCut(@TempDir Path dir) throws IOException {
+    try (LocalStorage storage = LocalStorage.open(dir, 1);
+        SegmentCache segments = new SegmentCache(dir.resolve("segments"), storage.blobs())) {
+      folder = segments;
+      Table text = new Table(0, "mentions", Table.Kind.TEXT);
+      Table absent = new Table(3, "redirects", Table.Kind.PACKED);
+      Map<Long, String> rows = new TreeMap<>();
+      LongStream.range(5, 505).forEach(key -> rows.put(key * key, key + LONG));
+      Segment cut =
+          segment(
+              writer -> {
+                writer.clear(1L << 20);
+                writer.write(text, cursor(rows));
+                writer.write(TABLE, cursor(rows));
+              });
+      Path file = cachedCopyOf(cut, dir);
+      byte[] bytes = Files.readAllBytes(file);
+
+      int most = 2 * rows.size();
+      for (int length = bytes.length - 1; length > 0; length -= 211) {
+        Files.write(file, Arrays.copyOf(bytes, length));
+        try (DamagedSegment left = folder.openSurvivors(cut, node -> true)) {
+          int found = 0;
+          for (Table table : List.of(text, TABLE)) {
+            for (long key : rows.keySet()) {
+              if (!left.isHole(table.id(), key)) {
+                assertThat(left.get(table.id(), key).row()).asString().isEqualTo(rows.get(key));
+                found++;
+              }
+            }
+          }
+          assertThat(found).isLessThanOrEqualTo(most);
+          most = found;
+          if (length == bytes.length - 1) {
+            assertThat(found).isEqualTo(2 * rows.size());
+            assertThat(left.holes(absent.id())).isEmpty();
+            assertThat(left.cleared()).isEqualTo(1L << 20);
+          } else if (length < bytes.length / 2) {
+            assertThat(left.holes(absent.id())).as("it may have come later").isNotEmpty();
+          } else {
+            assertThat(found).isGreaterThan(rows.size() * 4 / 3);
+          }
+        }
+      }
+
+      // Its end is zeros, and a block is damaged too. The index leads past that.
+      Arrays.fill(bytes, bytes.length - 100, bytes.length, (byte) 0);
+      bytes[bytes.length / 2] ^= 1;
+      Files.write(file, bytes);
+      stack.add(cut);
+      Map<Long, String> left = salvage(cut, List.of());
+      assertThat(left).hasSizeBetween(rows.size() - 10, rows.size() - 1);
+      assertThat(rows).containsAllEntriesOf(left);
     }
   }
 

@@ -1,0 +1,15 @@
+# A salvage gave up a whole segment for its last bytes
+
+**How it showed.** A segment lost its last byte, and the salvage gave up all of its mentions, although each block was intact. The check of P3 and P86 found it.
+
+**Cause.** Only the end of the file said where its tables lie, with which key each begins, and which dictionary its text needs.
+
+**Fix.** A segment of the record says so a second time, in `Landmarks` before and after each table. A salvage that finds no list of tables scans for them. A file that is cut short keeps each block before the cut,
+and a table that may have come after the cut is a hole. Other readers skip them, so the version of the format stays.
+Moving the dictionary to the front lost to copying it: one bad bit there would cost the table.
+
+Segments that the previous version wrote have no landmarks, until a merge or a purge replaces them. Nothing can be done for one that loses its end before that: no block can be decoded without it.
+
+**Test.** `SurvivingRowRewriterTest.aSegmentThatIsCutShortKeepsEveryBlockBeforeTheCut`, and the case `salvage-without-a-footer`.
+
+**Cost.** Each file of the record has its dictionaries twice, at most 64 KiB for each table of text, and about 150 bytes more for each table. That doubles the text of a small delta, and is about 1% of a full file of 8 MiB.

@@ -1,0 +1,111 @@
+package coref.store.segment;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.segment.SegmentBytes.Window;
+import java.io.IOException;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * A second copy of a segment's list of tables, spread over the file, so that a salvage can read
+ * whatever lies before a lost end. Other readers never look at it.
+ *
+ * <pre>
+ * landmark = magic length checksum cleared-tables finished-tables header?
+ * </pre>
+ *
+ * One <em>opens</em> each table: its header has the dictionary, and no blocks yet. One
+ * <em>closes</em> it, with all but the dictionary. One without a header follows the last table.
+ *
+ * @param headers a table that was opened and not closed has no index, and reaches to the next
+ *     landmark
+ * @param unknown one bit for each table that the segment may have had besides
+ */
+record Landmarks(long cleared, List<TableHeader> headers, long unknown) {
+  /** "landmar", and a byte that no UTF-8 has. So no id or note in a row can pass for one. */
+  private static final long MAGIC = 0xFF72_616D_646E_616CL;
+
+  private static final int FRAME_BYTES = 16;
+  private static final int MAX_BYTES = 1 << 20;
+  private static final int SCAN_BYTES = 64 << 10;
+
+  static void write(
+      ChecksummedOutput out, long cleared, List<TableHeader> finished, Optional<TableHeader> header)
+      throws IOException {
+    ByteWriter body = new ByteWriter().fixed64(cleared).fixed64(bitsOf(finished));
+    header.ifPresent(it -> it.writeTo(body));
+    byte[] bytes = body.toBytes();
+    int checksum = checksum(bytes, out.position());
+    out.next().fixed64(MAGIC).fixed32(bytes.length).fixed32(checksum);
+    out.write(bytes);
+  }
+
+  /** Reads the whole file. */
+  static Landmarks find(SegmentBytes file) {
+    Map<Integer, TableHeader> headers = new LinkedHashMap<>();
+    long cleared = 0;
+    long possible = -1;
+    for (long at = next(file, 0); at < file.length(); at = next(file, at + 1)) {
+      ByteReader in = bodyAt(file, at);
+      if (in == null) {
+        continue;
+      }
+      cleared = in.fixed64();
+      long finished = in.fixed64();
+      if (!in.hasMore()) {
+        possible = finished;
+        break;
+      }
+      TableHeader header = TableHeader.readFrom(in, SegmentWriter.VERSION);
+      TableHeader opened = headers.get(header.table().id());
+      if (header.blocks() == 0) {
+        long start = at + FRAME_BYTES + in.position();
+        headers.put(header.table().id(), header.withoutIndex(start, next(file, start)));
+      } else if (opened != null) {
+        headers.put(header.table().id(), header.withDictionary(opened.dictionary()));
+      } else if (!header.table().kind().isText()) {
+        headers.put(header.table().id(), header);
+      }
+    }
+    List<TableHeader> found = List.copyOf(headers.values());
+    return new Landmarks(cleared, found, possible & ~bitsOf(found));
+  }
+
+  /** Where the next magic number begins, or else the end of the file. */
+  private static long next(SegmentBytes file, long from) {
+    Window window = Window.NONE;
+    long lastEight = 0;
+    for (long at = from; at < file.length(); at++) {
+      if (!window.holds(at, at + 1)) {
+        window = file.window(at, (int) Math.min(SCAN_BYTES, file.length() - at), window);
+      }
+      lastEight = lastEight >>> Byte.SIZE | (long) window.bytes()[(int) (at - window.from())] << 56;
+      if (lastEight == MAGIC) {
+        return at + 1 - Long.BYTES;
+      }
+    }
+    return file.length();
+  }
+
+  /** Null if it is damaged. */
+  private static ByteReader bodyAt(SegmentBytes file, long at) {
+    try {
+      ByteReader frame = new ByteReader(file.copy(at, FRAME_BYTES)).seek(Long.BYTES);
+      byte[] body = file.copy(at + FRAME_BYTES, Math.min(frame.fixed32(), MAX_BYTES));
+      return body.length > 0 && checksum(body, at) == frame.fixed32() ? new ByteReader(body) : null;
+    } catch (CorruptSegmentException cutShort) {
+      return null;
+    }
+  }
+
+  private static int checksum(byte[] body, long offset) {
+    return RowBlock.crc(body, 0, body.length) ^ (int) offset;
+  }
+
+  private static long bitsOf(List<TableHeader> headers) {
+    return headers.stream().mapToLong(it -> 1L << it.table().id()).reduce(0, (a, b) -> a | b);
+  }
+}
