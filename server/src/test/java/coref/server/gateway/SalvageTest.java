@@ -2,13 +2,22 @@ package coref.server.gateway;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.dataflow.Table;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
+import coref.store.lsm.LayerStack;
+import coref.store.lsm.SegmentCache;
+import coref.store.lsm.ShardView;
+import coref.store.segment.RowCursor;
 import coref.model.Decision;
 import coref.model.codec.ByteReader;
 import coref.server.client.IngestClient;
@@ -271,6 +280,66 @@ class SalvageTest {
                 .toList());
   }
 
+  /** Their new bodies survive, so sending them again would change nothing. */
+  @Test
+  void mentionsThatFallBackIntoSomebodyElsesEntityLeaveItAgain() throws Exception {
+    List<String> revised = idsOnShard(1).subList(0, 30);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    first = newest;
+    fixture.resolve(
+        IntStream.range(0, revised.size())
+            .mapToObj(i -> mention(revised.get(i), 99 - i, "\"type\":\"person\",\"revision\":1"))
+            .collect(joining()));
+    before = assignment();
+    fixture.close();
+    Segment bodies;
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS);
+        SegmentCache cache = new SegmentCache(folder.resolve("cache"), files.blobs())) {
+      newest = files.pointer().latest();
+      long[] keys = {newest.sharding().firstKey(1), newest.sharding().lastKey(1)};
+      try (ShardView view = cache.open(newest, 1)) {
+        Table table = InferenceTables.MENTIONS;
+        RowCursor rows = new LayerStack(view.layers()).cursor(table, keys[0], keys[1], false);
+        bodies =
+            cache
+                .write(0, 1, TableFamily.RECORD, keys[0], keys[1], out -> out.write(table, rows))
+                .orElseThrow();
+      }
+    }
+
+    loseAllSinceTheFirstEpoch(1, bodies);
+    lose(1, segment -> segment.family() != TableFamily.RECORD);
+    salvage();
+    fixture.resolve(people("m", 1, 3));
+
+    Map<String, String> after = assignment();
+    assertThat(before.keySet().stream().collect(groupingBy(after::get, toSet())).values())
+        .containsExactlyInAnyOrderElementsOf(
+            before.keySet().stream().collect(groupingBy(before::get, toSet())).values());
+  }
+
+  /** A known issue, which is expected to fail: nothing that is left has ever heard of these ids. */
+  @Test
+  void retiredIdsAreUnknownOnceTheirRedirectsAndTheFeedAreBothLost() throws Exception {
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    String redirect =
+        Collections.min(ExportContents.from(fixture.client(), folder).lines(ExportFile.REDIRECTS));
+    fixture.close();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      newest = files.pointer().latest();
+    }
+    String retired = redirect.substring(0, redirect.indexOf('\t'));
+    int home = newest.sharding().shardOf(EntityIds.parse(retired));
+
+    lose(home, segment -> segment.family() == TableFamily.RECORD);
+    assertThat(salvage()).contains(List.of("redirects", Integer.toString(home)));
+    assertThatSendingAgainMendsIt();
+
+    int status = fixture.get("/v1/entities/" + retired).status();
+    assertThatThrownBy(() -> assertThat(status).isNotEqualTo(404))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed() throws Exception {
     List<String> ids = idsOnShard(0);
@@ -443,10 +512,11 @@ class SalvageTest {
   /**
    * Publishes a snapshot in which the shard has the first epoch's record, beneath a lost segment.
    */
-  private void loseAllSinceTheFirstEpoch(int shard) throws Exception {
+  private void loseAllSinceTheFirstEpoch(int shard, Segment... above) throws Exception {
     List<Segment> stack = new ArrayList<>(Segment.recordOf(first.segments().get(shard)));
     long[] keys = {newest.sharding().firstKey(shard), newest.sharding().lastKey(shard)};
     stack.add(new Segment(TableFamily.RECORD, 1_000_000, 100, 0, keys[0], keys[1]));
+    stack.addAll(List.of(above));
     newest.segments().get(shard).stream()
         .filter(it -> it.family() != TableFamily.RECORD)
         .forEach(stack::add);
