@@ -218,7 +218,6 @@ public final class EpochLoop implements AutoCloseable {
       attempts.blocked("NoEpochsLeft", "The service has used its last epoch number");
       return false;
     }
-    rebuilder.keepRestoredOrders(published);
     DataLoss dataLoss = monitor.onPublished(published);
     if (!dataLoss.irreplaceable().isEmpty() && !storage.pointer().consent().covers(dataLoss)) {
       attempts.blocked("LostLedgers", dataLoss.advice());
@@ -293,7 +292,8 @@ public final class EpochLoop implements AutoCloseable {
       throws IOException, InterruptedException, DeposedException {
     try {
       if (published.erasures().purge() == null) {
-        collector.discardAttempts(); // Such as an aborted restore's, whose epoch may be far ahead.
+        // Such as an aborted restore's, whose epoch may be far ahead.
+        builder.segments().dropCopies(collector.discardAttempts());
       }
       return build(published, builder.purger().step(published), cut, refitRequests);
     } catch (IOException | RuntimeException | VirtualMachineError e) {

@@ -8,6 +8,7 @@ import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.context.InferenceSettings;
 import coref.model.mentions.Mention;
 import coref.store.BlobStore;
+import coref.store.Orders;
 import coref.store.export.SnapshotClaim;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
@@ -53,7 +54,8 @@ final class StagedRestoreTest {
     List<StagedChunk> chunks =
         List.of(
             upload("mentions", "{\"id\":\"old\",\"type\":\"person\",\"name\":\"Ada King\"}"),
-            upload("assignments", "old\t" + ENTITY));
+            upload("assignments", "old\t" + ENTITY),
+            upload("erasures", "{\"id\":\"erased\"}"));
     new RestoreStaging(local.storage.blobs())
         .submit(new RestoreSubmission(new SnapshotClaim(9, 1, 1, 0, null), 0, 1, 0, chunks));
     Mention late = new Mention("late", null, Mention.Type.PERSON, "Alan Turing", Map.of(), null);
@@ -93,6 +95,47 @@ final class StagedRestoreTest {
     local.storage.blobs().write("{\"submi".getBytes(UTF_8), BlobStore.STAGED_NOTE);
 
     assertThat(builder.rebuilder().jobFor(empty, true)).isPresent();
+  }
+
+  @Test
+  void itsOrdersAreKeptBeforeItIsPublishedAndCountOnlyIfItIs() throws IOException {
+    Manifest restored = builder.rebuilder().jobFor(empty, true).orElseThrow().run();
+
+    assertThat(Orders.read(local.storage.access(), restored.provenance()).erasures())
+        .containsExactly("erased");
+    assertThat(Orders.read(local.storage.access(), empty.provenance()).erasures()).isEmpty();
+  }
+
+  @Test
+  void anAbortIsConfirmedOnlyIfTheRestoreCannotBePublished() throws IOException {
+    RestoreStaging gateway = new RestoreStaging(local.storage.blobs());
+    Manifest next = firstEpoch();
+    builder.rebuilder().requireNotAborted(next);
+
+    assertThat(gateway.clear()).isFalse();
+    assertThat(gateway.clear()).isFalse();
+    // The distributor has died instead of publishing.
+    assertThat(builder.rebuilder().jobFor(empty, true)).isEmpty();
+    assertThat(gateway.clear()).isTrue();
+    assertThatThrownBy(() -> builder.rebuilder().requireNotAborted(next))
+        .hasMessageContaining("aborted");
+  }
+
+  @Test
+  void anAbortedRestoreIsNotPublishedOnTheStrengthOfTheNext() throws IOException {
+    RestoreStaging gateway = new RestoreStaging(local.storage.blobs());
+    Manifest next = firstEpoch();
+    gateway.clear();
+    List<StagedChunk> other = List.of(upload("erasures", "{\"id\":\"other\"}"));
+    gateway.submit(new RestoreSubmission(new SnapshotClaim(5, 0, 0, 0, null), 0, 1, 0, other));
+
+    assertThatThrownBy(() -> builder.rebuilder().requireNotAborted(next))
+        .hasMessageContaining("aborted");
+  }
+
+  private Manifest firstEpoch() throws IOException {
+    Manifest base = builder.rebuilder().jobFor(empty, true).orElseThrow().run();
+    return builder.build(base, local.storage.log().cut(base.cut()), 0);
   }
 
   @Test

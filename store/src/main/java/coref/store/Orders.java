@@ -10,6 +10,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.log.LogEntry;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -24,8 +25,9 @@ import java.util.TreeSet;
  * The erasures, decisions and revocations that were acknowledged, so that they outlast the loss of
  * the log or the record. A gateway copies each to the audit trail's store, after the log has it and
  * before it answers. An entry of the trail would not do: that is written first, also for a request
- * that is then refused. An upgrade and a restore copy those that they find in the record. Like the
- * trail, an order has ids and no text.
+ * that is then refused. An upgrade and a restore copy those that they find in the record, before
+ * they are published. A restore may then be aborted, so its copies bear its salt. Like the trail,
+ * an order has ids and no text.
  *
  * @param erasures the ids of mentions
  * @param requestedErasures those that the trail's entries name, whatever became of the request
@@ -42,16 +44,21 @@ public record Orders(
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int RECORD_BYTES = 16 << 10;
 
+  /** In place of a restore's salt, for orders that count whatever was restored. */
+  public static final long OWN = 0;
+
   /** The record for an entry of the log that holds one tombstone, or one decision event. */
   public static byte[] recordOf(LogEntry entry) {
-    return recordsOf(List.of(entry)).get(0);
+    return recordsOf(List.of(entry), OWN).get(0);
   }
 
-  /** The records for any number of such entries. */
-  public static List<byte[]> recordsOf(List<LogEntry> entries) {
+  /**
+   * The records for any number of such entries, which count only after the restore with this salt.
+   */
+  public static List<byte[]> recordsOf(List<LogEntry> entries, long salt) {
     List<byte[]> records = new ArrayList<>();
     for (Iterator<LogEntry> left = entries.iterator(); left.hasNext(); ) {
-      ByteWriter out = new ByteWriter().varint(0);
+      ByteWriter out = new ByteWriter().varint(0).varint(salt);
       while (left.hasNext() && out.size() < RECORD_BYTES) {
         LogEntry entry = left.next();
         entry.forEach(
@@ -68,15 +75,16 @@ public record Orders(
     return record.bytes().length > 0 && record.bytes()[0] == 0;
   }
 
-  /** Reads the whole trail. */
-  public static Orders read(AccessStore store) throws IOException {
+  /** Reads the whole trail, for those that apply to the snapshot. */
+  public static Orders read(AccessStore store, Provenance snapshot) throws IOException {
     Orders orders =
         new Orders(
             new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
+    long salt = snapshot.restore() == null ? OWN : snapshot.restore().salt();
     for (List<AuditRecord> some = store.readAudit(0);
         !some.isEmpty();
         some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
-      some.forEach(orders::add);
+      some.forEach(record -> orders.add(record, salt));
     }
     orders.decisions.forEach(event -> orders.requestedDecisions.remove(event.decision().id()));
     // An erasure has deleted those.
@@ -91,11 +99,12 @@ public record Orders(
     return orders;
   }
 
-  private void add(AuditRecord record) {
+  private void add(AuditRecord record, long restored) {
     if (isOrder(record)) {
       ByteReader in = new ByteReader(record.bytes());
       var unusedZero = in.varint();
-      while (in.hasMore()) {
+      long salt = in.varint();
+      while (in.hasMore() && (salt == OWN || salt == restored)) {
         new LogEntry(1, in.bytes())
             .forEach(tombstone -> erasures.add(tombstone.id()), decisions::add);
       }

@@ -14,7 +14,7 @@ import java.util.ArrayList;
 import java.util.List;
 
 /** Leaves the record's erasures and decisions as notes, each a record of {@link Orders}. */
-record ListOrdersStage() implements Stage {
+record ListOrdersStage(long salt) implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     List<LogEntry> entries = new ArrayList<>();
@@ -28,6 +28,6 @@ record ListOrdersStage() implements Stage {
           DecisionState.fromRow(row).events().forEach(event -> entries.add(LogEntry.of(event)));
           return true;
         });
-    Orders.recordsOf(entries).forEach(counters::addPayload);
+    Orders.recordsOf(entries, salt).forEach(counters::addPayload);
   }
 }

@@ -94,7 +94,7 @@ public final class Salvager {
       return rebuildDerived(published, lostBlobs);
     }
     Counters parts = new Counters();
-    Orders orders = Orders.read(environment.storage().access());
+    Orders orders = Orders.read(environment.storage().access(), published.provenance());
     // After the orders, each of which is therefore in this cut or in the snapshot.
     Cut cut = environment.storage().log().cut(published.cut());
     dropWaiting(orders, published.cut(), cut, dataLoss);

@@ -8,8 +8,10 @@ import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
 import coref.query.index.QueryIndex;
 import coref.store.AccessStore;
+import coref.store.Orders;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
+import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
@@ -45,9 +47,6 @@ public final class SnapshotRebuilder {
   private long nextPollAt = System.nanoTime();
   private int restoresOutOfMemory;
 
-  /** Those of the last restore that was built. They are kept only if that is published. */
-  private List<byte[]> restoredOrders = List.of();
-
   public SnapshotRebuilder(
       TaskEnvironment environment, EpochWorkers.Factory workers, InferenceSettings settings) {
     this.environment = environment;
@@ -71,6 +70,7 @@ public final class SnapshotRebuilder {
       return Optional.of(() -> upgrade(published));
     }
     if (published.isEmpty() && (mentionsWait || System.nanoTime() - nextPollAt >= 0)) {
+      withdrawClaims();
       RestoreStaging.StagingState staged = staging.state();
       if (staged.isComplete()) {
         return Optional.of(() -> restore(published, staged.slices()));
@@ -80,36 +80,39 @@ public final class SnapshotRebuilder {
     return Optional.empty();
   }
 
-  /** Fails for the first epoch of a restore that was aborted, since mentions are taken again. */
+  /** This distributor is not publishing, and once it is known to lead, no earlier one can. */
+  private void withdrawClaims() throws IOException {
+    List<Long> claims = staging.claims();
+    if (!claims.isEmpty()) {
+      try {
+        environment.storage().pointer().retireBefore(0);
+      } catch (DeposedException e) {
+        throw new IOException(e);
+      }
+      environment.storage().blobs().deleteAll(claims);
+    }
+  }
+
+  /**
+   * Fails for the first epoch of a restore that was aborted, since mentions are taken again. If it
+   * returns, no abort is confirmed until the next {@link #jobFor}.
+   */
   public void requireNotAborted(Manifest next) throws IOException {
-    if (isFirstOfRestore(next) && !staging.state().isComplete()) {
+    Provenance.RestoreInfo restore = next.provenance().restore();
+    if (restore != null
+        && restore.epoch() == next.epoch()
+        && !staging.claim(restore.export(), restore.epoch())) {
       throw new IOException("The restore was aborted");
     }
   }
 
-  private static boolean isFirstOfRestore(Manifest snapshot) {
-    Provenance.RestoreInfo restore = snapshot.provenance().restore();
-    return restore != null && restore.epoch() == snapshot.epoch();
-  }
-
-  /** Has the erasures and decisions of a restore that was just published outlast a salvage. */
-  public void keepRestoredOrders(Manifest published) throws IOException {
-    if (isFirstOfRestore(published) && !restoredOrders.isEmpty()) {
-      keep(restoredOrders);
-    }
-    restoredOrders = List.of();
-  }
-
-  private List<byte[]> ordersIn(Manifest snapshot) throws IOException {
-    try (EpochWorkers running = workers.begin(snapshot, settings.sliceMentions())) {
-      return running.run(new ListOrdersStage()).payloads();
-    }
-  }
-
-  private void keep(List<byte[]> orders) throws IOException {
+  /** Has the snapshot's erasures and decisions outlast a salvage. */
+  private void keepOrders(Manifest snapshot, long salt) throws IOException {
     AccessStore access = environment.storage().access();
-    for (byte[] record : orders) {
-      access.appendAudit(record);
+    try (EpochWorkers running = workers.begin(snapshot, settings.sliceMentions())) {
+      for (byte[] record : running.run(new ListOrdersStage(salt)).payloads()) {
+        access.appendAudit(record);
+      }
     }
   }
 
@@ -121,14 +124,14 @@ public final class SnapshotRebuilder {
         published.provenance().format().label(),
         FormatVersions.CURRENT.label());
     Manifest upgraded = rebuild(published, blob -> false);
-    keep(ordersIn(upgraded)); // An older version kept none.
+    keepOrders(upgraded, Orders.OWN); // An older version kept none.
     return upgraded;
   }
 
   private Manifest restore(Manifest empty, List<RestoreSubmission> slices) throws IOException {
     try {
       Manifest restored = new Restorer(environment, workers, settings, empty, slices).run();
-      restoredOrders = ordersIn(restored);
+      keepOrders(restored, restored.provenance().restore().salt());
       return restored;
     } catch (Restorer.InconsistentExportException e) {
       staging.refuse(e.getMessage());

@@ -188,7 +188,7 @@ public final class RestoreClient {
     return new IOException(reason + " Nothing was changed.");
   }
 
-  /** Drops whatever has been uploaded. A restore that is nearly done may be published even so. */
+  /** Drops whatever has been uploaded. It fails if the restore is published first. */
   public void abort() throws IOException, InterruptedException {
     client.delete(PATH);
   }

@@ -307,6 +307,17 @@ class RestoreTest {
   }
 
   @Test
+  void anUploadThatCannotBeReadCanBeAborted() throws Exception {
+    long note = fixture.files.blobs().write(new byte[1], BlobStore.STAGED_NOTE);
+    String name = "%d-%d.blob".formatted(note, BlobStore.STAGED_NOTE);
+    try (Stream<Path> files = Files.walk(folder)) {
+      Files.delete(files.filter(it -> it.endsWith(name)).findAny().orElseThrow());
+    }
+
+    assertThat(fixture.client().delete("/v1/restore").path("state").asText()).isEqualTo("empty");
+  }
+
+  @Test
   void aDamagedOrPartialExportIsRefusedBeforeAnythingIsSent() throws Exception {
     assertThatThrownBy(() -> client().restore(slices.subList(0, 1), verifier, 0))
         .hasMessageContaining("each of 2 slices");

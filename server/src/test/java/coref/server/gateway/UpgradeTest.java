@@ -73,7 +73,8 @@ class UpgradeTest {
           .isEqualTo(200);
     }
     assertThat(merged).as("retired ids").isPositive();
-    Orders kept = Orders.read(gateway.files.access());
+    Orders kept =
+        Orders.read(gateway.files.access(), gateway.files.pointer().latest().provenance());
     assertThat(kept.decisions()).as("for a salvage").anyMatch(event -> event.revokes());
     assertThat(kept.erasures().contains("erased"))
         .isEqualTo(gateway.get("/v1/mentions/erased").status() == 410);

@@ -27,8 +27,13 @@ public final class RestoreStaging {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreStaging.class);
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /** A blob that holds a submission, or else the reason why the distributor refused one. */
-  private record StagedNote(RestoreSubmission submission, String refusal) {}
+  /**
+   * A blob that holds a submission, or the reason why the distributor refused one. With neither it
+   * is a {@linkplain #claim claim}.
+   */
+  private record StagedNote(RestoreSubmission submission, String refusal) {
+    static final StagedNote CLAIM = new StagedNote(null, null);
+  }
 
   /**
    * @param slices those of one export that have arrived, in order, each once
@@ -95,7 +100,7 @@ public final class RestoreStaging {
         return new StagingState(List.of(), note.refusal);
       }
       RestoreSubmission slice = note.submission;
-      if (slice.chunks().stream().mapToLong(StagedChunk::id).allMatch(stored)) {
+      if (slice != null && slice.chunks().stream().mapToLong(StagedChunk::id).allMatch(stored)) {
         exports.computeIfAbsent(slice.export(), name -> new TreeMap<>()).put(slice.part(), slice);
       }
     }
@@ -114,9 +119,48 @@ public final class RestoreStaging {
     blobs.deleteAll(uploaded);
   }
 
-  /** Drops all that was uploaded. */
-  public void clear() throws IOException {
-    blobs.deleteAll(staged());
+  /**
+   * Says that the restore is about to be published as this epoch, and returns whether it still may.
+   * This writes and then looks for the upload; {@link #clear} deletes and then looks for the claim.
+   * So at least one of them sees the other.
+   */
+  public boolean claim(String export, long epoch) throws IOException {
+    write(StagedNote.CLAIM);
+    StagingState now = state();
+    return now.isComplete()
+        && now.slices.stream().allMatch(it -> it.export().equals(export) && it.above() < epoch);
+  }
+
+  /** Their blobs. One that cannot be read is left out, or it could never be cleared. */
+  public List<Long> claims() throws IOException {
+    List<Long> claims = new ArrayList<>();
+    for (BlobStore.ListedBlob blob : blobs.listStagedNotes()) {
+      try {
+        if (read(blob).equals(StagedNote.CLAIM)) {
+          claims.add(blob.id());
+        }
+      } catch (IOException e) {
+        LOG.debug("passing over the staged blob {}", blob.id(), e);
+      }
+    }
+    return claims;
+  }
+
+  /**
+   * Drops all that was uploaded.
+   *
+   * @return false if it may be published even so, which a later call will tell
+   */
+  public boolean clear() throws IOException {
+    List<Long> uploaded = new ArrayList<>(staged());
+    List<Long> described = blobs.listStagedNotes().stream().map(BlobStore.ListedBlob::id).toList();
+    uploaded.removeAll(described);
+    blobs.deleteAll(uploaded);
+    if (!claims().isEmpty()) {
+      return false;
+    }
+    blobs.deleteAll(described);
+    return true;
   }
 
   private List<Long> staged() throws IOException {
@@ -139,10 +183,7 @@ public final class RestoreStaging {
     for (BlobStore.ListedBlob blob : listed) {
       if (blob.epoch() == BlobStore.STAGED_NOTE) {
         try {
-          StagedNote note = notes.get(blob.id());
-          found.put(
-              blob.id(),
-              note != null ? note : JSON.readValue(blobs.read(blob.id()), StagedNote.class));
+          found.put(blob.id(), read(blob));
         } catch (BlobStore.IncompleteBlobException | JsonProcessingException e) {
           LOG.debug("passing over the staged blob {}", blob.id(), e);
         } catch (IOException e) {
@@ -153,6 +194,11 @@ public final class RestoreStaging {
     notes.putAll(found);
     notes.keySet().retainAll(found.keySet());
     return found;
+  }
+
+  private StagedNote read(BlobStore.ListedBlob blob) throws IOException {
+    StagedNote note = notes.get(blob.id());
+    return note != null ? note : JSON.readValue(blobs.read(blob.id()), StagedNote.class);
   }
 
   private void failUnlessDeleted(BlobStore.ListedBlob blob, IOException failure)

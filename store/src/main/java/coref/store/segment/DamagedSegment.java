@@ -11,7 +11,8 @@ import java.util.TreeMap;
 
 /**
  * The blocks of a segment that pass their checks. The others are <em>holes</em>: keys of which it
- * is not known what the segment said. Without its list of tables, its {@link Landmarks} stand in, and a table of which they do not tell is one hole.
+ * is not known what the segment said. Without its list of tables, its {@link Landmarks} stand in,
+ * and a table of which they do not tell is one hole.
  */
 public final class DamagedSegment implements Layer, AutoCloseable {
   /** From the first key of a hole to its last, by table. */
@@ -43,7 +44,10 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     tables().forEach(table -> holes.put(table.id(), reader.damagedKeys(table.id())));
   }
 
-  /** Null without the list of tables. The file's start may be gone: the list's check covers the version. */
+  /**
+   * Null without the list of tables. The file's start may be gone: the list's check covers the
+   * version.
+   */
   private static SegmentReader open(FileBytes file) {
     for (int version = SegmentWriter.VERSION; version >= SegmentReader.OLDEST_VERSION; version--) {
       try {
@@ -58,7 +62,8 @@ public final class DamagedSegment implements Layer, AutoCloseable {
   /** From the first key of each of the table's holes to its last, among the keys that count. */
   public NavigableMap<Long, Long> holes(int table) {
     NavigableMap<Long, Long> within = new TreeMap<>();
-    holes.getOrDefault(table, new TreeMap<>())
+    holes
+        .getOrDefault(table, new TreeMap<>())
         .forEach(
             (first, last) -> {
               if (first <= lastKey && last >= firstKey) {

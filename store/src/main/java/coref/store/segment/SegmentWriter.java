@@ -41,7 +41,9 @@ public final class SegmentWriter {
     out.next().fixed64(MAGIC).fixed32(VERSION);
   }
 
-  /** Adds {@link Landmarks} from here on. They are worth their room if no rebuild can mend a loss. */
+  /**
+   * Adds {@link Landmarks} from here on. They are worth their room if no rebuild can mend a loss.
+   */
   public void addLandmarks() {
     hasLandmarks = true;
   }
@@ -57,7 +59,9 @@ public final class SegmentWriter {
   public void write(Table table, RowCursor rows) throws IOException {
     boolean compressed = compressText && table.kind().isText();
     Optional<byte[]> dictionary = Optional.ofNullable(borrowed.get(table.id()));
-    try (TableWriter writer = new TableWriter(out, table, compressed, dictionary, opening -> mark(Optional.of(opening)))) {
+    try (TableWriter writer =
+        new TableWriter(
+            out, table, compressed, dictionary, opening -> mark(Optional.of(opening)))) {
       while (rows.next()) {
         writer.add(rows.key(), rows.row(), rows.isPatch());
       }

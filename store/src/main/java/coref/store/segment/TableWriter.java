@@ -41,7 +41,12 @@ final class TableWriter implements AutoCloseable {
   private ZstdCompressCtx compressor;
   private long last;
 
-  TableWriter(ChecksummedOutput out, Table table, boolean compressed, Optional<byte[]> borrowed, Opener opener) {
+  TableWriter(
+      ChecksummedOutput out,
+      Table table,
+      boolean compressed,
+      Optional<byte[]> borrowed,
+      Opener opener) {
     this.borrowed = borrowed;
     this.out = out;
     this.table = table;

@@ -43,9 +43,10 @@ import java.util.TreeMap;
  *
  * <p>On a damaged shard any row may be missing or out of date. An entity's row lists its members,
  * so assignments are taken from those rows where they survive. Failing that a mention keeps its
- * last surviving assignment, and is listed for it, and the search takes it out again if it is somebody else's. If there is none, or that entity's row shows it
- * to be out of date, the mention gets a new entity. The caller must have dropped the entities and
- * pages of any shard that has lost some of them.
+ * last surviving assignment, and is listed for it, and the search takes it out again if it is
+ * somebody else's. If there is none, or that entity's row shows it to be out of date, the mention
+ * gets a new entity. The caller must have dropped the entities and pages of any shard that has lost
+ * some of them.
  *
  * @param damaged the shards that have lost segments of their record
  */
@@ -100,9 +101,9 @@ public record RecordRepair(ResolutionState resolution, Set<Integer> damaged)
   }
 
   /**
-   * Only for entities that the repair has made or revived, or that may have been given back a mention
-   * which had left them. The others stay as they are, also those
-   * that have lost the mentions which held them together, since those may be sent again.
+   * Only for entities that the repair has made or revived, or that may have been given back a
+   * mention which had left them. The others stay as they are, also those that have lost the
+   * mentions which held them together, since those may be sent again.
    */
   private static void searchAgain(long entity, Shard home) {
     home.put(InferenceTables.UNSETTLED, entity, new byte[0]);

@@ -94,14 +94,26 @@ public final class RestoreEndpoints implements AutoCloseable {
     return whileEmpty(
         Manifest::isEmpty,
         () -> {
-          if (staging.state().slices().isEmpty()) {
-            request.standing().stillWanted().join();
-          } else {
+          if (hasSlices()) {
             audit.record(request, "abort_restore", Map.of()).join();
+          } else {
+            request.standing().stillWanted().join();
           }
-          staging.clear();
-          return describe(epochs.lastSeen());
+          if (!staging.clear()) {
+            throw ProblemException.unavailable(
+                "The restore is just being published. Try again, to hear whether it was.");
+          }
+          Manifest newest = deployment.storage().pointer().latest();
+          return newest.provenance().restore() == null ? describe(newest) : notEmpty();
         });
+  }
+
+  private boolean hasSlices() {
+    try {
+      return !staging.state().slices().isEmpty();
+    } catch (IOException unreadable) {
+      return true; // An abort is the way out of that.
+    }
   }
 
   public CompletableFuture<ApiResponse> state(ApiRequest request) {
@@ -125,14 +137,13 @@ public final class RestoreEndpoints implements AutoCloseable {
     return epochs
         .latest()
         .thenCompose(
-            snapshot ->
-                empty.test(snapshot)
-                    ? pool.call(work)
-                    : completedFuture(
-                        new ProblemException(
-                                409,
-                                "The service is not empty; restore into a new one. Nothing was changed.")
-                            .toReply()));
+            snapshot -> empty.test(snapshot) ? pool.call(work) : completedFuture(notEmpty()));
+  }
+
+  private static ApiResponse notEmpty() {
+    return new ProblemException(
+            409, "The service is not empty; restore into a new one. Nothing was changed.")
+        .toReply();
   }
 
   private boolean isEmpty(Manifest snapshot) {
