@@ -7,3 +7,10 @@
 - **Cost:** A purge that nobody asked for ends up to one retention later.
 
 Two more ways cut the retention short in a purge that nobody had asked for: any failure, such as a killed distributor, was taken for a lack of room; and a new distributor took a request of long ago for a pending one. Now only a step that finds no room retires epochs early, and the collector first reads what has been collected (`PurgeStepTest`).
+
+## A clock that was behind made a purge late
+
+- **Showed:** by reading the code. A new distributor whose clock was days behind counted too little of the wait, and a machine that was suspended counted none of the pause.
+- **Fix:** nothing can tell a short stop from a long one that the clock has missed. So a new distributor begins the purges that it inherits within a 720th of the deadline, and at once if its clock is before the erasure. The wall clock is read at every turn, and can only bring a purge forward.
+- **Test:** `PurgeScheduleTest`.
+- **Cost:** a restart or a takeover with unpurged erasures is followed by a purge an hour later.

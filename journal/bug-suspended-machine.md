@@ -1,12 +1,13 @@
 # A suspended machine kept its leases on the epoch and the tokens
 
-**How it showed.** It was read in the code. A gateway that resumed could answer from an old epoch for 1.5 s (6 s in a large cluster), and accept a revoked token for 5 s.
+**How it showed.** It was found by reading the code. A gateway that resumed could answer from an old epoch for 1.5 s (6 s in a large cluster), and accept a revoked token for 5 s.
 
-**Cause.** Both leases were timed by the monotonic clock, which stands still during a suspension.
+**Cause.** Both leases were timed by the monotonic clock, which stands still during a suspension. A first fix also counted the jumps of the wall clock, but a hypervisor can hide a pause from both.
 
-**Fix.** Their holders use `LeaseClock`, which also counts every forward jump of the wall clock. Those who wait a lease out keep the monotonic clock, so a wrong wall clock can only end a lease early.
-If a hypervisor hides the pause from both clocks, nothing on the machine can tell. Only a quorum round for every request would cover that.
+**Fix.** There are no leases. Each request waits for a quorum round that began after it did: one for the table of users, unless it has the admin token, and one for the epoch. Concurrent requests share them.
+Tokens that the last table did not know share one round in 100 ms.
 
-**Test.** `LeaseClockTest`. No real machine was suspended. `cases/hidden-suspension` shows what remains.
+**Tests.** `ClusterStorageTest.aReaderThatIsCutOffAnswersNothingFromWhatItKnew`, `UsersTest.amongSeveralGateways...`. No real machine was suspended.
 
-**Cost.** A lock and a reading of the wall clock for each use of a lease.
+**Cost.** On a cluster a query takes one or two round trips more, each with an fsync on the voters. [An earlier measurement](reading-the-newest-epoch.md) gave 2 ms for a round, and 43% of a core on each voter at 2,000 queries a second.
+While ZooKeeper elects a leader, queries wait or get 503 from the first moment. In return a revocation no longer takes 5.5 s, and no epoch waits for a dead gateway.

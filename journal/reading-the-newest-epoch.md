@@ -1,6 +1,6 @@
 # Reading the newest epoch: a round for each request, or a lease
 
-The lease now lasts 1.5 s and is given back early: see [the last section](#later-leases-are-given-back-after-all).
+The lease has been removed, since [a hidden pause leaves it in force](bug-suspended-machine.md). Every request now waits for a round.
 
 ## The problem
 

@@ -1,7 +1,6 @@
 package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.model.mentions.Mention;
 import coref.store.local.LocalStorage;
@@ -36,10 +35,11 @@ final class PurgeScheduleTest {
       new PurgeSchedule(Duration.ofDays(30), nanos::get, wall::get);
 
   @Test
-  void aPurgeIsDueHalfwayToTheOldestErasuresDeadlineWhateverTheWallClockDoes() {
+  void aPurgeIsDueHalfwayToTheOldestErasuresDeadlineThoughTheWallClockIsSetBack() {
+    assertThat(schedule.isDue(ErasureState.NONE)).isFalse();
     assertThat(schedule.isDue(ERASED)).isFalse();
     nanos.addAndGet(Duration.ofDays(14).toNanos());
-    wall.addAndGet(Duration.ofDays(400).toMillis());
+    wall.addAndGet(Duration.ofDays(-400).toMillis());
     ErasureState two = ERASED.afterEpoch(1, 2, 0, wall.get());
     assertThat(schedule.isDue(two)).isFalse();
 
@@ -57,12 +57,26 @@ final class PurgeScheduleTest {
     assertThat(schedule.isDue(ERASED)).isTrue();
   }
 
-  /** A known issue, which is expected to fail: it cannot be told from the test above. */
   @Test
-  void aNewDistributorWhoseClockIsAheadStillBeginsAPurgeEarly() {
+  void theTimeForWhichTheMachineWasSuspendedCounts() {
+    assertThat(schedule.isDue(ErasureState.NONE)).isFalse();
+    assertThat(schedule.isDue(ERASED)).isFalse();
     wall.addAndGet(Duration.ofDays(15).toMillis());
-    assertThatThrownBy(() -> assertThat(schedule.isDue(ERASED)).isFalse())
-        .isInstanceOf(AssertionError.class);
+    assertThat(schedule.isDue(ERASED)).isTrue();
+  }
+
+  /** The service may have been down for weeks that its clock has missed. */
+  @Test
+  void aNewDistributorBeginsAnInheritedPurgeWithinAnHour() {
+    assertThat(schedule.isDue(ERASED)).isFalse();
+    nanos.addAndGet(Duration.ofHours(1).toNanos());
+    assertThat(schedule.isDue(ERASED)).isTrue();
+  }
+
+  @Test
+  void aNewDistributorWhoseClockIsBeforeTheErasureBeginsAtOnce() {
+    wall.addAndGet(Duration.ofDays(-20).toMillis());
+    assertThat(schedule.isDue(ERASED)).isTrue();
   }
 
   @Test

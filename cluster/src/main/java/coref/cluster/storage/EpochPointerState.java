@@ -6,12 +6,11 @@ import coref.model.codec.ByteWriter;
 /**
  * The contents of the epoch pointer's znode.
  *
- * @param moving whether a distributor has announced the next epoch. No lease is granted then
  * @param staged the next epoch, once its manifest is stored, or 0. It is then {@linkplain
  *     StagedEpoch certain to follow}
  * @param stagedAfter a transaction of ZooKeeper's from shortly before that
  */
-record EpochPointerState(long epoch, long oldest, boolean moving, long staged, long stagedAfter) {
+record EpochPointerState(long epoch, long oldest, long staged, long stagedAfter) {
   static final String ZNODE = "/coref/pointer";
   static final String MANIFESTS = "/coref/manifests";
   static final String OUTLINES = "/coref/outlines";
@@ -25,8 +24,8 @@ record EpochPointerState(long epoch, long oldest, boolean moving, long staged, l
   /** Its version is the last ticket that was given out. */
   static final String TICKETS = "/coref/tickets";
 
-  EpochPointerState(long epoch, long oldest, boolean moving) {
-    this(epoch, oldest, moving, 0, 0);
+  EpochPointerState(long epoch, long oldest) {
+    this(epoch, oldest, 0, 0);
   }
 
   boolean hasStaged() {
@@ -43,7 +42,7 @@ record EpochPointerState(long epoch, long oldest, boolean moving, long staged, l
   }
 
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().varint(epoch).varint(oldest).varint(moving ? 1 : 0);
+    ByteWriter out = new ByteWriter().varint(epoch).varint(oldest).varint(0);
     return (hasStaged() ? out.varint(staged).varint(stagedAfter) : out).toBytes();
   }
 
@@ -51,9 +50,9 @@ record EpochPointerState(long epoch, long oldest, boolean moving, long staged, l
     ByteReader in = new ByteReader(bytes);
     long epoch = in.varint();
     long oldest = in.varint();
-    boolean moving = in.varint() == 1;
+    var unusedFlagOfOlderVersions = in.varint();
     return in.hasMore()
-        ? new EpochPointerState(epoch, oldest, moving, in.varint(), in.varint())
-        : new EpochPointerState(epoch, oldest, moving);
+        ? new EpochPointerState(epoch, oldest, in.varint(), in.varint())
+        : new EpochPointerState(epoch, oldest);
   }
 }

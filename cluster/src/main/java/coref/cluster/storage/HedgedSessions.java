@@ -17,7 +17,6 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
-import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
 
 /**
@@ -113,14 +112,10 @@ class HedgedSessions implements AutoCloseable {
   }
 
   static CompletableFuture<byte[]> read(ZooKeeper session, String znode) {
-    return read(session, znode, null);
-  }
-
-  static CompletableFuture<byte[]> read(ZooKeeper session, String znode, Watcher watcher) {
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     session.getData(
         znode,
-        watcher,
+        false,
         (code, path, context, bytes, stat) -> {
           if (Code.get(code) == Code.OK) {
             result.complete(bytes);

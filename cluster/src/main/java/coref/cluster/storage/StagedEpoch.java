@@ -33,7 +33,7 @@ final class StagedEpoch {
     disks.await(session);
     // The retained epochs have no gap, so a restore retires those of the empty service.
     long oldest = now.staged() > now.epoch() + 1 ? now.staged() : now.oldest();
-    byte[] moved = new EpochPointerState(now.staged(), oldest, false).toBytes();
+    byte[] moved = new EpochPointerState(now.staged(), oldest).toBytes();
     List<Op> ops = new ArrayList<>();
     ops.add(Op.setData(EpochPointerState.ZNODE, moved, stat.getVersion()));
     for (long empty = now.oldest(); empty < oldest && empty <= now.epoch(); empty++) {

@@ -2,7 +2,6 @@ package coref.cluster.storage;
 
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.BlobStore;
-import coref.store.LeaseClock;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
@@ -10,6 +9,7 @@ import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -65,15 +65,17 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   /** A leader builds on it, and so completes what its predecessor has staged. */
   @Override
   public Manifest latest() throws IOException {
-    if (leaderZnode.isPresent() && latest.read().pointer().hasStaged()) {
+    EpochPointerReader.PointerRead read = latest.read();
+    if (leaderZnode.isPresent() && read.pointer().hasStaged()) {
       StagedEpoch.complete(session(), latest.disks());
+      read = latest.read();
     }
-    return latest.read().manifest();
+    return read.manifest();
   }
 
   @Override
-  public Optional<Manifest> latestIfKnown() {
-    return latest.leasedAt(LeaseClock.nanoTime()).map(EpochPointerReader.PointerRead::manifest);
+  public Duration pollInterval() {
+    return EpochPointer.super.pollInterval().multipliedBy(latest.timeoutFactor());
   }
 
   @Override
@@ -116,14 +118,11 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     List<String> parts = ManifestZnodes.partsOf(next.epoch(), value);
     storeParts(parts, manifest, now);
     List<Op> staging = archiveOld(now, next.epoch(), manifest.length + outline.length);
-    // First, so that readers keep their leases while a voter is away.
     long durable = latest.disks().await(session());
-    commitAsLeader(set(new EpochPointerState(now.epoch(), now.oldest(), true), stat.getVersion()));
-    awaitEndOfLeases(stat.getVersion() + 1);
     staging.add(
         set(
-            new EpochPointerState(now.epoch(), now.oldest(), true, next.epoch(), durable),
-            stat.getVersion() + 1));
+            new EpochPointerState(now.epoch(), now.oldest(), next.epoch(), durable),
+            stat.getVersion()));
     staging.add(EpochPointerReader.create(znode, value));
     staging.add(EpochPointerReader.create(EpochPointerState.outlineZnode(next.epoch()), outline));
     commitAsLeader(staging.toArray(Op[]::new));
@@ -197,7 +196,7 @@ final class ZooKeeperEpochPointer implements EpochPointer {
         ops.add(Op.delete(EpochPointerState.manifestZnode(oldest), -1));
         ops.add(Op.delete(EpochPointerState.outlineZnode(oldest), -1));
       }
-      ops.add(set(new EpochPointerState(now.epoch(), oldest, now.moving()), version++));
+      ops.add(set(new EpochPointerState(now.epoch(), oldest), version++));
       commitAsLeader(ops.toArray(Op[]::new));
     }
   }
@@ -322,14 +321,6 @@ final class ZooKeeperEpochPointer implements EpochPointer {
 
   private static Op set(EpochPointerState pointer, int version) {
     return Op.setData(EpochPointerState.ZNODE, pointer.toBytes(), version);
-  }
-
-  private void awaitEndOfLeases(int announced) throws IOException {
-    ZooKeeperClients.call(
-        () -> {
-          ReadLeases.awaitEnd(curator.getZookeeperClient().getZooKeeper(), announced);
-          return null;
-        });
   }
 
   private void commitAsLeader(Op... changes) throws IOException, DeposedException {

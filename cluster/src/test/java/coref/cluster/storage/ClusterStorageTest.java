@@ -43,7 +43,6 @@ import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.attribute.PosixFilePermissions;
-import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.EnumSet;
@@ -52,9 +51,12 @@ import java.util.Map;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
@@ -68,6 +70,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
@@ -351,32 +354,31 @@ class ClusterStorageTest extends StorageContract {
       next = after(next);
       publisher.publish(next);
       published.set(next.epoch());
-      Thread.sleep(50); // For the reader to take a lease on this epoch.
+      Thread.sleep(50); // For the reader to see this epoch.
     }
     reading.get();
   }
 
-  /** The reader is deaf to its watch, as it is while its session moves to another voter. */
+  /** No time passes here, which is what the reader's clocks say after a hidden pause. */
   @Test
-  void aReaderWhoseZnodeIsDeletedInMidRoundGetsNoLeaseOnTheNextEpoch() throws Exception {
-    EpochPointer publisher = fixture.leading(fixture.storage(0)).pointer();
-    // As a distributor does that has waited the leases out.
-    Callable<Void> overtake =
-        () -> {
-          for (String lease : curator.getChildren().forPath(ReadLeases.ZNODE)) {
-            curator.delete().quietly().forPath(ReadLeases.ZNODE + "/" + lease);
-          }
-          publisher.publish(after(publisher.latest()));
-          return null;
-        };
-    try (InterceptingSessions rounds = new InterceptingSessions(fixture.node(0));
+  void aReaderThatIsCutOffAnswersNothingFromWhatItKnew() throws Exception {
+    AtomicBoolean cutOff = new AtomicBoolean();
+    try (HedgedSessions rounds =
+            new HedgedSessions(fixture.node(0)) {
+              @Override
+              <T> T call(Function<ZooKeeper, CompletableFuture<T>> request) throws IOException {
+                if (cutOff.get()) {
+                  throw new IOException("no quorum");
+                }
+                return super.call(request);
+              }
+            };
         EpochPointerReader reader = new EpochPointerReader(fixture.node(0), null, rounds)) {
-      reader.read();
-      rounds.beforeTheNextRead(overtake);
-      Manifest seen = reader.read().manifest();
-
-      publisher.publish(after(seen));
-      assertThat(reader.read().pointer().epoch()).isEqualTo(seen.epoch() + 1);
+      for (int read = 0; read < 3; read++) {
+        StorageTestCluster.retry(reader::read);
+      }
+      cutOff.set(true);
+      assertThatThrownBy(reader::read).isInstanceOf(IOException.class);
     }
   }
 
@@ -548,21 +550,6 @@ class ClusterStorageTest extends StorageContract {
       assertThat(second.exists("/registry/available/host:1", false).getEphemeralOwner())
           .isEqualTo(second.getSessionId());
     }
-  }
-
-  @Test
-  void aLeaseThatIsNotGivenBackIsWaitedOutAndForgotten() throws Exception {
-    EpochPointer publisher = fixture.leading(fixture.storage(0)).pointer();
-    Manifest next = after(StorageTestCluster.retry(publisher::latest));
-    // Longer than the distributor's own, as that of a node with other settings may be.
-    Duration term = ReadLeases.durationOf(fixture.node(0)).plusMillis(500);
-    String silent = ReadLeases.newZnode(term);
-    ZooKeeperClients.ensure(curator, silent);
-    long began = System.nanoTime();
-    publisher.publish(next);
-    assertThat(Duration.ofNanos(System.nanoTime() - began)).isGreaterThan(term);
-    StorageTestCluster.await(
-        "the lease to be forgotten", () -> curator.checkExists().forPath(silent) == null);
   }
 
   @Test

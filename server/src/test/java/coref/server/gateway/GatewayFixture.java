@@ -91,7 +91,6 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   /** Whether the next gateway is told that others share its table of users. */
   volatile boolean clustered;
 
-  final AtomicInteger userReads = new AtomicInteger();
   volatile CompletableFuture<Void> shardsWaitFor = completedFuture(null);
   final AtomicInteger unansweredReads = new AtomicInteger();
   final AtomicInteger readsUntilFailure = new AtomicInteger(-1);
@@ -302,7 +301,6 @@ final class GatewayFixture implements Deployment, AutoCloseable {
 
       @Override
       public Versioned readUsers() throws IOException {
-        userReads.incrementAndGet();
         return reachable().readUsers();
       }
 
@@ -329,7 +327,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
             getClass().getClassLoader(),
             new Class<?>[] {EpochPointer.class},
             (proxy, method, arguments) -> {
-              if (cutOff) {
+              if (cutOff && !method.getName().equals("pollInterval")) {
                 if (method.getExceptionTypes().length == 0) {
                   return Optional.empty();
                 }

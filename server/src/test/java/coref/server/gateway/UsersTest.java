@@ -249,13 +249,11 @@ class UsersTest {
       // This gateway has to read the table first, while the body arrives.
       TestResponse first = send(token, "POST", "/v1/mentions", GatewayFixture.mentions(0, 5000));
       assertThat(first.json().path("acknowledged").asInt()).isEqualTo(5000);
-      int reads = fixture.userReads.get();
-      for (int i = 0; i < 200; i++) {
-        assertThat(send(token, "GET", "/v1/me", "").status()).isEqualTo(200);
-      }
-      assertThat(fixture.userReads.get() - reads).as("only renewals read the table").isLessThan(50);
+      assertThat(send(token, "GET", "/v1/me", "").status()).isEqualTo(200);
 
       cutOff.set(true);
+      // No time has passed, which is what the gateway's clocks say after a hidden pause.
+      problem(send(token, "GET", "/v1/me", ""), 503);
       admin.delete("/v1/tokens/" + created.path("id").asText());
       assertThat(detail(send(token, "GET", "/v1/me", ""), 503)).contains("still valid");
       assertThat(send(ADMIN, "GET", "/v1/me", "").status()).isEqualTo(200);

@@ -1,6 +1,7 @@
 package coref.store.snapshot;
 
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
 import java.util.Set;
 
@@ -12,6 +13,11 @@ public interface EpochPointer {
   /** The same, if it is known without waiting for anything. */
   default Optional<Manifest> latestIfKnown() {
     return Optional.empty();
+  }
+
+  /** How often a gateway that has no requests looks for a new epoch. */
+  default Duration pollInterval() {
+    return Duration.ofMillis(500);
   }
 
   /** A published snapshot, unless it is no longer retained. */

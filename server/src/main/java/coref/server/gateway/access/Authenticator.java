@@ -13,15 +13,13 @@ import java.security.MessageDigest;
 import java.security.SecureRandom;
 import java.util.HexFormat;
 import java.util.List;
-import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.regex.Pattern;
 
 /**
- * Finds who has sent a request, and refuses it unless they have the right. A request is accepted
- * from the cached table of users. It is refused only by the newest table, so a new token or right
- * works at every gateway at once.
+ * Finds who has sent a request, and refuses it unless they have the right. The newest table of
+ * users decides, so a change holds at every gateway at once.
  */
 public final class Authenticator {
   private static final String SCHEME = "Bearer ";
@@ -65,8 +63,7 @@ public final class Authenticator {
   }
 
   /**
-   * Usually the result is complete on return. A refusal is a {@link ProblemException}, thrown or in
-   * it.
+   * A refusal is a {@link ProblemException}, thrown or in it.
    *
    * @param tokenInUrl stands in for the header, unless it is null
    */
@@ -77,23 +74,18 @@ public final class Authenticator {
       // It cannot be revoked, so an operator can ask even a node that has no table of users.
       return completedFuture(check(offered, shared(TokenRole.ADMIN, false), needed));
     }
-    return users
-        .ifFresh()
-        .flatMap(cached -> unlessRefused(offered, cached, needed))
-        .map(CompletableFuture::completedFuture)
-        .orElseGet(
-            () ->
-                users
-                    .newest()
-                    .exceptionally(Authenticator::cannotCheck)
-                    .thenApply(table -> check(offered, identify(offered, table), needed)));
+    boolean isStranger = users.lastSeen().map(seen -> refuses(seen, offered)).orElse(true);
+    return (isStranger ? users.newestAfterDelay() : users.newest())
+        .exceptionally(Authenticator::cannotCheck)
+        .thenApply(table -> check(offered, identify(offered, table), needed));
   }
 
-  private Optional<Caller> unlessRefused(Credentials offered, UserTable table, Right needed) {
+  private boolean refuses(UserTable table, Credentials offered) {
     try {
-      return Optional.of(check(offered, identify(offered, table), needed));
+      var unused = identify(offered, table);
+      return false;
     } catch (ProblemException refusal) {
-      return Optional.empty();
+      return true;
     }
   }
 

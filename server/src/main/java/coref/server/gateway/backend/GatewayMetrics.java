@@ -38,7 +38,7 @@ public final class GatewayMetrics {
   private final Histogram epochWaits =
       Histogram.builder()
           .name("coref_epoch_wait_seconds")
-          .help("Requests that had to wait to learn the newest epoch, for want of a lease")
+          .help("Requests that had to wait to learn the newest epoch")
           .classicOnly()
           .classicUpperBounds(.005, .01, .025, .05, .1, .25, 1)
           .withoutExemplars()

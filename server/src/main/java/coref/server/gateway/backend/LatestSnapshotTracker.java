@@ -22,16 +22,17 @@ import org.slf4j.LoggerFactory;
 /**
  * Keeps the promise that epochs go forward only. A request gets the result of a read of the pointer
  * that began after the request did, never of one that was already under way. All requests that
- * arrive during one read share the next. While the pointer holds a lease, none has to wait.
+ * arrive during one read share the next.
  */
 final class LatestSnapshotTracker implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(LatestSnapshotTracker.class);
   private static final long TIMEOUT_MILLIS = 2000;
 
-  /** Without requests the pointer is still read this often, to notice epochs and splits. */
-  private static final long IDLE_MILLIS = 500;
-
   private final EpochPointer pointer;
+
+  /** Without requests the pointer is still read this often, to notice epochs and splits. */
+  private final long idleMillis;
+
   private final LongConsumer waitedNanos;
   private final Thread reader = new Thread(this::readLoop, "newest-snapshot");
   private final AtomicReference<Manifest> lastSeen = new AtomicReference<>();
@@ -42,6 +43,7 @@ final class LatestSnapshotTracker implements AutoCloseable {
   LatestSnapshotTracker(EpochPointer pointer, LongConsumer waitedNanos) {
     this.waitedNanos = waitedNanos;
     this.pointer = pointer;
+    this.idleMillis = pointer.pollInterval().toMillis();
     reader.setDaemon(true);
     reader.start();
   }
@@ -113,7 +115,7 @@ final class LatestSnapshotTracker implements AutoCloseable {
   @SuppressWarnings("WaitNotInLoop") // Waking early costs one read.
   private synchronized CompletableFuture<Manifest> awaitRequests() throws InterruptedException {
     if (nextRead == null) {
-      wait(IDLE_MILLIS);
+      wait(idleMillis);
     }
     CompletableFuture<Manifest> waiting = nextRead == null ? new CompletableFuture<>() : nextRead;
     nextRead = null;

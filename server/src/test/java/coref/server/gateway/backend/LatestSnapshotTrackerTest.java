@@ -10,9 +10,9 @@ import coref.store.log.Cut;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
+import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.util.List;
-import java.util.Optional;
 import java.util.concurrent.BlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.LinkedBlockingQueue;
@@ -30,8 +30,8 @@ class LatestSnapshotTrackerTest {
               getClass().getClassLoader(),
               new Class<?>[] {EpochPointer.class},
               (proxy, method, arguments) -> {
-                if (!method.getName().equals("latest")) {
-                  return Optional.empty();
+                if (method.isDefault()) {
+                  return InvocationHandler.invokeDefault(proxy, method, arguments);
                 }
                 readsBegun.release();
                 return new Manifest(
