@@ -6,6 +6,7 @@ import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Normalizer2;
 import com.ibm.icu.text.Transliterator;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -19,6 +20,8 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 public final class SearchTokenizer {
   private static final int END_OF_LATIN = 0x250;
+  private static final String APOSTROPHES = "'`‘’‛′ʹʺʻʼʽʾʿ";
+  private static final int ZERO_WIDTH_SPACE = 0x200B;
   private static final int CACHED_WORDS = 1 << 15;
   private static final int MAX_CACHED = 32;
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
@@ -45,8 +48,23 @@ public final class SearchTokenizer {
     if (isAscii(text)) {
       return split(text);
     }
+    List<String> words = normalWords(text);
+    if (words.stream().allMatch(SearchTokenizer::isHan) && String.join("", words).length() == 3) {
+      // A Chinese name, however it is spaced. The surname is the shorter part.
+      words.sort(Comparator.comparingInt(String::length));
+      words = List.of(String.join("", words));
+    }
+    return inLatin(words);
+  }
+
+  private static List<String> normalWords(String text) {
+    // Normalizing would make a space of an acute accent that stands alone.
+    return split(Normalizer2.getNFKCInstance().normalize(text.replace('´', '\'')));
+  }
+
+  private static List<String> inLatin(List<String> normalWords) {
     List<String> words = new ArrayList<>();
-    for (String word : split(Normalizer2.getNFKCInstance().normalize(text))) {
+    for (String word : normalWords) {
       if (isAscii(word)) {
         words.add(word);
       } else {
@@ -63,7 +81,7 @@ public final class SearchTokenizer {
     for (int i = 0; i < letters.length; i++) {
       char c = text.charAt(i);
       if (c >= FOLDED_ASCII.length) {
-        return String.join("", of(text));
+        return String.join("", inLatin(normalWords(text)));
       }
       letters[length] = FOLDED_ASCII[c];
       length += FOLDED_ASCII[c] == 0 ? 0 : 1;
@@ -71,7 +89,10 @@ public final class SearchTokenizer {
     return new String(letters, 0, length);
   }
 
-  /** Runs of letters and digits, in lower case. An apostrophe does not end one. */
+  /**
+   * Runs of letters and digits, in lower case. An apostrophe or an invisible character does not end
+   * one.
+   */
   private static List<String> split(String text) {
     List<String> words = new ArrayList<>();
     char[] word = new char[2 * text.length()];
@@ -80,9 +101,9 @@ public final class SearchTokenizer {
       c = text.codePointAt(i);
       if (c < 128 && FOLDED_ASCII[c] != 0) {
         word[length++] = FOLDED_ASCII[c];
-      } else if (c >= 128 && !isApostrophe(c) && (UCharacter.isLetterOrDigit(c) || isMark(c))) {
+      } else if (c >= 128 && !isSilent(c) && (UCharacter.isLetterOrDigit(c) || isMark(c))) {
         length += Character.toChars(UCharacter.toLowerCase(c), word, length);
-      } else if (length > 0 && !isApostrophe(c)) {
+      } else if (length > 0 && !isSilent(c)) {
         words.add(new String(word, 0, length));
         length = 0;
       }
@@ -93,8 +114,13 @@ public final class SearchTokenizer {
     return words;
   }
 
-  private static boolean isApostrophe(int c) {
-    return c == '\'' || c == '’' || (c >= 'ʹ' && c <= 'ʿ');
+  private static boolean isSilent(int c) {
+    return APOSTROPHES.indexOf(c) >= 0
+        || (c != ZERO_WIDTH_SPACE && UCharacter.getType(c) == UCharacterCategory.FORMAT);
+  }
+
+  private static boolean isHan(String word) {
+    return word.chars().allMatch(c -> UScript.getScript(c) == UScript.HAN);
   }
 
   private static boolean isMark(int c) {
@@ -108,7 +134,7 @@ public final class SearchTokenizer {
    * depend on their neighbours it is done one by one, since words are far more than letters.
    */
   private static String latin(String word) {
-    boolean han = word.chars().allMatch(c -> UScript.getScript(c) == UScript.HAN);
+    boolean han = isHan(word);
     if (!han && word.chars().anyMatch(c -> c >= END_OF_LATIN)) {
       return cached(word);
     }
@@ -126,7 +152,7 @@ public final class SearchTokenizer {
     if (latin == null) {
       latin = withoutAccents(word);
       if (!isAscii(latin)) {
-        latin = Icu.TO_LATIN.transliterate(word).replace("·", "");
+        latin = Icu.TO_LATIN.transliterate(withoutOptionalMarks(word)).replace("·", "");
       }
       if (LATIN.size() >= CACHED_WORDS) {
         LATIN.clear();
@@ -146,6 +172,18 @@ public final class SearchTokenizer {
         .filter(c -> UCharacter.getType(c) != UCharacterCategory.NON_SPACING_MARK)
         .forEach(bare::appendCodePoint);
     return bare.toString();
+  }
+
+  /** Others make another letter, as in "й", or are a vowel that is always written. */
+  private static String withoutOptionalMarks(String word) {
+    String apart = Normalizer2.getNFDInstance().normalize(word);
+    return Normalizer2.getNFCInstance()
+        .normalize(
+            switch (UScript.getScript(word.codePointAt(0))) {
+              case UScript.ARABIC, UScript.HEBREW, UScript.GREEK -> withoutAccents(word);
+              case UScript.CYRILLIC -> apart.replace("\u0300", "").replace("\u0301", "");
+              default -> apart;
+            });
   }
 
   private static boolean isAscii(String text) {

@@ -5,11 +5,40 @@ import static org.assertj.core.api.Assertions.assertThat;
 import coref.model.codec.Hashes;
 import coref.store.snapshot.FormatVersions;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class SearchTokenizerTest {
   @Test
   void aLetterThatIsNewerThanTheJvmIsALetter() {
     assertThat(SearchTokenizer.of("r" + Character.toString(0xA7C1) + "ka")).hasSize(1);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '"',
+      value = {
+        "O`Brien|O'Brien",
+        "D´Angelo|D'Angelo",
+        "O‘tkir|O'tkir",
+        "Schnei\u00adder|Schneider",
+        "مُحَمَّد أحمد|محمد احمد",
+        "דָּוִד|דוד",
+        "Ἑλένη|ΕΛΕΝΗ",
+        "Серге\u0301й Алексе\u0301ев|Sergey Alekseyev",
+        "王 小明|王小明",
+        "小明，王|Wang Xiaoming",
+        "王 小 明|王小明"
+      })
+  void marksAndPunctuationDoNotCount(String one, String other) {
+    assertThat(SearchTokenizer.of(one))
+        .containsExactlyInAnyOrderElementsOf(SearchTokenizer.of(other));
+  }
+
+  @Test
+  void aValueKeepsItsOrder() {
+    assertThat(SearchTokenizer.joined("北京 市")).isEqualTo("beijingshi");
   }
 
   /**
@@ -20,6 +49,7 @@ final class SearchTokenizerTest {
   @Test
   void theWordsOfATextNeverChange() {
     long hash = Hashes.of(String.join(" ", SearchTokenizer.of("Großłęka Ельцин 邓晓兰 重庆市长安区 محمد")));
+    hash = Hashes.of(hash, Hashes.of(SearchTokenizer.of("O`Brien مُحَمَّد Ἑλένη").toString()));
     for (int c = 0; c < 0x32400; c += 13) {
       hash =
           Hashes.of(

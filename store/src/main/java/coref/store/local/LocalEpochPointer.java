@@ -49,6 +49,11 @@ final class LocalEpochPointer implements EpochPointer {
       }
       oldest = epochs[first];
       noteNewest(latest.epoch());
+      if (latest.provenance().format().record() < MirroredFile.FIRST_RECORD) {
+        // An older version may have gone on since an upgrade was given up, and it keeps no copies.
+        MirroredFile.dropCopies(
+            folder, folder.resolve("erasures"), folder.resolveSibling("access"));
+      }
     } else if (mayBeNew) {
       latest = Manifest.empty(shards, System.currentTimeMillis());
       DurableFiles.replace(fileOf(0), latest.toBytes());

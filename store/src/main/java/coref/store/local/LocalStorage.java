@@ -8,6 +8,7 @@ import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Set;
@@ -27,7 +28,6 @@ public final class LocalStorage implements Storage {
 
   private LocalStorage(Path folder, int shards, FolderLock lock) throws IOException {
     this.lock = lock;
-    this.access = new LocalAccessStore(DurableFiles.createPrivateFolder(folder.resolve("access")));
     this.blobs = new LocalBlobStore(DurableFiles.createPrivateFolder(folder.resolve("blobs")));
     this.pointer =
         new LocalEpochPointer(
@@ -35,12 +35,19 @@ public final class LocalStorage implements Storage {
             shards,
             blobs.list().isEmpty(),
             new LocalPurgeTracker(folder, blobs));
+    this.access = new LocalAccessStore(DurableFiles.createPrivateFolder(folder.resolve("access")));
     pointer.latest().blobs().forEach(blobs::reserve);
-    long firstUnused =
-        pointer.latest().cut().streams().keySet().stream().mapToLong(id -> id + 1).max().orElse(0);
-    this.log =
-        new LocalIngestLog(
-            DurableFiles.createPrivateFolder(folder.resolve("log")), firstUnused, LOG_FILE_BYTES);
+    Set<Long> published = pointer.latest().cut().streams().keySet();
+    long firstUnused = published.stream().mapToLong(id -> id + 1).max().orElse(0);
+    Path logs = DurableFiles.createPrivateFolder(folder.resolve("log"));
+    // An older version trims a stream and leaves its end, which would pass for a lost file.
+    for (long stream : LogFile.numbers(logs, "log")) {
+      Path file = logs.resolve(stream + ".log");
+      if (stream < firstUnused && !published.contains(stream) && Files.notExists(file)) {
+        Files.delete(SyncedEnd.fileOf(file));
+      }
+    }
+    this.log = new LocalIngestLog(logs, firstUnused, LOG_FILE_BYTES);
   }
 
   /**

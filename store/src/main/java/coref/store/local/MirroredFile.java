@@ -13,6 +13,9 @@ import java.util.Optional;
  * copy counts unless it is damaged or missing, as in the folder of an older version.
  */
 final class MirroredFile {
+  /** The first format of the record whose writers keep the copies. */
+  static final int FIRST_RECORD = 5;
+
   private MirroredFile() {}
 
   static Optional<String> read(Path file) throws IOException {
@@ -25,6 +28,18 @@ final class MirroredFile {
   static void write(Path file, String text) throws IOException {
     DurableFiles.replaceChecked(copyOf(file), text);
     DurableFiles.replace(file, text.getBytes(UTF_8));
+  }
+
+  /** Lets the files in these folders count as they are. */
+  static void dropCopies(Path... folders) throws IOException {
+    for (Path folder : folders) {
+      if (Files.isDirectory(folder)) {
+        for (String name : DurableFiles.names(folder, ".*\\.checked")) {
+          Files.delete(folder.resolve(name));
+        }
+        DurableFiles.sync(folder);
+      }
+    }
   }
 
   /** Zero if it was never written. */

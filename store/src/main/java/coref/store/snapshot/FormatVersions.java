@@ -22,7 +22,7 @@ public record FormatVersions(int record, int tables, int model, long words)
   private static final int TABLES = 5;
 
   /** {@code SearchTokenizerTest} keeps it true. It changes with ICU's transliterations, too. */
-  private static final long WORDS = -971426464540415720L;
+  private static final long WORDS = 7853130475712086787L;
 
   public static final FormatVersions CURRENT =
       new FormatVersions(RECORD, TABLES, Model.format(), WORDS);

@@ -5,10 +5,15 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.store.log.Cut;
+import coref.store.log.LogEntry;
 import coref.store.snapshot.EpochReport;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.Map;
+import java.util.TreeMap;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -72,5 +77,48 @@ class LocalDamageTest {
         }
       }
     }
+  }
+
+  @Test
+  void whatAnOlderVersionWroteAfterAnUpgradeWasGivenUpCounts() throws Exception {
+    try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+      publish(storage, Cut.EMPTY, new FormatVersions(4, 4, 1, 0));
+      storage.access().replaceUsers(storage.access().readUsers().version(), new byte[1], USERS);
+      storage.pointer().nextTicket();
+      storage.pointer().purges().requestPurge();
+    }
+    Files.write(folder.resolve("access/users.json"), USERS);
+    Files.writeString(folder.resolve("epochs/tickets"), "20\n");
+    Files.writeString(folder.resolve("epochs/erasures/purge-requests"), "3\n");
+
+    try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+      assertThat(storage.pointer().nextTicket()).isEqualTo(21);
+      assertThat(storage.pointer().purges().purgeRequests()).isEqualTo(3);
+      assertThat(storage.access().readUsers().bytes()).isEqualTo(USERS);
+    }
+  }
+
+  @Test
+  void aLogThatAnOlderVersionTrimmedIsNotLost() throws Exception {
+    try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+      storage.log().appender().append(new LogEntry(1, USERS)).get();
+      Cut later = new Cut(new TreeMap<>(Map.of(1L, new Cut.StreamPosition(0, 0))));
+      publish(storage, later, FormatVersions.CURRENT);
+    }
+    Files.move(folder.resolve("log/0.log"), folder.resolve("trimmed"));
+
+    try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+      assertThat(storage.suspectsDamage()).isFalse();
+    }
+  }
+
+  private static void publish(LocalStorage storage, Cut cut, FormatVersions format)
+      throws Exception {
+    Manifest empty = storage.pointer().latest();
+    storage
+        .pointer()
+        .publish(
+            new Manifest(1, 0, cut, empty.resolution(), empty.segments(), EpochReport.NONE)
+                .with(new Provenance(format, null)));
   }
 }
