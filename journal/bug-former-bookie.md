@@ -4,8 +4,11 @@
 
 **Cause.** Only a ledger's present three bookies were asked.
 
-**Fix.** The distributor asks all running bookies before it lists a ledger or salvages an entry, and puts one that has the entry back among the three. A refilling bookie asks them all too. A former holder that is down is not named in `down_nodes`: nothing records it.
+**Fix.** The distributor asks all running bookies before it lists a ledger or salvages an entry, and puts one that has the entry back among the three. A refilling bookie asks them all too.
 
 **Test.** `BookieFaultsTest.aCopyThatHasMovedAwayIsFoundWhenTheOthersAreLost`.
 
 **Cost.** One request to every bookie for each entry that its three cannot give. No ledger is listed while any registered bookie is silent.
+
+**A former holder that is down** was not named in `down_nodes`, so a salvage could give up what it still had (found by reading the code). A ledger's metadata now lists who held it before a move, and each of those that cannot be asked is named.
+The test is `BookieFaultsTest.aNodeThatIsDownIsNamedForACopyThatHasMovedAwayFromIt`. It costs one more write and about 70 bytes for each ledger that is moved, and a salvage needs `--nodes-are-gone` for a node that was replaced long ago.

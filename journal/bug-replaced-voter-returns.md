@@ -19,4 +19,6 @@ The model leaves out old copies, lists that lag, and the steps within an electio
 
 **Open:** the same with an old *copy* in place of one empty disk, or of both (`old-copies-of-the-founders`). Two of three voters can change the list while the third is away.
 If those two then go back to before the change, the three disks are byte for byte what a loss of power at that moment would have left, and none of them names a newer node. So no rule can refuse the one and return from the other.
-Either one of three voters could never be replaced, or three voters could never start again by themselves. A change of four or five voters is on three disks, so it takes three stale ones to forget it.
+Only two rules avoid the choice, and each breaks another promise. If three voters waited for the operator after a loss of power, a cluster would not return by itself.
+If the list changed only with all three, a dead machine could not be replaced by starting another, and the cluster would take no writes meanwhile (`replaced-voter-returns` requires that it is).
+A change of four or five voters is on three disks, so it takes three stale ones to forget it.

@@ -10,7 +10,15 @@ With a ledger of the log lost, an acknowledged erasure and a revocation vanished
 **Fix.** A gateway copies each to the store of the audit trail, after the log has it and before the 200 (`Orders`). The trail's own entries would not do, since a refused request has one too.
 The repair of the record erases those ids again (`ErasureRepair`) and enters the decision events again, before anything is counted. After a loss in the log they are appended again.
 An upgrade and a restore copy those that they find. An erasure that has only its entry in the trail is repeated if a body has come back that no entity's row lists, and else listed as `maybe-erased`.
-If part of the trail is lost as well, every body that no entity lists is erased. With the entities lost too, nothing is left that knows of the erasure: the list then has a line `orders`, and `salvage-without-the-trail` shows it.
+If part of the trail is lost as well, every body that no entity lists is erased. 
+**Open** (`salvage-without-the-trail`): with the entities lost too, the list only has a line `orders`. Why no fix is possible:
+
+1. Take two services that differ only in which mention was erased. Once the later segments and the trail are lost, their disks say the same of both mentions.
+2. So a salvage serves both, and undoes an erasure; or withholds both, and so every mention beneath the hole, which loses acknowledged data that can be read. Refusing to salvage serves the old epoch for good, and erases nothing more.
+3. A further copy can be lost like the first two. Only the newest manifest cannot, since there is no salvage without it. But it would have to name every erased id for good, as sources are sent again,
+   and it is written whole by each epoch and held by each node: its size must not grow with the data.
+
+In a cluster this takes every copy of a segment, of its shard's entities and of an archive of the trail. Until they are archived, the orders are in ZooKeeper with the manifest.
 
 **Test.** `SalvageTest.erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed` and `ordersOutlastTheLogAndAWaitingFeedHearsThatItsMentionsDidNot`.
 

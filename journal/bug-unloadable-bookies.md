@@ -5,7 +5,8 @@
 **Cause.** A bookie reset itself only when no ledger named it, and that takes three other bookies.
 
 **Fix.** It [sets aside what it cannot load](bug-rotten-journal.md) as soon as one whole copy of everything is elsewhere.
+If that happens again before it is refilled, the newer journal is kept too, unless the bookie never started with it. It used to be deleted (found by reading, too).
 
-**Test.** `BookieFaultsTest.twoBookiesThatCannotLoadTheirFilesAreRefilled`.
+**Test.** `BookieFaultsTest.twoBookiesThatCannotLoadTheirFilesAreRefilled`, and `UnloadableFilesTest`.
 
 **Cost.** None beyond that fix's.

@@ -3,11 +3,15 @@ package coref.cluster.bookkeeper;
 import static coref.cluster.bookkeeper.naming.LedgerZnodes.BOOKIES;
 import static coref.cluster.bookkeeper.naming.LedgerZnodes.ROOT;
 import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
+import static java.util.stream.Collectors.joining;
+import static java.util.stream.Collectors.toSet;
 
 import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.naming.BookieZones;
+import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeAddress;
@@ -24,9 +28,11 @@ import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
 import java.util.EnumSet;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
@@ -69,6 +75,7 @@ public final class LedgerClient implements AutoCloseable {
   /** The layout is the one stored in ZooKeeper. The host is unused: we supply the session. */
   public static final String METADATA_URI = "zk+null://unused" + ROOT;
 
+  private static final String EARLIER_HOLDERS = "held-by";
   private static final int DELETE_BATCH_SIZE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -307,12 +314,38 @@ public final class LedgerClient implements AutoCloseable {
         await(metadata.writeLedgerMetadata(id, closed, open.getVersion())).getValue());
   }
 
-  /** Replaces each ensemble of a closed ledger, given its first entry. It copies nothing. */
+  /** Notes who holds a closed ledger now, before BookKeeper moves a copy. */
+  public void rememberHolders(long id) throws IOException {
+    changeEnsembles(id, (first, ensemble) -> ensemble);
+  }
+
+  /**
+   * Those that held a ledger before a copy was moved. Each keeps its copy while the ledger lives.
+   */
+  static Set<BookieId> earlierHolders(LedgerMetadata ledger) {
+    byte[] names = ledger.getCustomMetadata().get(EARLIER_HOLDERS);
+    return names == null
+        ? Set.of()
+        : new String(names, UTF_8).lines().map(BookieId::parse).collect(toSet());
+  }
+
+  /**
+   * Replaces each ensemble of a closed ledger, given its first entry, and notes its {@link
+   * #earlierHolders}. It copies nothing.
+   */
   public void changeEnsembles(long id, BiFunction<Long, List<BookieId>, List<BookieId>> change)
       throws IOException {
     LedgerManager metadata = client.getLedgerManager();
     Versioned<LedgerMetadata> now = await(metadata.readLedgerMetadata(id));
-    LedgerMetadataBuilder next = LedgerMetadataBuilder.from(now.getValue());
+    Set<BookieId> holders = LedgerInventory.bookiesOf(now.getValue());
+    holders.addAll(earlierHolders(now.getValue()));
+    holders.remove(Bookies.NOWHERE);
+    Map<String, byte[]> custom = new HashMap<>(now.getValue().getCustomMetadata());
+    custom.put(
+        EARLIER_HOLDERS,
+        holders.stream().map(BookieId::getId).collect(joining("\n")).getBytes(UTF_8));
+    LedgerMetadataBuilder next =
+        LedgerMetadataBuilder.from(now.getValue()).withCustomMetadata(custom);
     now.getValue()
         .getAllEnsembles()
         .forEach(

@@ -153,6 +153,7 @@ public final class UnreadableLedgerDetector {
   /**
    * A bookie keeps a copy that has moved away. If one has the entry, it takes the place of one that
    * has not. Readers then find it, the others are refilled from it, and so is what it lacks itself.
+   * One that cannot be asked is named with the present holders that are down.
    */
   private EntryLookup readFormerCopy(
       LedgerMetadata ledger, long entry, Set<BookieId> up, EntryLookup otherwise)
@@ -160,11 +161,14 @@ public final class UnreadableLedgerDetector {
     List<BookieId> holders = ledger.getEnsembleAt(entry);
     Set<BookieId> others = Sets.difference(up, Set.copyOf(holders));
     var answers = new RawEntryReader(ledgers.client(), ledger).readEach(others, entry);
+    Set<BookieId> mayHaveIt = new HashSet<>(LedgerClient.earlierHolders(ledger));
+    mayHaveIt.removeAll(holders);
     IOException silence = null;
     for (var answer : answers.entrySet()) {
       Optional<byte[]> stored = Optional.empty();
       try {
         stored = LedgerClient.await(answer.getValue());
+        mayHaveIt.remove(answer.getKey());
       } catch (IOException e) {
         if (!RawEntryReader.isDiskError(e)) {
           silence = new IOException("The bookie %s does not answer".formatted(answer.getKey()), e);
@@ -178,7 +182,9 @@ public final class UnreadableLedgerDetector {
     if (silence != null) {
       throw silence;
     }
-    return otherwise;
+    Stream<String> down = mayHaveIt.stream().map(it -> LedgerInventory.nodeOf(it).toString());
+    return new EntryLookup(
+        Optional.empty(), Stream.concat(otherwise.downNodes.stream(), down).toList());
   }
 
   /** It comes first, and the last goes, or one that is down. */

@@ -7,6 +7,7 @@ import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.primitives.Longs;
 import com.google.common.util.concurrent.Uninterruptibles;
+import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
@@ -16,6 +17,7 @@ import coref.store.ThreadPools;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -155,10 +157,17 @@ final class ClusterAccessStore implements AccessStore {
     ops.add(Op.create(RECORDS + "/", auditRecord, OPEN_ACL_UNSAFE, PERSISTENT_SEQUENTIAL));
     ops.addAll(List.of(together));
     String znode = ((OpResult.CreateResult) commit(ops).get(0)).getPath();
-    if (Long.parseLong(znode.substring(RECORDS.length() + 1)) % ARCHIVE_CHECK_INTERVAL == 0) {
+    long number = Long.parseLong(znode.substring(RECORDS.length() + 1));
+    if (number % ARCHIVE_CHECK_INTERVAL == 0) {
       startArchiving();
     }
     awaitDurable();
+    List<AuditRecord> found = readZnodes(List.of(number));
+    if ((found.isEmpty() ? readAudit(number) : found)
+        .stream()
+            .noneMatch(it -> it.number() == number && Arrays.equals(it.bytes(), auditRecord))) {
+      throw ThreeDisks.lost();
+    }
   }
 
   private void startArchiving() {

@@ -11,6 +11,7 @@ import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
+import coref.cluster.zookeeper.ThreeDisks;
 import coref.store.BlobStore;
 import java.io.IOException;
 import java.io.InputStream;
@@ -83,7 +84,14 @@ final class LedgerBlobStore implements BlobStore {
     // A restore's uploads and the trail's archives pile up, and a folder is listed in one answer.
     boolean many = epoch == STAGED || epoch == AUDIT;
     int folder = many ? ThreadLocalRandom.current().nextInt(LedgerIds.STREAMS) : 0;
-    return put(file, epoch, folder, Map.of());
+    long id = put(file, epoch, folder, Map.of());
+    if (epoch >= AUDIT) { // For the others, the publish of their epoch does this.
+      ledgers.get().awaitThreeDisks();
+      if (!LedgerZnodes.areClosed(ledgers.get().zooKeeper(), List.of(id))) {
+        throw ThreeDisks.lost();
+      }
+    }
+    return id;
   }
 
   @Override

@@ -1,5 +1,8 @@
 package coref.cluster.storage;
 
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.BlobStore;
 import coref.store.snapshot.DataLoss;
@@ -119,6 +122,15 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     storeParts(parts, manifest, now);
     List<Op> staging = archiveOld(now, next.epoch(), manifest.length + outline.length);
     long durable = latest.disks().await(session());
+    List<Long> written =
+        next.blobs()
+            .filter(id -> LedgerIds.epochOf(id) == next.epoch())
+            .distinct()
+            .boxed()
+            .toList();
+    if (!LedgerZnodes.areClosed(session(), written)) {
+      throw new DeposedException("ZooKeeper has lost blobs of epoch " + next.epoch());
+    }
     staging.add(
         set(
             new EpochPointerState(now.epoch(), now.oldest(), next.epoch(), durable),
@@ -126,7 +138,9 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     staging.add(EpochPointerReader.create(znode, value));
     staging.add(EpochPointerReader.create(EpochPointerState.outlineZnode(next.epoch()), outline));
     commitAsLeader(staging.toArray(Op[]::new));
-    StagedEpoch.complete(session(), latest.disks());
+    if (completeAndRead(stat).epoch() < next.epoch()) {
+      throw ThreeDisks.lost();
+    }
     latest.published(next);
   }
 
@@ -302,6 +316,16 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   }
 
   @Override
+  public void confirmTicket(long ticket) throws IOException {
+    latest.disks().await(session());
+    Stat tickets =
+        ZooKeeperClients.call(() -> curator.checkExists().forPath(EpochPointerState.TICKETS));
+    if (tickets.getVersion() < ticket) {
+      throw ThreeDisks.lost();
+    }
+  }
+
+  @Override
   public PurgeTracker purges() {
     return purges;
   }
@@ -309,6 +333,10 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   private EpochPointerState readAsLeader(Stat stat) throws IOException, DeposedException {
     // The transaction also brings this session's voter up to date.
     commitAsLeader();
+    return completeAndRead(stat);
+  }
+
+  private EpochPointerState completeAndRead(Stat stat) throws IOException {
     StagedEpoch.complete(session(), latest.disks());
     return EpochPointerState.fromBytes(
         ZooKeeperClients.call(

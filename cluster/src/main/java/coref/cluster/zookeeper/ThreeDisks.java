@@ -53,6 +53,9 @@ public final class ThreeDisks {
    * Returns once all that was committed before the call, by any session, is fsynced on three
    * voters. If it fails, those writes are in force all the same, but may be lost with two disks.
    *
+   * <p>They may also have been lost so before the call, or during it. So whoever confirms a write
+   * reads it again afterwards, in the same session, and fails with {@link #lost} if it is gone.
+   *
    * @return the number (zxid) of a transaction up to which that holds
    */
   public long await(ZooKeeper session) throws IOException {
@@ -77,6 +80,10 @@ public final class ThreeDisks {
             throw new IOException("ZooKeeper: " + e.getCause().getMessage());
           }
         });
+  }
+
+  public static IOException lost() {
+    return new IOException("the write was lost with two voters' disks before a third had it");
   }
 
   private static CompletableFuture<Long> writeBarrier(ZooKeeper session) {

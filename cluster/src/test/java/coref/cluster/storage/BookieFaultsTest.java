@@ -95,12 +95,7 @@ class BookieFaultsTest {
    */
   @Test
   void nothingIsDeletedOnTheWordOfATreeWithAnotherHistory() throws Exception {
-    List<String> marks = new ArrayList<>();
-    for (NodeConfig node : holders) {
-      Path file = Bookies.folder(node).resolve("mark");
-      await("a mark", () -> Files.exists(file));
-      marks.add("/coref/marks/" + Files.readString(file).split(" ", -1)[0]);
-    }
+    List<String> marks = marksOfHolders();
     List<Op> undo = new ArrayList<>();
     retry(
         () -> {
@@ -126,6 +121,43 @@ class BookieFaultsTest {
 
     commit(undo);
     await("the deletion", () -> holders.stream().noneMatch(this::hasTheBlob));
+  }
+
+  private List<String> marksOfHolders() throws Exception {
+    List<String> marks = new ArrayList<>();
+    for (NodeConfig node : holders) {
+      Path file = Bookies.folder(node).resolve("mark");
+      await("a mark", () -> Files.exists(file));
+      marks.add("/coref/marks/" + Files.readString(file).split(" ", -1)[0]);
+    }
+    return marks;
+  }
+
+  /** It starts without its copy, while the tree does not say that it should have one. */
+  @Test
+  void aBookieChecksItsCopiesAgainWhenTheRightTreeIsBack() throws Exception {
+    List<String> gaps = marksOfHolders().stream().map(mark -> mark + "/0").toList();
+    String znode = LedgerZnodes.znodeOf(blob);
+    byte[] metadata =
+        retry(() -> ZooKeeperClients.call(() -> ledgers.zooKeeper().getData(znode, false, null)));
+    NodeConfig node = holders.get(0);
+    Path log = node.path("logs/bookie.log");
+    List<Long> bookie = pause(List.of(node));
+    int before = Files.readString(log).length();
+    for (String name : List.of("journal", "ledgers", "blobs")) {
+      DurableFiles.deleteTree(Bookies.folder(node).resolve(name));
+    }
+    commit(
+        Stream.concat(gaps.stream().map(BookieFaultsTest::create), Stream.of(delete(znode)))
+            .toList());
+    kill(bookie);
+    await("its doubt", () -> Files.readString(log).indexOf("older than this bookie", before) > 0);
+    Thread.sleep(2_000); // For its first audit.
+
+    Op back = Op.create(znode, metadata, OPEN_ACL_UNSAFE, PERSISTENT);
+    commit(Stream.concat(gaps.stream().map(BookieFaultsTest::delete), Stream.of(back)).toList());
+    await("its check", () -> Files.readString(log).indexOf("has every entry", before) > 0);
+    assertThat(hasTheBlob(node)).isTrue();
   }
 
   /** One runs out of memory on a length in its journal, and the other cannot find its journal. */
@@ -181,6 +213,35 @@ class BookieFaultsTest {
           return holders().stream().allMatch(this::hasTheBlob);
         });
     assertThat(retry(() -> storage.blobs().read(blob))).isEqualTo(CONTENT);
+  }
+
+  @Test
+  void aNodeThatIsDownIsNamedForACopyThatHasMovedAwayFromIt() throws Exception {
+    NodeConfig former = holders.get(0);
+    drain(former, () -> {});
+    List<Long> bookie = pause(List.of(former));
+    try {
+      await(
+          "it to be down",
+          () -> !new LedgerInventory(ledgers).bookiesUp().contains(Bookies.id(former.address())));
+      for (NodeConfig node : holders()) {
+        Files.delete(fileOn(node));
+      }
+
+      assertThatThrownBy(() -> storage.blobs().read(blob)).isInstanceOf(IOException.class);
+      await(
+          "the loss", () -> !storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY).isEmpty());
+      assertThat(
+              retry(() -> storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY))
+                  .get(0)
+                  .downNodes())
+          .contains(former.address().toString());
+      assertThatThrownBy(
+              () -> storage.blobs().readSurvivors(blob, node -> false, (at, bytes) -> {}))
+          .isInstanceOf(IOException.class);
+    } finally {
+      kill(bookie);
+    }
   }
 
   /** It is the blob's first bookie, and no longer knows of the blob. */

@@ -414,6 +414,10 @@ class ClusterStorageTest extends StorageContract {
                   new ErasureState.PurgeProgress(1, 0, 0, ErasureState.PurgePhase.COPYING, 1, 1),
                   1);
       PurgeTracker tracker = storage.pointer().purges();
+      Path cache = Files.createDirectories(fixture.node(0).segments());
+      Path ofAnAbortedRestore =
+          Files.createFile(cache.resolve(LedgerIds.newBlob(9_000, 0) + "-1.segment"));
+      Path ofKept = Files.createFile(cache.resolve(kept + "-1.segment"));
 
       tracker.markCollected(purged);
       while (tracker.pending(purged).erasures() > 0) {
@@ -422,6 +426,8 @@ class ClusterStorageTest extends StorageContract {
 
       assertThat(BlobFiles.folder(fixture.node(0)).resolve(Long.toString(late))).doesNotExist();
       assertThat(storage.blobs().read(kept)).containsExactly(7);
+      assertThat(ofAnAbortedRestore).doesNotExist();
+      assertThat(ofKept).exists();
       assertThatThrownBy(() -> storage.blobs().write(new byte[1], 0))
           .isInstanceOf(IOException.class);
     }

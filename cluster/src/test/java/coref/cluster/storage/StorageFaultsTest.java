@@ -9,21 +9,27 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.placement.ShardPlacement;
 import coref.cluster.placement.ZoneWarnings;
+import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.VoterStatus;
 import coref.store.AccessStore;
 import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
+import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.net.ServerSocket;
 import java.nio.file.Files;
@@ -46,6 +52,7 @@ import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.curator.framework.CuratorFramework;
+import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -165,6 +172,102 @@ class StorageFaultsTest {
       assertThat(StorageTestCluster.retry(recovered.pointer()::latest)).isEqualTo(next);
       assertAllThere(recovered);
     }
+  }
+
+  /**
+   * Each write is undone while its writer waits for the third voter, as the loss of the two other
+   * disks does. A writer that gives up first proves nothing, and passes.
+   */
+  @Test
+  void aWriteThatIsLostBeforeItsThirdDiskIsNotConfirmed() throws Exception {
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
+      fixture.awaitVoters(3);
+      ClusterStorage client = fixture.storage(0);
+      Storage storage = fixture.leading(client);
+      IngestLog.Appender appender = storage.log().appender();
+      CuratorFramework curator = fixture.curator(0);
+      write(storage, appender);
+      SoftAssertions softly = new SoftAssertions();
+
+      long lost = StorageTestCluster.retry(() -> storage.blobs().write(new byte[1], 1));
+      storage.blobs().delete(lost);
+      Manifest empty = storage.pointer().latest();
+      List<List<Segment>> stacks = new ArrayList<>(empty.segments());
+      stacks.set(0, List.of(new Segment(TableFamily.RECORD, lost, 1, 0, 0, 1)));
+      Manifest next = ClusterStorageTest.after(empty.withSegments(stacks));
+      Callable<Void> publish =
+          () -> {
+            storage.pointer().publish(next);
+            return null;
+          };
+      softly
+          .assertThatThrownBy(() -> StorageTestCluster.retry(publish))
+          .isInstanceOf(DeposedException.class);
+
+      long undrawn = StorageTestCluster.retry(storage.pointer()::nextTicket) + 1;
+      softly
+          .assertThatThrownBy(() -> storage.pointer().confirmTicket(undrawn))
+          .isInstanceOf(IOException.class);
+
+      Map<String, byte[]> streams = new HashMap<>();
+      LedgerZnodes.sync(curator.getZookeeperClient().getZooKeeper());
+      for (String stream : curator.getChildren().forPath("/coref/log")) {
+        streams.put("/coref/log/" + stream, curator.getData().forPath("/coref/log/" + stream));
+      }
+      AccessStore access = client.access();
+      StorageTestCluster.retry(() -> access.readAudit(0));
+      long voter = fixture.pid(idleVoter(fixture), "voter");
+      StorageTestCluster.signal("STOP", voter);
+      var append = appender.append(batch("undone"));
+      FutureTask<Boolean> change =
+          new FutureTask<>(() -> access.replaceUsers(-1, new byte[1], new byte[1]));
+      new Thread(change).start();
+      boolean undone = false;
+      while (!change.isDone() && !undone) {
+        undone = undo(curator, streams);
+      }
+      StorageTestCluster.signal("CONT", voter);
+
+      if (undone) {
+        softly.assertThatThrownBy(change::get).hasCauseInstanceOf(IOException.class);
+      }
+      if (append.handle((done, failure) -> failure == null).get()) {
+        acknowledged.add("undone");
+      }
+      softly.check(() -> assertAllThere(storage));
+      softly.assertAll();
+    }
+  }
+
+  /** One that does not lead, and that the sessions of node 0 do not prefer. */
+  private static int idleVoter(StorageTestCluster fixture) throws IOException {
+    NodeConfig last = fixture.node(2);
+    return StatusClient.of(last)
+            .askAsync(last.address(), NodePort.VOTER_STATUS, VoterStatus.class)
+            .join()
+            .filter(status -> status.leader() == status.id())
+            .isPresent()
+        ? 1
+        : 2;
+  }
+
+  /** Once a stream has advanced and the trail has a record, takes both back. */
+  private static boolean undo(CuratorFramework curator, Map<String, byte[]> streams) {
+    try {
+      for (String record : curator.getChildren().forPath(ClusterAccessStore.RECORDS)) {
+        for (var stream : streams.entrySet()) {
+          if (!Arrays.equals(curator.getData().forPath(stream.getKey()), stream.getValue())) {
+            curator.setData().forPath(stream.getKey(), stream.getValue());
+            curator.delete().forPath(ClusterAccessStore.RECORDS + "/" + record);
+            return true;
+          }
+        }
+      }
+    } catch (Exception e) {
+      // The session was with the voter that is stopped.
+    }
+    return false;
   }
 
   @Test

@@ -106,6 +106,12 @@ public interface EpochPointer {
    */
   long nextTicket() throws IOException;
 
+  /**
+   * Returns once no loss of disks that the service outlasts can have this ticket given out again.
+   * Drawing one does not wait for that, since a right must be revocable while a disk is away.
+   */
+  default void confirmTicket(long ticket) throws IOException {}
+
   PurgeTracker purges();
 
   /** Another distributor has taken over. */

@@ -26,6 +26,7 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
+import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -119,6 +120,7 @@ final class DiskPurger implements Runnable {
               .filter(it -> isBlobBefore(collected.epoch(), it))
               .toList());
     }
+    deleteCopiesOfDeletedBlobs();
     for (Path folder : List.of(journals(node), entryLogs(node), BlobFiles.folder(node))) {
       DurableFiles.sync(folder);
     }
@@ -215,9 +217,21 @@ final class DiskPurger implements Runnable {
     return true;
   }
 
-  /** The name of a blob's file, and of a copy of it, begins with its id. */
+  /** Such as an aborted restore's, whose epoch may be far ahead. */
+  private void deleteCopiesOfDeletedBlobs() throws IOException {
+    List<Path> copies = filesIn(node.segments(), ".*\\.segment");
+    List<Long> blobs = copies.stream().map(DiskPurger::blobOf).filter(Objects::nonNull).toList();
+    Set<Long> deleted = new HashSet<>(mark.deletedAmong(blobs));
+    deleteAll(copies.stream().filter(it -> deleted.contains(blobOf(it))).toList());
+  }
+
+  /** The name of a blob's file, and of a copy of it, begins with its id. Null for any other. */
+  private static Long blobOf(Path file) {
+    return Longs.tryParse(file.getFileName().toString().split("[-.]", -1)[0]);
+  }
+
   private static boolean isBlobBefore(long epoch, Path file) {
-    Long id = Longs.tryParse(file.getFileName().toString().split("[-.]", -1)[0]);
+    Long id = blobOf(file);
     return id != null && isBlobBefore(epoch, id);
   }
 

@@ -8,6 +8,7 @@ import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
 import java.io.IOException;
@@ -16,6 +17,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.UUID;
+import java.util.concurrent.atomic.AtomicLong;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
@@ -46,6 +48,7 @@ final class HistoryMark {
   private long reached;
 
   private volatile boolean inDoubt;
+  private final AtomicLong doubts = new AtomicLong();
 
   HistoryMark(NodeConfig node, LedgerClient ledgers) throws IOException {
     this.ledgers = ledgers;
@@ -59,6 +62,11 @@ final class HistoryMark {
   /** Whether the last tree that was asked is foreign, older or incomplete. */
   boolean inDoubt() {
     return inDoubt;
+  }
+
+  /** How often a doubt has begun. What was concluded from the tree before that has to be redone. */
+  long doubts() {
+    return doubts.get();
   }
 
   /** Fails unless the tree, as it is after a round of its quorum, continues this disk's history. */
@@ -84,6 +92,9 @@ final class HistoryMark {
                   create(znode + "/" + (last + 1))));
         });
     ledgers.awaitThreeDisks();
+    if (numberIn(read(List.of()).get(0)) <= last) {
+      throw ThreeDisks.lost();
+    }
     reached = last + 1;
     try {
       DurableFiles.replaceChecked(file, znode.substring(ROOT.length() + 1) + " " + reached + "\n");
@@ -121,6 +132,8 @@ final class HistoryMark {
     Optional<Long> number =
         marks.stream().findAny().map(Long::valueOf).filter(n -> marks.size() == 1 && n >= reached);
     if (number.isEmpty() && !inDoubt) {
+      inDoubt = true; // First, for whoever reads the two without the lock.
+      doubts.incrementAndGet();
       LOG.error(
           "ZooKeeper's data is older than this bookie's, or another cluster's: it has the marks {},"
               + " and this disk has seen {}. Nothing is deleted until the right voters are back. To"

@@ -4,6 +4,7 @@ import com.google.common.collect.Sets;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.BookieZones;
+import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
@@ -48,9 +49,6 @@ final class ReReplicator {
    * are responsible for. Those may have lost their copies, and so not know of them.
    */
   private static final Duration STEP_IN_AFTER = Duration.ofSeconds(30);
-
-  /** Is never up, so a copy that is said to be there gets rebuilt. */
-  private static final BookieId NOWHERE = BookieId.parse("0.0.0.0:65535");
 
   private final LedgerClient ledgers;
   private final LocalBookie bookie;
@@ -245,7 +243,7 @@ final class ReReplicator {
         id,
         (first, ensemble) -> {
           Set<BookieId> seen = new HashSet<>();
-          return ensemble.stream().map(it -> seen.add(it) ? it : NOWHERE).toList();
+          return ensemble.stream().map(it -> seen.add(it) ? it : Bookies.NOWHERE).toList();
         });
   }
 
@@ -255,6 +253,7 @@ final class ReReplicator {
       return ledgers.closed(ledger).isPresent()
           && ZooKeeperClients.call(
               () -> {
+                ledgers.rememberHolders(id);
                 admin.recoverBookieData(
                     id, replaced, /* dryrun= */ false, /* skipOpenLedgers= */ true);
                 return true;

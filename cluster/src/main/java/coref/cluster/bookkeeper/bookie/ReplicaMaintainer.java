@@ -44,6 +44,7 @@ final class ReplicaMaintainer implements Runnable {
   private final ReReplicator reReplicator;
   private long auditAtNanos = System.nanoTime();
   private long audits;
+  private long doubtsBeforeAudit;
 
   /** Whether the status lists this bookie as refilling. It does from each start. */
   private boolean refilling = true;
@@ -88,6 +89,12 @@ final class ReplicaMaintainer implements Runnable {
 
   private void step(ClusterMembers members) throws IOException {
     setDraining(members.get(node.id()).filter(ClusterMember::draining).isPresent());
+    long doubts = mark.doubts();
+    if (doubts > doubtsBeforeAudit && !mark.inDoubt()) {
+      repair.checkAllAnew();
+      reReplicator.checkAllAgain();
+      doubtsBeforeAudit = doubts;
+    }
     if (System.nanoTime() - auditAtNanos >= 0) {
       repair.checkAllAgain(/* scrub= */ audits % AUDITS_PER_SCRUB == 0);
       audits++;
@@ -104,7 +111,7 @@ final class ReplicaMaintainer implements Runnable {
     if (repair.step() > 0 || rechecksLeft > 0) {
       reReplicator.checkAllAgain();
     }
-    if (mark.inDoubt()) {
+    if (mark.doubts() > doubtsBeforeAudit) {
       setRefilling(true);
       return;
     }

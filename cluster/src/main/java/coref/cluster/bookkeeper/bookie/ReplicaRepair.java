@@ -83,6 +83,12 @@ final class ReplicaRepair {
     }
   }
 
+  /** The same as after a start, for when the tree that was last listed was a wrong one. */
+  void checkAllAnew() throws IOException {
+    listedAll = false;
+    checkAllAgain(/* scrub= */ true);
+  }
+
   private boolean isHeld(LedgerMetadata ledger) {
     return LedgerInventory.bookiesOf(ledger).contains(bookie.id());
   }

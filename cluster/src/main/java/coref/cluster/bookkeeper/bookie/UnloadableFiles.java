@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.UUID;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,11 +39,13 @@ final class UnloadableFiles {
   private final NodeConfig node;
   private final Path starts;
   private final Path aside;
+  private final Path sinceLastStart;
 
   UnloadableFiles(NodeConfig node) {
     this.node = node;
     this.starts = Bookies.folder(node).resolve("failed-starts");
     this.aside = Bookies.folder(node).resolve("unloadable");
+    this.sinceLastStart = aside.resolve("last");
   }
 
   /** Counts the start as failed, until {@link #afterStart}. */
@@ -61,7 +64,12 @@ final class UnloadableFiles {
     DurableFiles.replaceChecked(starts, (failed + 1) + "\n");
   }
 
+  /** From now on the new journal takes entries, and has to be kept in its turn. */
   void afterStart() throws IOException {
+    if (Files.exists(sinceLastStart)) {
+      Files.move(sinceLastStart, aside.resolve(UUID.randomUUID().toString()));
+      DurableFiles.sync(aside);
+    }
     Files.deleteIfExists(starts);
   }
 
@@ -80,18 +88,24 @@ final class UnloadableFiles {
       return true;
     }
     LOG.error("The bookie cannot start: check the disk. Its journal and indexes go to {}", aside);
+    setAside();
+    return true;
+  }
+
+  /** If there has been no good start since the last call, this journal has no entries, and goes. */
+  void setAside() throws IOException {
     DurableFiles.createFolder(aside);
+    DurableFiles.createFolder(sinceLastStart);
     for (String name : LOADED) {
       Path path = Bookies.folder(node).resolve(name);
-      Path target = aside.resolve(path.getFileName());
+      Path target = sinceLastStart.resolve(path.getFileName());
       if (Files.exists(target)) {
         DurableFiles.deleteTree(path);
       } else if (Files.exists(path)) {
         Files.move(path, target);
       }
     }
-    DurableFiles.sync(aside);
-    return true;
+    DurableFiles.sync(sinceLastStart);
   }
 
   boolean areKept() {

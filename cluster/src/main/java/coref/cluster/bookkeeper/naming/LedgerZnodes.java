@@ -111,6 +111,13 @@ public final class LedgerZnodes {
     }
   }
 
+  /** Whether each of these different blobs exists, and is complete. */
+  public static boolean areClosed(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
+    int[] closed = {0};
+    forEach(zooKeeper, ids, ledger -> closed[0] += ledger.isClosed() ? 1 : 0);
+    return closed[0] == ids.size();
+  }
+
   /** False only if it is certain. */
   public static boolean exists(ZooKeeper zooKeeper, long id) throws IOException {
     if (ZooKeeperClients.call(() -> zooKeeper.exists(znodeOf(id), false)) != null) {

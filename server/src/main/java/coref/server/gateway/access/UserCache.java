@@ -186,6 +186,9 @@ public final class UserCache implements AutoCloseable {
         store.awaitDurable();
       }
       if (next.table.equals(base.table)) {
+        if (read().version < base.version) {
+          continue; // It was lost before it became durable.
+        }
         return base.table;
       }
       if (store.replaceUsers(base.version, next.table.toBytes(), next.auditRecord)) {

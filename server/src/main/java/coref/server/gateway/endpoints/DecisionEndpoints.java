@@ -209,8 +209,9 @@ public final class DecisionEndpoints implements AutoCloseable {
 
   private DecisionEvent attribute(ApiRequest request, DecisionDraft draft, Manifest snapshot)
       throws IOException {
-    long ticket =
-        new Tickets(deployment, tickets).of(request).begun() + snapshot.provenance().ticketOffset();
+    Tickets.Places places = new Tickets(deployment, tickets).of(request);
+    deployment.storage().pointer().confirmTicket(places.now());
+    long ticket = places.begun() + snapshot.provenance().ticketOffset();
     return new DecisionEvent(
         draft.decision,
         draft.revokes,
