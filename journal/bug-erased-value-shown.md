@@ -10,4 +10,11 @@ Cases: `erased-value-shown`, `erased-name-shown`.
 
 **Test.** `EntitySearchTest.showsNoTextThatOnlyMentionsWhichLeftHad`.
 
-**Cost.** About four bytes for each entity, and a rebuild of the derived tables at the upgrade. A value that other mentions have too may be hidden, until one more brings it.
+**Cost.** About four bytes for each entity, and a rebuild of the derived tables at the upgrade.
+
+## An attribute was hidden though other mentions had it
+
+Found by reading the code. Once the mentions with the shown city had left, the entity showed no city: a profile keeps no other text.
+It now notes that it has lost an attribute, and a reader fills the gap from the entity's first 20 mentions, as it did for a name. An attribute that none of those has is still not shown, as a fourth never is.
+
+**Test.** `EntitySearchTest.showsAnotherValueOnceTheMentionsWithTheShownOneHaveLeft`. **Cost.** Such an entity takes two more rounds of shard queries in each answer, until the next rebuild.

@@ -6,7 +6,7 @@
 
 **Fix.**
 - *Merging in steps.* Such an entity now offers its summary to its two best candidates. If a merge gains, the smaller marks up to 16,384 of its mentions, and the next epoch transfers as many as a task can take. That repeats until the rest can move at once.
-  Mentions that an analyst has decided on go last, so the merge stops short if those alone are too large to move.
+  Mentions that an analyst has decided on go last.
 - *Rows that stop growing.* A row that passes half of its limit brings on a refit. Each fit counts the distinct values under each identifier and company's name (`FindProlificEntitiesStage`), and the mentions of those with too many are summarized without
   their lists, texts and unsteady fields (`ProlificEntities`). The score stays a function of the mentions and the model, so `verify` and erasures work as before. A summary counts what it left out, since the query index still has that.
 

@@ -12,7 +12,13 @@ These came with the fix of [large entities](bug-large-entities-merge.md). Random
 2. The entity looked for its other candidate in every round, found both again, and so used up the rounds. Now it probes only after its step, and an entity of two mentions moves at once.
 3. A row that grows calls for no refit if the epoch read no mention and the model was fitted to as many mentions as there are.
 
-**Tests.** `EntityLimitTest.aMergeInStepsIsUndoneIfItsEvidenceIsErasedMeanwhile`, `DecisionsTest.epochsEndThoughAnEntityThatIsTooLargeToMoveHasOnlyDecidedMentionsAndTwoCandidates`,
+**Tests.** `EntityLimitTest.aMergeInStepsIsUndoneIfItsEvidenceIsErasedMeanwhile`, `DecisionsTest.anEntityThatIsTooLargeToMoveMergesThoughItHasOnlyDecidedMentionsAndTwoCandidates`,
 `EntityLimitTest.aRowThatShrinksAndGrowsAgainWithoutNewMentionsCallsForNoFurtherRefit`.
 
 **Cost.** A merge in steps takes one more epoch.
+
+## It stopped short of the decided mentions
+
+Found by reading the code. Decided mentions take no step, so if they alone were too large to move, two entities stayed apart in a settled snapshot. No decision was broken by that.
+Now the rest moves at once when they could fill a step, and [the index follows in further passes](bug-smaller-part-keeps-id.md#where-the-smaller-part-is-very-large). Until then they take none of a step's room.
+The test of 2. asserts the merge. That last epoch is longer, and an entity with 16,384 ends of decisions takes no steps at all.

@@ -132,7 +132,7 @@ final class EpochLoopTest {
             0,
             0,
             0,
-            null);
+            null, 0);
     return new EpochResolver.Result(next, totals, List.of());
   }
 

@@ -1,5 +1,6 @@
 package coref.inference;
 
+import coref.inference.context.RoundContext.Marks;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -45,6 +46,12 @@ public final class EpochResolver {
    * The new state, the whole epoch's counters (see {@link CounterNames}), and those of each round.
    */
   public record Result(ResolutionState resolution, Counters totals, List<Counters> rounds) {}
+
+  /**
+   * An expansion may mark mentions in turn, so that a false merge comes apart level by level. But
+   * an entity that comes together again each time would keep the service busy for ever.
+   */
+  private static final int MAX_EXPANSIONS = 3;
 
   private final ModelStore models;
   private final InferenceSettings settings;
@@ -120,6 +127,10 @@ public final class EpochResolver {
             && !doubling
             && recovery == null
             && settings.placement() == InferenceSettings.PlacementStrategy.EDGES;
+    boolean newEvidence =
+        read + totals.get(DecisionStages.DECISION_EVENTS) > 0 || refit || previous.refit() != null;
+    int expansions = newEvidence ? 0 : previous.expansions();
+    Marks marks = expansions < MAX_EXPANSIONS ? Marks.ANY : Marks.TRANSFERS;
     BlockingMode mode = attaching ? BlockingMode.ATTACHING : BlockingMode.INDEXING;
     Counters admitted =
         workers.run(
@@ -151,7 +162,7 @@ public final class EpochResolver {
     // With no entities, none is stored under another model.
     ModelRef former = known == null ? state.model() : storedUnder;
     SendRevisionsStage revisions = revisions(epoch, state, mode, former, recovery);
-    RoundContext search = revisions.context();
+    RoundContext search = revisions.context().with(marks);
     Counters dispatched = admitted;
     if (!stays || recounted || !state.model().equals(storedUnder)) {
       // This replaces the messages and rows of an earlier SummarizeMentionsStage.
@@ -178,7 +189,7 @@ public final class EpochResolver {
               previous.companies() + totals.get(CounterNames.COMPANIES));
     }
     rounds.forEach(totals::add);
-    for (Counters round : ConstraintEnforcer.enforce(workers, context(epoch, state), totals)) {
+    for (Counters round : ConstraintEnforcer.enforce(workers, context(epoch, state).with(marks), totals)) {
       rounds.add(round);
       totals.add(round);
     }
@@ -208,10 +219,11 @@ public final class EpochResolver {
       state = refitController.afterSearch(workers, previous, state, size, needed && !refitted);
     }
 
+    int expanding = Long.signum(totals.get(CounterNames.EXPANDED));
     long unsettled =
         totals.get(CounterNames.UNSETTLED)
-            + (isMergingInSteps(totals) ? 1 : 0)
-            + (hasMarksToExpand(totals, review) ? 1 : 0);
+            + Long.signum(totals.get(CounterNames.TRANSFERRING))
+            + expanding;
     ResolutionState resolution =
         new ResolutionState(
             epoch,
@@ -229,7 +241,7 @@ public final class EpochResolver {
             size.companies(),
             previous.decisions() + totals.get(DecisionStages.ACTIVE),
             previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
-            UpdateQuarantineStage.after(previous.quarantine(), totals));
+            UpdateQuarantineStage.after(previous.quarantine(), totals), expansions + expanding);
     return new Result(resolution, totals, rounds);
   }
 
@@ -245,25 +257,6 @@ public final class EpochResolver {
   private static ResolutionState startAfresh(FusingWorkers workers) {
     workers.run(new ClearGenerationStage(0).then(new ClearGenerationStage(1)));
     return ResolutionState.EMPTY;
-  }
-
-  /**
-   * Whether mentions are marked for {@link coref.inference.updates.SubEntityExpander}. Marks made
-   * by an epoch without mentions do not count: an entity that is expanded and merges again would
-   * keep the service busy for ever.
-   */
-  private static boolean hasMarksToExpand(Counters totals, Slice review) {
-    return totals.get(CounterNames.EXPANDED) > 0
-        && (review != null || totals.get(ReadMentionsStage.READ) > 0);
-  }
-
-  /**
-   * Whether another step is marked. After one that moved nothing, it waits for the next mentions.
-   */
-  private static boolean isMergingInSteps(Counters totals) {
-    return totals.get(CounterNames.TRANSFERRING) > 0
-        && (totals.get(CounterNames.TRANSFERRED) > 0
-            || totals.get(CounterNames.NOT_TRANSFERRED) == 0);
   }
 
   /**

@@ -279,7 +279,7 @@ final class DecisionsTest {
   }
 
   @Test
-  void epochsEndThoughAnEntityThatIsTooLargeToMoveHasOnlyDecidedMentionsAndTwoCandidates() {
+  void anEntityThatIsTooLargeToMoveMergesThoughItHasOnlyDecidedMentionsAndTwoCandidates() {
     resolver.close();
     // Large entities would use up all rounds, however many.
     InferenceSettings settings =
@@ -304,8 +304,8 @@ final class DecisionsTest {
     }
     IntStream.range(0, 5).forEach(i -> advance(false));
 
-    assertThat(resolver.totals().get(CounterNames.NOT_TRANSFERRED)).isPositive();
     assertThat(resolver.resolution().settled()).isTrue();
+    assertThat(resolver.resolution().entities()).as("t and u are different").isEqualTo(2);
   }
 
   @Test

@@ -314,6 +314,11 @@ public final class Summary {
     return constraints != null && !constraints.isEmpty();
   }
 
+  /** At least as many as it has mentions on which a decision is in force. */
+  public int constraintEnds() {
+    return constraints == null ? 0 : constraints.size();
+  }
+
   /** Whether joining a disjoint set would break a "different". No gain makes up for that. */
   public boolean mustStayApartFrom(Summary other) {
     return isConstrained() && other.isConstrained() && constraints.separates(other.constraints);

@@ -29,6 +29,8 @@ import java.util.stream.Stream;
  * @param cursor null for the first page
  */
 record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
+  private static final int PREVIEWED_MENTIONS = 20;
+
   CompletableFuture<Optional<EntityListing>> read(long id) {
     return read(id, new HashSet<>());
   }
@@ -52,7 +54,7 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
               }
               return mentionsOf(members)
                   .thenCombine(
-                      withName(entity, client),
+                      completed(entity, client),
                       (mentions, named) -> {
                         long end = from + mentions.size();
                         PageCursor next =
@@ -64,21 +66,17 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
   }
 
   /**
-   * The entity with a name. Its profile has none once all the mentions with the shown spelling have
-   * left, since it keeps no other as text. Then the first mention's is taken.
+   * A profile keeps only the texts that it shows, so it lacks a name or an attribute once all the
+   * mentions with that text have left. Then those of the first mentions are taken.
    */
-  static CompletableFuture<EntityPreview> withName(EntityPreview entity, ShardClient client) {
-    if (!entity.name().isEmpty()) {
+  static CompletableFuture<EntityPreview> completed(EntityPreview entity, ShardClient client) {
+    if (!entity.name().isEmpty() && !entity.incomplete()) {
       return completedFuture(entity);
     }
     return client
-        .query(new EntityMembersQuery(EntityIds.parse(entity.id()), 0, 1))
-        .thenCompose(new EntityPageReader(client, 1, null)::mentionsOf)
-        .thenApply(first -> NameSpelling.of(first.get(0)))
-        .thenApply(
-            name ->
-                new EntityPreview(
-                    entity.id(), name.type(), name.text(), entity.size(), entity.attrs()));
+        .query(new EntityMembersQuery(EntityIds.parse(entity.id()), 0, PREVIEWED_MENTIONS))
+        .thenCompose(new EntityPageReader(client, PREVIEWED_MENTIONS, null)::mentionsOf)
+        .thenApply(entity::completedBy);
   }
 
   private CompletableFuture<List<Mention>> mentionsOf(EntityMembersQuery.Answer members) {

@@ -86,7 +86,7 @@ final class EntitySearch {
         .thenCompose(
             done ->
                 CompletableFutures.all(
-                    candidates.hits(query.limit()).stream().map(this::withName).toList()));
+                    candidates.hits(query.limit()).stream().map(this::completed).toList()));
   }
 
   private boolean needsSimilarNames() {
@@ -181,8 +181,8 @@ final class EntitySearch {
             });
   }
 
-  private CompletableFuture<SearchHit> withName(SearchHit hit) {
-    return EntityPageReader.withName(hit.entity(), client)
+  private CompletableFuture<SearchHit> completed(SearchHit hit) {
+    return EntityPageReader.completed(hit.entity(), client)
         .thenApply(named -> new SearchHit(named, hit.score()));
   }
 }

@@ -97,7 +97,7 @@ public final class MentionScorer {
                         sum.entity().type() == type
                             ? Optional.of(entityScore(lone, sum, sum.entity().id().equals(own)))
                             : Optional.empty()))
-        .thenCompose(fits -> CompletableFutures.all(fits.stream().map(this::withName).toList()))
+        .thenCompose(fits -> CompletableFutures.all(fits.stream().map(this::completed).toList()))
         .thenApply(
             fits ->
                 fits.stream()
@@ -105,8 +105,8 @@ public final class MentionScorer {
                     .toList());
   }
 
-  private CompletableFuture<EntityScore> withName(EntityScore entityScore) {
-    return EntityPageReader.withName(entityScore.entity(), client)
+  private CompletableFuture<EntityScore> completed(EntityScore entityScore) {
+    return EntityPageReader.completed(entityScore.entity(), client)
         .thenApply(named -> new EntityScore(named, entityScore.terms(), entityScore.estimated()));
   }
 

@@ -54,10 +54,8 @@ public final class CounterNames {
   /** Mentions that the next epoch moves, as a step in the merge of two large entities. */
   public static final String TRANSFERRING = "transferring";
 
-  /** Of those that the last epoch marked so: how many have moved, and how many had to stay. */
+  /** Of those that the last epoch marked so: how many have moved. */
   public static final String TRANSFERRED = "transferred";
-
-  public static final String NOT_TRANSFERRED = "not_transferred";
 
   /** The change in the number of mentions of companies. */
   public static final String COMPANIES = "companies";

@@ -18,8 +18,28 @@ public record RoundContext(
     ModelStore models,
     String modelAddress,
     int generation,
-    BlockingMode mode)
+    BlockingMode mode,
+    Marks marks)
     implements Serializable {
+
+  /** For what the search may mark mentions. Any mark calls for another epoch. */
+  public enum Marks {
+    ANY,
+    /** Only for a step of a merge, and not to expand their sub-entity. */
+    TRANSFERS,
+    NONE
+  }
+
+  public RoundContext(
+      long epoch,
+      int round,
+      InferenceSettings settings,
+      ModelStore models,
+      String modelAddress,
+      int generation,
+      BlockingMode mode) {
+    this(epoch, round, settings, models, modelAddress, generation, mode, Marks.ANY);
+  }
 
   /** How entities use the blocking index. */
   public enum BlockingMode {
@@ -48,36 +68,40 @@ public record RoundContext(
   }
 
   /** Whether one task could not index all values of this row's entity under another id. */
-  public boolean isTooLargeToMove(long id, byte[] row) {
+  private boolean isTooLargeToMove(long id, byte[] row) {
     return row.length > settings.movableBytes()
         || (model().hasProlificEntities()
             && entity(id, row, model()).indexedBytes() > settings.movableBytes());
   }
 
   /**
-   * Whether it has to join another entity in steps. What is not published is not indexed yet, and a
-   * step takes fewer than half of the mentions, which of two is none.
+   * Whether it has to join another entity in steps. What is not published is not indexed yet.
+   * Decided mentions take no step, so once they could fill one the rest moves at once.
    */
   public boolean movesInSteps(long id, byte[] row) {
     if (!isTooLargeToMove(id, row)) {
       return false;
     }
     StoredEntity entity = entity(id, row, model());
-    return entity.published() && entity.size() > 2;
+    return entity.published() && entity.mentionsPerStep() > entity.summary().constraintEnds();
   }
 
   public RoundContext with(BlockingMode mode) {
-    return new RoundContext(epoch, round, settings, models, modelAddress, generation, mode);
+    return new RoundContext(epoch, round, settings, models, modelAddress, generation, mode, marks);
+  }
+
+  public RoundContext with(Marks marks) {
+    return new RoundContext(epoch, round, settings, models, modelAddress, generation, mode, marks);
   }
 
   /** For a search that ends after its first sampling, and carries the rest over. */
   public RoundContext withoutRounds() {
     return new RoundContext(
-        epoch, settings.rounds(), settings, models, modelAddress, generation, mode);
+        epoch, settings.rounds(), settings, models, modelAddress, generation, mode, marks);
   }
 
   public RoundContext nextRound() {
-    return new RoundContext(epoch, round + 1, settings, models, modelAddress, generation, mode);
+    return new RoundContext(epoch, round + 1, settings, models, modelAddress, generation, mode, marks);
   }
 
   public boolean attaching() {

@@ -37,6 +37,8 @@ public final class StoredEntity {
   /** With fewer mentions than this no sum is stored, since they are quickly added up. */
   private static final int SUMMED_FROM = 3;
 
+  private static final int MAX_MENTIONS_PER_STEP = 1 << 14;
+
   private static final int PUBLISHED = 1;
   private static final int HAS_MOVED_MENTIONS = 2;
   private static final int FLAGS = 2;
@@ -175,6 +177,14 @@ public final class StoredEntity {
 
   public long size() {
     return members.size();
+  }
+
+  /**
+   * How many mentions a step of a merge marks. They are fewer than half, so that the id stays with
+   * the rest until that follows.
+   */
+  public long mentionsPerStep() {
+    return Math.min(MAX_MENTIONS_PER_STEP, (size() - 1) / 2);
   }
 
   /** The size of its row. */

@@ -20,6 +20,7 @@ import java.util.stream.Stream;
  * @param decisions how many of the analysts' decisions are active
  * @param contradicted how many of those are contradicted
  * @param quarantine the mentions that made epochs fail
+ * @param expansions how many epochs have marked mentions for expansion since the last new evidence
  */
 public record ResolutionState(
     long epoch,
@@ -35,11 +36,12 @@ public record ResolutionState(
     long companies,
     long decisions,
     long contradicted,
-    QuarantineCounts quarantine)
+    QuarantineCounts quarantine,
+    int expansions)
     implements Serializable {
 
   public static final ResolutionState EMPTY =
-      new ResolutionState(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY);
+      new ResolutionState(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY, 0);
 
   /** A manifest of an older version has no quarantine. */
   public ResolutionState {
@@ -85,7 +87,8 @@ public record ResolutionState(
         companies,
         decisions,
         contradicted,
-        quarantine);
+        quarantine,
+        expansions);
   }
 
   public ResolutionState with(QuarantineCounts quarantine) {
@@ -116,7 +119,8 @@ public record ResolutionState(
         companies,
         decisions,
         contradicted,
-        quarantine);
+        quarantine,
+        expansions);
   }
 
   /**

@@ -42,10 +42,12 @@ public record FormSuperEntitiesStage(RoundContext context) implements Stage {
     long[] otherKeys = CandidateEdge.reprobeKeys(edges);
     byte[] row = leaves ? shard.get(context.tables().entities(), entity) : null;
     if (leaves && context.movesInSteps(entity, row)) {
-      StoredEntity large = context.entity(entity, row, context.model());
-      long marked = SubEntityExpander.markForTransfer(large, best.center(), exchange);
-      counters.add(CounterNames.TRANSFERRING, marked);
-      counters.add(CounterNames.PAGES_MOVED, 1);
+      if (context.marks() != RoundContext.Marks.NONE) {
+        StoredEntity large = context.entity(entity, row, context.model());
+        long marked = SubEntityExpander.markForTransfer(large, best.center(), exchange);
+        counters.add(CounterNames.TRANSFERRING, marked);
+        counters.add(CounterNames.PAGES_MOVED, 1);
+      }
       leaves = false;
       // It probes again after the step. Before that it would only find the same edges, for ever.
       otherKeys = new long[0];

@@ -105,7 +105,8 @@ public final class SuperEntityWorker {
 
   /** Has the next epoch sample the collapsed mentions among these one by one. */
   public void markForExpansion(List<MoveUnit> units) {
-    long marked = SubEntityExpander.mark(units, exchange);
+    long marked =
+        context.marks() == RoundContext.Marks.ANY ? SubEntityExpander.mark(units, exchange) : 0;
     expanded += marked;
     pagesMoved +=
         Long.signum(marked); // Like a move, a mark needs a further stage to reach the mentions.

@@ -1,5 +1,6 @@
 package coref.inference.updates;
 
+import java.util.function.LongPredicate;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -157,13 +158,10 @@ public final class SubEntityExpander {
     return marked;
   }
 
-  /**
-   * Marks mentions that are to join another entity, and returns how many. They are fewer than half,
-   * so that the id stays with the rest until that follows.
-   */
+  /** Marks mentions that are to join another entity, and returns how many. */
   public static long markForTransfer(StoredEntity entity, long target, Exchange exchange) {
     byte[] mark = new ByteWriter().fixed64(target).toBytes();
-    long most = Math.min(MAX_MENTIONS, (entity.size() - 1) / 2);
+    long most = entity.mentionsPerStep();
     long marked = 0;
     for (MoveUnit unit : entity.units()) {
       if (!unit.isCollapsed() && marked < most) {
@@ -195,15 +193,18 @@ public final class SubEntityExpander {
     return handles;
   }
 
-  /** The same, but of each entity only as much text as its home can take from all shards. */
+  /**
+   * Those that are wanted, but of each entity only as much text as its home can take from all
+   * shards.
+   */
   public static LongSortedSet markedWithinBudget(
-      Shard shard, ShardLookup lookup, InferenceSettings settings) {
+      Shard shard, ShardLookup lookup, InferenceSettings settings, LongPredicate wanted) {
     long maxBytes = settings.textBytes() / MAX_ENTITIES_PER_SHARD / shard.sharding().shards();
     Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
     LongSortedSet handles = new LongRBTreeSet();
     for (long handle : marked(shard)) {
       long entity = lookup.assignment(handle).entity();
-      if (bytes.addTo(entity, shard.get(InferenceTables.MENTIONS, handle).length) < maxBytes) {
+      if (wanted.test(handle) && bytes.addTo(entity, shard.get(InferenceTables.MENTIONS, handle).length) < maxBytes) {
         handles.add(handle);
       }
     }

@@ -1,5 +1,6 @@
 package coref.inference.updates;
 
+import coref.inference.context.CounterNames;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
@@ -82,6 +83,33 @@ final class SubEntityExpanderTest {
     resolver.intercept(stage -> stage);
     resolver.advance();
     assertThat(entitiesOfStrangers()).isGreaterThan(80);
+  }
+
+  /** Most of its mentions start afresh when it is expanded, and their return marks it again. */
+  @Test
+  void anEntityThatComesTogetherAgainAfterEachExpansionSettlesWithNoWorkLeft() {
+    Map<String, String> own = Map.of("identifier", "77314321", "address", "17 polwick Road");
+    List<Mention> filings = new ArrayList<>();
+    for (int i = 0; i < 12_000; i++) {
+      Map<String, String> attrs = new HashMap<>(own);
+      String typo = "19%d-0%d-1%d".formatted(20 + i % 71, 1 + i % 9, i % 7);
+      attrs.put("birth_date", i % 5 == 0 ? typo : "1961-03-14");
+      filings.add(new Mention("f" + i, null, Mention.Type.PERSON, "Quorra Zyxwell", attrs, null));
+    }
+    try (InMemoryResolver fixed =
+        new InMemoryResolver(2, 2, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
+      fixed.resolve(source(filings.subList(0, 5000)));
+      fixed.advance(source(filings.subList(5000, filings.size())), false);
+      for (int i = 0; i < 10 && !fixed.resolution().settled(); i++) {
+        fixed.advance();
+      }
+      assertThat(fixed.resolution().settled()).isTrue();
+      long marked = fixed.totals().get(CounterNames.EXPANDED);
+      assertThat(marked).isGreaterThan(2L * filings.size());
+
+      fixed.advance();
+      assertThat(fixed.totals().get(CounterNames.EXPANDED)).isEqualTo(marked);
+    }
   }
 
   /** Sends the mentions, and puts them all into a new entity or the given one, with no search. */

@@ -82,6 +82,11 @@ public final class ConstraintFactor {
     return (end & SAME) == 0 ? -WEIGHT : WEIGHT;
   }
 
+  /** How many ends. */
+  public int size() {
+    return ends.size();
+  }
+
   public boolean isEmpty() {
     return ends.isEmpty();
   }

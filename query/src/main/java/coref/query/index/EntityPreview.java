@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import coref.query.names.NameSpelling;
+import java.util.List;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
@@ -12,12 +14,26 @@ import java.util.Map;
  *
  * @param name the name that its mentions use most
  * @param attrs a few attributes of its mentions, which tell namesakes apart
+ * @param incomplete whether it has stopped showing an attribute that other mentions may still have
  */
 public record EntityPreview(
-    String id, Mention.Type type, String name, long size, Map<String, String> attrs) {
+    String id, Mention.Type type, String name, long size, Map<String, String> attrs, boolean incomplete) {
+
+  /** With the name and the attributes that it lacks taken from these mentions of its own. */
+  public EntityPreview completedBy(List<Mention> mentions) {
+    NameSpelling shown =
+        name.isEmpty() ? NameSpelling.of(mentions.get(0)) : new NameSpelling(type, name);
+    List<PreviewAttribute> best = PreviewAttribute.of(attrs);
+    for (Mention mention : mentions) {
+      PreviewAttribute.of(mention.attrs()).forEach(offered -> offered.insertInto(best));
+    }
+    return new EntityPreview(
+        id, shown.type(), shown.text(), size, PreviewAttribute.toMap(best), false);
+  }
 
   public void writeTo(ByteWriter out) {
-    out.string(id).varint(TypeBit.of(type)).string(name).varint(size).varint(attrs.size());
+    out.string(id).varint(TypeBit.of(type)).string(name).varint(size);
+    out.varint(incomplete ? 1 : 0).varint(attrs.size());
     attrs.forEach((key, value) -> out.string(key).string(value));
   }
 
@@ -25,7 +41,7 @@ public record EntityPreview(
     String id = in.string();
     Mention.Type type = TypeBit.in(in.count());
     EntityPreview entity =
-        new EntityPreview(id, type, in.string(), in.varint(), new LinkedHashMap<>());
+        new EntityPreview(id, type, in.string(), in.varint(), new LinkedHashMap<>(), in.count() == 1);
     for (int left = in.count(); left > 0; left--) {
       entity.attrs.put(in.string(), in.string());
     }

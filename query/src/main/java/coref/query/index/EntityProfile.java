@@ -30,6 +30,8 @@ import java.util.Map;
 public final class EntityProfile {
 
   private static final int OVERFLOWED = 2;
+  private static final int INCOMPLETE = 4;
+  private static final int FLAGS = 3;
 
   private final long entity;
   private final TermCounts terms;
@@ -43,6 +45,9 @@ public final class EntityProfile {
   /** How many mentions are known to have that spelling. */
   private long shownHolders;
 
+  /** Whether it has lost a shown attribute, of which mentions that stayed may have a value too. */
+  private boolean incomplete;
+
   /** Its size is 0 if the id is retired or unknown. */
   public EntityProfile(RowReader rows, long entity) {
     this.entity = entity;
@@ -54,7 +59,8 @@ public final class EntityProfile {
     }
     ByteReader in = new ByteReader(row);
     long header = in.varint();
-    size = header >>> 2;
+    size = header >>> FLAGS;
+    incomplete = (header & INCOMPLETE) != 0;
     shown = new NameSpelling(TypeBit.in(header), in.string());
     shownHolders = in.varint();
     previewAttributes = PreviewAttribute.read(in);
@@ -80,12 +86,11 @@ public final class EntityProfile {
     return true;
   }
 
-  /** The name may be empty: see {@link coref.query.EntityPageReader#withName}. */
+  /** The name may be empty, and attributes missing: see {@link EntityPreview#completedBy}. */
   public EntityPreview preview() {
-    Map<String, String> attrs = new LinkedHashMap<>();
-    previewAttributes.forEach(
-        previewAttribute -> attrs.put(previewAttribute.key(), previewAttribute.value()));
-    return new EntityPreview(EntityIds.format(entity), shown.type(), shown.text(), size, attrs);
+    Map<String, String> attrs = PreviewAttribute.toMap(previewAttributes);
+    return new EntityPreview(
+        EntityIds.format(entity), shown.type(), shown.text(), size, attrs, incomplete);
   }
 
   /** Applies the contributions, and writes the profile. */
@@ -101,8 +106,10 @@ public final class EntityProfile {
       }
     }
     if (size > 0) {
+      List<PreviewAttribute> before = List.copyOf(previewAttributes);
       dropUnheld(contributions);
       chooseShown(contributions);
+      incomplete |= PreviewAttribute.showsLess(previewAttributes, before);
       names.update(entity, contributions, terms, newTerms, exchange);
     }
     save(shard);
@@ -159,7 +166,7 @@ public final class EntityProfile {
   private void save(Shard shard) {
     ByteWriter row = new ByteWriter(256);
     if (size > 0) {
-      row.varint(size << 2 | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
+      row.varint(size << FLAGS | (incomplete ? INCOMPLETE : 0) | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
       PreviewAttribute.write(previewAttributes, row.string(shown.text()).varint(shownHolders));
       names.writeTo(row);
     }

@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import java.util.stream.IntStream;
+import java.util.LinkedHashMap;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -61,8 +63,20 @@ record PreviewAttribute(int rank, String key, String value, long holders) {
     return best;
   }
 
+  static Map<String, String> toMap(List<PreviewAttribute> shown) {
+    Map<String, String> attrs = new LinkedHashMap<>();
+    shown.forEach(one -> attrs.put(one.key, one.value));
+    return attrs;
+  }
+
+  /** Whether a place is empty now, or has a less telling key than before. */
+  static boolean showsLess(List<PreviewAttribute> now, List<PreviewAttribute> before) {
+    return IntStream.range(0, before.size())
+        .anyMatch(i -> i >= now.size() || ORDER.compare(now.get(i), before.get(i)) > 0);
+  }
+
   /** Keeps the list in order and short, with the first value of each key. */
-  private void insertInto(List<PreviewAttribute> best) {
+  void insertInto(List<PreviewAttribute> best) {
     int at = Collections.binarySearch(best, this, ORDER);
     if (at < 0) {
       best.add(-at - 1, this);

@@ -311,7 +311,7 @@ class EntitySearchTest {
                 PERSON,
                 "Maria Okafor",
                 3,
-                Map.of("birth_date", "1971-04-09", "city", "Leeds", "org", "Acme")));
+                Map.of("birth_date", "1971-04-09", "city", "Leeds", "org", "Acme"), false));
   }
 
   /** The identifier has the fingerprint of the first name, and all the dates have one term. */
@@ -334,6 +334,21 @@ class EntitySearchTest {
     assertThat(shown.name()).isEqualTo("Maria Okafor");
     assertThat(plain).containsAllEntriesOf(shown.attrs());
     assertThat(shown.attrs()).containsKey("identifier");
+  }
+
+  @Test
+  void showsAnotherValueOnceTheMentionsWithTheShownOneHaveLeft() {
+    for (String id : List.of("x", "y")) {
+      corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of("city", "York"), null), entity(1));
+    }
+    add(1, "Ann Lee", Map.of("city", "Leeds"));
+    assertThat(previewOf(1).attrs()).isEqualTo(Map.of("city", "York"));
+    for (String id : List.of("x", "y")) {
+      corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of("city", "York"), null), entity(2));
+    }
+    assertThat(previewOf(1).attrs()).isEqualTo(Map.of("city", "Leeds"));
+    SearchRequest inLeeds = new SearchRequest("Ann Lee", null, Map.of("city", "Leeds"), 1);
+    assertThat(corpus.publish().search(inLeeds).join().get(0).entity()).isEqualTo(previewOf(1));
   }
 
   @Test

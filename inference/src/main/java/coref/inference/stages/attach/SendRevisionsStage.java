@@ -60,7 +60,7 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
         });
     LongSortedSet again =
         expanding
-            ? SubEntityExpander.markedWithinBudget(shard, lookup, context.settings())
+            ? SubEntityExpander.markedWithinBudget(shard, lookup, context.settings(), handle -> !waitsForLastStep(handle, shard))
             : new LongRBTreeSet();
     if (!storedUnder.equals(context.modelAddress())) {
       shard.scan(
@@ -85,6 +85,12 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
     new HomeShards(sender.restarted, context, shard.sharding()).sendAll(exchange);
   }
 
+  /** A decided mention stays with those that it is tied to. */
+  private static boolean waitsForLastStep(long handle, Shard shard) {
+    return SubEntityExpander.targetOf(handle, shard) != EntityIds.NONE
+        && MentionConstraints.current(shard, handle).length > 0;
+  }
+
   /** One shard's revised mentions on their way to be sampled. */
   private static final class RevisionSender {
     final List<NewMention> restarted = new ArrayList<>();
@@ -104,14 +110,13 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
     void revise(long handle, Summary stored, Summary summary, boolean mayTransfer) {
       Assignment now = lookup.assignment(handle);
       long target = mayTransfer ? SubEntityExpander.targetOf(handle, shard) : EntityIds.NONE;
-      // A decided mention stays with those that it is tied to, until the last step.
       boolean transfers =
           target != EntityIds.NONE
               && target != now.entity()
               && !summary.isPlaceholder()
-              && MentionConstraints.current(shard, handle).length == 0;
-      if (target != EntityIds.NONE) {
-        counters.add(transfers ? CounterNames.TRANSFERRED : CounterNames.NOT_TRANSFERRED, 1);
+              && !waitsForLastStep(handle, shard);
+      if (transfers) {
+        counters.add(CounterNames.TRANSFERRED, 1);
       }
       SummaryRevision.sendRemoval(
           now,

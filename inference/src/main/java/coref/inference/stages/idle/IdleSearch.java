@@ -44,7 +44,7 @@ public final class IdleSearch {
             settings
                 .withSeed(Hashes.of(settings.seed(), pass))
                 .withSamplerSettings(settings.samplerSettings().forIdleSearch()),
-            models);
+            models).with(RoundContext.Marks.NONE);
     Stage scan =
         new ScanBlockingKeysStage(context, slice).then(new ResampleEntitiesStage(context, slice));
     List<Counters> rounds =

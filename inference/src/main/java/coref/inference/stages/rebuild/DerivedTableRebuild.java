@@ -279,6 +279,6 @@ public final class DerivedTableRebuild {
         counts.get(CounterNames.COMPANIES),
         counts.get(DecisionStages.ACTIVE),
         counts.get(DecisionStages.CONTRADICTED),
-        UpdateQuarantineStage.after(new QuarantineCounts(0, 0, retryRequests), counts));
+        UpdateQuarantineStage.after(new QuarantineCounts(0, 0, retryRequests), counts), 0);
   }
 }

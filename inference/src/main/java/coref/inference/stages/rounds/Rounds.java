@@ -87,14 +87,15 @@ public final class Rounds {
 
   private void followEdges(StoppingRule rule) {
     while (true) {
-      long probing = isFutile() ? 0 : current().get(CounterNames.PROBING);
-      if (!rule.shouldContinue(rounds) && (probing == 0 || probing > rule.fewProbing())) {
+      long probing = current().get(CounterNames.PROBING);
+      boolean leavesProbes = probing == 0 || (probing > rule.fewProbing() && !isFutile());
+      if (!rule.shouldContinue(rounds) && leavesProbes) {
         current().add(CounterNames.UNSETTLED, probing);
         end();
         return;
       }
       Counters probed = run(new BlockingStage(context, true));
-      boolean paired = probed.get(CounterNames.PAIRS) > 0;
+      boolean paired = probed.get(CounterNames.PAIRS) > 0 && !isFutile();
       if (!paired || context.round() == context.settings().rounds()) {
         if (paired || current().get(CounterNames.PAGES_MOVED) > 0) {
           run(new ApplyEntityUpdatesStage(context, paired));

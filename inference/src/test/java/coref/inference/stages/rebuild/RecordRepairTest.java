@@ -144,7 +144,7 @@ final class RecordRepairTest {
           (shard, exchange, counters) -> {
             ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
             assertThat(
-                    SubEntityExpander.markedWithinBudget(shard, lookup, InferenceSettings.STANDARD))
+                    SubEntityExpander.markedWithinBudget(shard, lookup, InferenceSettings.STANDARD, handle -> true))
                 .isEmpty();
           });
     }
