@@ -10,3 +10,10 @@ A full list drops the values that the fewest entities have, and a refit brings t
 **Test.** `CommonValuesAtSizeTest`, and `DetectCommonValuesStageTest.anIdentifierThatGrowsWithTheCorpusWaitsForTheNextBatch`, which replaces a test that it waits for a refit.
 
 **Cost.** A scan of the sketches for each 2% of growth, and one of all mentions if that finds an identifier: at 100 million a day on three billion, up to twice a day. A shared identifier's sketch has one more byte.
+
+## A restore of an older export forgot them
+
+Found by reading the code. An export has no sketches, and an older version's model cannot be read, so the new one listed only the identifiers that its sample showed to be shared.
+Now such a restore sketches all mentions under the model that it has fitted, and takes the list from those.
+
+**Test.** `DerivedTableRebuildTest`. **Cost.** That restore reads the mentions once more, in one pass for each slice.

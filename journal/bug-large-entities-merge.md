@@ -12,8 +12,7 @@
 
 We decided against amending the model in use, as for common values: that resolves all of the entity's mentions again in one epoch, while a refit takes slices and keeps every id.
 
-**Still open.** An entity still stops at an eighth of a task's memory if it is a person without an identifier, or if it grows by what is not left out: ever new addresses, names, identifiers or a person's documents.
-So it does until a refit has run, if that has no room on the disks. Two entities whose rows together are over that limit do not merge. Paging the row itself would mend all of these. The case is `person-stops-growing`.
+What that left open is [the next entry](bug-person-stops-growing.md).
 
 **Test.** `EntityLimitTest`. Its test that such entities do not merge now asserts that they do.
 

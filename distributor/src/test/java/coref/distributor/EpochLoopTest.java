@@ -132,7 +132,8 @@ final class EpochLoopTest {
             0,
             0,
             0,
-            null, 0);
+            null,
+            0);
     return new EpochResolver.Result(next, totals, List.of());
   }
 

@@ -272,7 +272,8 @@ final class SnapshotRebuilderTest {
             was.companies(),
             was.decisions(),
             was.contradicted(),
-            was.quarantine(), 0);
+            was.quarantine(),
+            0);
     Manifest base =
         new Manifest(
             original.epoch(), 0, original.cut(), reviewing, original.segments(), original.report());

@@ -1,12 +1,12 @@
 package coref.inference;
 
-import coref.inference.context.RoundContext.Marks;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RoundContext;
 import coref.inference.context.RoundContext.BlockingMode;
+import coref.inference.context.RoundContext.Marks;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.Stage;
@@ -189,7 +189,8 @@ public final class EpochResolver {
               previous.companies() + totals.get(CounterNames.COMPANIES));
     }
     rounds.forEach(totals::add);
-    for (Counters round : ConstraintEnforcer.enforce(workers, context(epoch, state).with(marks), totals)) {
+    for (Counters round :
+        ConstraintEnforcer.enforce(workers, context(epoch, state).with(marks), totals)) {
       rounds.add(round);
       totals.add(round);
     }
@@ -215,8 +216,8 @@ public final class EpochResolver {
     } else if (given == null) {
       // A refit's own review can make a row shrink and grow again, which must not call for another.
       boolean unseen = read > 0 || state.model().corpusSize() != size.mentions();
-      boolean needed = refit || (unseen && totals.get(CounterNames.OUTGROWN) > 0);
-      state = refitController.afterSearch(workers, previous, state, size, needed && !refitted);
+      boolean needed = (refit && !refitted) || (unseen && totals.get(CounterNames.OUTGROWN) > 0);
+      state = refitController.afterSearch(workers, previous, state, size, needed);
     }
 
     int expanding = Long.signum(totals.get(CounterNames.EXPANDED));
@@ -241,7 +242,8 @@ public final class EpochResolver {
             size.companies(),
             previous.decisions() + totals.get(DecisionStages.ACTIVE),
             previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
-            UpdateQuarantineStage.after(previous.quarantine(), totals), expansions + expanding);
+            UpdateQuarantineStage.after(previous.quarantine(), totals),
+            expansions + expanding);
     return new Result(resolution, totals, rounds);
   }
 

@@ -6,7 +6,6 @@ import static coref.model.Decision.Kind.SAME;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
-import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.InferenceSettings.PlacementStrategy;
 import coref.inference.dataflow.RowReader;

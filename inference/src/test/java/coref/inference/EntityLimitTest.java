@@ -2,6 +2,7 @@ package coref.inference;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
@@ -21,6 +22,8 @@ import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class EntityLimitTest {
   private static final Map<String, String> NUMBER = Map.of("identifier", "40417735");
@@ -37,6 +40,13 @@ final class EntityLimitTest {
     assertThat(entitiesOfOnePerson(InferenceSettings.STANDARD)).isOne();
     assertThat(entitiesOfOnePerson(InferenceSettings.STANDARD.withTaskBytes(2000)))
         .isBetween(2L, 15L);
+  }
+
+  /** A known issue, which is expected to fail: with a model that is given, no refit runs. */
+  @Test
+  void anEntityStillStopsGrowingWhileItsRefitCannotRun() {
+    long entities = entitiesOfOnePerson(InferenceSettings.STANDARD.withTaskBytes(2000));
+    assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -108,6 +118,35 @@ final class EntityLimitTest {
       }
       assertThat(entitiesOf("-", resolver)).hasSize(1);
     }
+  }
+
+  /** Her namesake has another birth date, and so keeps all of her evidence. */
+  @ParameterizedTest
+  @ValueSource(strings = {"associates", "address", "former_names"})
+  void soDoesAPersonWithoutAnIdentifier(String everNew) {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
+      resolver.limitTaskBytes(1 << 20);
+      resolver.resolve(send(new TestPopulation(1).mentions("m", 3000, 700)));
+      boolean list = everNew.equals("associates");
+      for (int day = 0; day < (list ? 4 : 24); day++) {
+        List<Mention> filings = new ArrayList<>();
+        for (int i = 0; i < 500; i++) {
+          Map<String, String> attrs = new HashMap<>(BORN);
+          attrs.put("city", "quorrafield");
+          attrs.put(everNew, list ? words(30, "; ") : words(3, " "));
+          filings.add(new Mention(day + "-" + i, null, Type.PERSON, "Quorra Zyxwell", attrs, null));
+        }
+        resolver.resolve(send(filings));
+      }
+      assertThat(entitiesOf("-", resolver)).hasSize(1);
+      Map<String, String> other = Map.of("birth_date", "1988-01-02", "associates", "Ann; Bob");
+      Mention namesake = new Mention("n", null, Type.PERSON, "Quorra Zyxwell", other, null);
+      assertThat(resolver.model().summarize(namesake).omittedBytes()).isZero();
+    }
+  }
+
+  private String words(int count, String between) {
+    return random.longs(count).mapToObj(Long::toHexString).collect(joining(between));
   }
 
   /** Their rows are small, but the query index has all their values. */

@@ -139,8 +139,7 @@ public final class Model {
     List<Weights> bySource = weights(mention.type());
     int source = sources.of(mention);
     Weights own = bySource.get(source);
-    Features kept =
-        prolific.includes(all, own.person(), common) ? all.withFields(own::isSteady) : all;
+    Features kept = prolific.reduce(all, own, common);
     Summary summary =
         Summary.of(kept, bySource, source, common).omitting(all.tokens() - kept.tokens());
     return mention.isPlaceholder() ? summary.asPlaceholder() : summary;

@@ -2,56 +2,122 @@ package coref.model;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
+import coref.model.factors.Weights;
 import coref.model.features.Features;
-import it.unimi.dsi.fastutil.longs.LongArrayList;
+import coref.model.features.ParsedName;
+import coref.model.features.TokenizedField;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
+import java.util.List;
+import java.util.function.LongPredicate;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
- * The identifiers and companies' names under which so many distinct values occur that no entity's
- * row could list them all, as a bank's customers. Their mentions are summarized without lists,
- * texts and fields that change from filing to filing. So such an entity's row stops growing, and
- * its score still depends only on its mentions and the model. Immutable.
+ * The identifiers and names of the entities that have so many distinct values that no row could
+ * list them all, as a bank's customers. Their mentions are summarized without lists, texts and
+ * fields that change from filing to filing, and without whatever else the entity has ever new
+ * values of. So such an entity's row stops growing, and its score still depends only on its
+ * mentions and the model. Immutable.
  */
 public final class ProlificEntities {
   public static final ProlificEntities NONE = new ProlificEntities(new long[0]);
 
-  private final LongSet keys;
+  /** In place of a key that a mention lacks. */
+  public static final long NO_KEY = -1;
 
-  /** Each of the keys is one of {@link #keysOf} some mention. */
-  public ProlificEntities(long[] keys) {
-    this.keys = new LongOpenHashSet(keys);
+  // What a row lists beside the fields.
+  private static final long NAME = 1;
+  private static final long IDENTIFIER = 2;
+  private static final long DOCUMENT = 3;
+
+  private final LongSet listed;
+
+  /** Takes one value of a mention, which is about {@link Summary#BYTES_PER_VALUE} of a row. */
+  public interface ValueConsumer {
+    void accept(long field, long value);
   }
 
-  /**
-   * The hashes of the mention's identifier and of a company's name, where it has them. Not that of
-   * a person's name, whose many bearers need all their values to be told apart.
-   */
-  public static long[] keysOf(Features features, boolean person) {
-    LongArrayList keys = new LongArrayList(2);
-    if (features.identifier() != null) {
-      keys.add(CommonValues.identifierOf(features, person));
-    }
-    if (!person && !features.name().isMissing()) {
-      keys.add(CommonValues.nameOf(features, false));
-    }
-    return keys.toLongArray();
+  /** Each entry is a mention's key, or {@link #fieldUnder} one. */
+  public ProlificEntities(long[] entries) {
+    this.listed = new LongOpenHashSet(entries);
   }
 
-  /** A placeholder does not count, for the same reason. */
-  boolean includes(Features features, boolean person, CommonValues common) {
-    return !isEmpty()
-        && Arrays.stream(keysOf(features, person))
-            .anyMatch(key -> keys.contains(key) && common.count(key) == 0);
+  public static long identifierKey(Features features, boolean person) {
+    return features.identifier() == null ? NO_KEY : CommonValues.identifierOf(features, person);
+  }
+
+  /** It has the birth date too, since namesakes need all their values to be told apart. */
+  public static long nameKey(Features features, boolean person) {
+    if (features.name().isMissing()) {
+      return NO_KEY;
+    }
+    long name = CommonValues.nameOf(features, person);
+    return features.birthDate() == null
+        ? name
+        : Hashes.of(name, Hashes.of(features.birthDate())) & Long.MAX_VALUE;
+  }
+
+  /** The entry by which the mentions with this key lose this field, even if it is steady. */
+  public static long fieldUnder(long key, long field) {
+    return Hashes.of(key, field);
+  }
+
+  public static void forEachValue(Features features, ValueConsumer consumer) {
+    for (TokenizedField field : features.fields()) {
+      long id = Hashes.of(field.key());
+      Arrays.stream(field.tokens()).forEach(token -> consumer.accept(id, token));
+    }
+    String names =
+        Stream.concat(Stream.of(features.name()), features.otherNames().stream())
+            .flatMap(name -> name.words().stream())
+            .collect(Collectors.joining(" "));
+    forEachPart(NAME, names, consumer);
+    forEachPart(IDENTIFIER, features.identifier(), consumer);
+    if (features.document() != null) {
+      consumer.accept(DOCUMENT, Hashes.of(features.document()));
+    }
+  }
+
+  /** A row has a single value as text, with a weight for each word. */
+  private static void forEachPart(long field, String text, ValueConsumer consumer) {
+    for (int at = 0; text != null && at < text.length(); at += Summary.BYTES_PER_VALUE / 2) {
+      consumer.accept(field, Hashes.of(Hashes.of(text), at));
+    }
+  }
+
+  /** What is summarized of a mention. A placeholder is no key, since strangers share it. */
+  Features reduce(Features all, Weights weights, CommonValues common) {
+    if (isEmpty()) {
+      return all;
+    }
+    long identifier = identifierKey(all, weights.person());
+    boolean byIdentifier = listed.contains(identifier) && common.count(identifier) == 0;
+    long key = byIdentifier ? identifier : nameKey(all, weights.person());
+    if (!listed.contains(key) || common.count(key) > 0) {
+      return all;
+    }
+    LongPredicate keeps = field -> !listed.contains(fieldUnder(key, field));
+    return new Features(
+        !byIdentifier || keeps.test(NAME) ? all.name() : ParsedName.MISSING,
+        keeps.test(NAME) ? all.otherNames() : List.of(),
+        all.birthDate(),
+        byIdentifier || keeps.test(IDENTIFIER) ? all.identifier() : null,
+        all.gender(),
+        all.fields().stream()
+            .filter(field -> weights.isSteady(field) && keeps.test(Hashes.of(field.key())))
+            .toList(),
+        keeps.test(DOCUMENT) ? all.document() : null);
   }
 
   boolean isEmpty() {
-    return keys.isEmpty();
+    return listed.isEmpty();
   }
 
   void writeTo(ByteWriter out) {
-    long[] sorted = keys.toLongArray();
+    long[] sorted = listed.toLongArray();
     Arrays.sort(sorted);
     out.longs(sorted);
   }

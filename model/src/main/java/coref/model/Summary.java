@@ -133,11 +133,6 @@ public final class Summary {
     return omitted * BYTES_PER_VALUE;
   }
 
-  /** Whether it has what {@link ProlificEntities} go by. It is not empty. */
-  public boolean mayBeProlific() {
-    return !weights.person() || has(SingleValuedField.IDENTIFIER.ordinal());
-  }
-
   /** Whether it is of a placeholder, and so has not even a name. */
   public boolean isPlaceholder() {
     return !has(SingleValuedField.NAME.ordinal());

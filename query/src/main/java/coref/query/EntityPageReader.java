@@ -6,7 +6,6 @@ import coref.inference.schema.EntityIds;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader.EntityListing;
 import coref.query.index.EntityPreview;
-import coref.query.names.NameSpelling;
 import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
 import coref.query.shard.EntityMembersQuery;

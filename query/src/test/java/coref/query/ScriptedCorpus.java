@@ -121,7 +121,21 @@ public final class ScriptedCorpus implements AutoCloseable {
     changes.clear();
     ResolutionState resolution =
         new ResolutionState(
-            1, mentions.size(), entities.size(), 0, conflicts, null, 0, 0, null, 0, 0, 0, 0, null, 0);
+            1,
+            mentions.size(),
+            entities.size(),
+            0,
+            conflicts,
+            null,
+            0,
+            0,
+            null,
+            0,
+            0,
+            0,
+            0,
+            null,
+            0);
     FusingWorkers pipeline = new FusingWorkers(workers);
     QueryIndex.update(pipeline, resolution, manifest.epoch() + 1, pass);
     pipeline.flush();

@@ -101,7 +101,8 @@ public record RoundContext(
   }
 
   public RoundContext nextRound() {
-    return new RoundContext(epoch, round + 1, settings, models, modelAddress, generation, mode, marks);
+    return new RoundContext(
+        epoch, round + 1, settings, models, modelAddress, generation, mode, marks);
   }
 
   public boolean attaching() {

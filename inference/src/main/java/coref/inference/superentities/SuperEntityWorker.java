@@ -23,7 +23,6 @@ import coref.inference.updates.EntityUpdates;
 import coref.inference.updates.MemberPageWriter;
 import coref.inference.updates.SubEntityExpander;
 import coref.model.Model;
-import coref.model.Summary;
 import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
@@ -176,7 +175,6 @@ public final class SuperEntityWorker {
     store(
         id,
         predecessor,
-        unpacked.summary(),
         StoredEntity.row(collapsed, unpacked.summary(), transfers, published, context.epoch()));
     if (hasNewContradictions(predecessor, unpacked)
         && SubEntityExpander.hidesContradictions(collapsed)) {
@@ -253,7 +251,6 @@ public final class SuperEntityWorker {
     store(
         center.id(),
         center,
-        joined.summary(),
         StoredEntity.row(
             joined.units(),
             joined.summary(),
@@ -266,12 +263,11 @@ public final class SuperEntityWorker {
    * Most entities are sampled at their home shard, and can be written directly: nobody else reads
    * them before the next stage.
    */
-  private void store(long id, StoredEntity before, Summary summary, byte[] row) {
+  private void store(long id, StoredEntity before, byte[] row) {
     // At each step that it passes, in case the refit for an earlier one was given up.
     long step = context.settings().prolificBytes() / 2;
     if (!context.rescoring()
-        && row.length / step > Math.max(1, before == null ? 0 : before.bytes() / step)
-        && summary.mayBeProlific()) {
+        && row.length / step > Math.max(1, before == null ? 0 : before.bytes() / step)) {
       outgrown++;
     }
     if (shard.sharding().shardOf(id) == shard.index()) {

@@ -1,6 +1,5 @@
 package coref.inference.updates;
 
-import java.util.function.LongPredicate;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -24,6 +23,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.LongPredicate;
 
 /**
  * Expands collapsed sub-entities, so that the search can split them. The sampler moves a collapsed
@@ -204,7 +204,8 @@ public final class SubEntityExpander {
     LongSortedSet handles = new LongRBTreeSet();
     for (long handle : marked(shard)) {
       long entity = lookup.assignment(handle).entity();
-      if (wanted.test(handle) && bytes.addTo(entity, shard.get(InferenceTables.MENTIONS, handle).length) < maxBytes) {
+      if (wanted.test(handle)
+          && bytes.addTo(entity, shard.get(InferenceTables.MENTIONS, handle).length) < maxBytes) {
         handles.add(handle);
       }
     }

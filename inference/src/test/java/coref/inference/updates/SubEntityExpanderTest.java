@@ -1,12 +1,12 @@
 package coref.inference.updates;
 
-import coref.inference.context.CounterNames;
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.InvariantChecker;
 import coref.inference.TestPopulation;
 import coref.inference.batch.InMemoryResolver;
+import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Stage;

@@ -86,8 +86,7 @@ public record ParsedName(List<String> words, String qualifier, String gender, Na
           "undisclosed",
           "tbd");
 
-  private static final ParsedName MISSING =
-      new ParsedName(List.of("0"), null, null, NameForm.PLAIN);
+  public static final ParsedName MISSING = new ParsedName(List.of("0"), null, null, NameForm.PLAIN);
 
   public static ParsedName of(Mention mention) {
     if (isMissing(mention.name())) {

@@ -1,12 +1,12 @@
 package coref.query.index;
 
-import coref.query.names.NameSpelling;
-import java.util.List;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
+import coref.query.names.NameSpelling;
 import coref.query.names.TypeBit;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -17,7 +17,12 @@ import java.util.Map;
  * @param incomplete whether it has stopped showing an attribute that other mentions may still have
  */
 public record EntityPreview(
-    String id, Mention.Type type, String name, long size, Map<String, String> attrs, boolean incomplete) {
+    String id,
+    Mention.Type type,
+    String name,
+    long size,
+    Map<String, String> attrs,
+    boolean incomplete) {
 
   /** With the name and the attributes that it lacks taken from these mentions of its own. */
   public EntityPreview completedBy(List<Mention> mentions) {
@@ -41,7 +46,8 @@ public record EntityPreview(
     String id = in.string();
     Mention.Type type = TypeBit.in(in.count());
     EntityPreview entity =
-        new EntityPreview(id, type, in.string(), in.varint(), new LinkedHashMap<>(), in.count() == 1);
+        new EntityPreview(
+            id, type, in.string(), in.varint(), new LinkedHashMap<>(), in.count() == 1);
     for (int left = in.count(); left > 0; left--) {
       entity.attrs.put(in.string(), in.string());
     }

@@ -14,7 +14,6 @@ import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
-import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 
@@ -166,7 +165,11 @@ public final class EntityProfile {
   private void save(Shard shard) {
     ByteWriter row = new ByteWriter(256);
     if (size > 0) {
-      row.varint(size << FLAGS | (incomplete ? INCOMPLETE : 0) | (terms.hasOverflowed() ? OVERFLOWED : 0) | TypeBit.of(shown.type()));
+      row.varint(
+          size << FLAGS
+              | (incomplete ? INCOMPLETE : 0)
+              | (terms.hasOverflowed() ? OVERFLOWED : 0)
+              | TypeBit.of(shown.type()));
       PreviewAttribute.write(previewAttributes, row.string(shown.text()).varint(shownHolders));
       names.writeTo(row);
     }

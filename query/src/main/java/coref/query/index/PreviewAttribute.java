@@ -1,7 +1,5 @@
 package coref.query.index;
 
-import java.util.stream.IntStream;
-import java.util.LinkedHashMap;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -10,10 +8,12 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.function.LongUnaryOperator;
 import java.util.stream.Collectors;
+import java.util.stream.IntStream;
 
 /**
  * An attribute that a search result shows, to tell an entity from its namesakes.

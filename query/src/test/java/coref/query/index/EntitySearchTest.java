@@ -311,7 +311,8 @@ class EntitySearchTest {
                 PERSON,
                 "Maria Okafor",
                 3,
-                Map.of("birth_date", "1971-04-09", "city", "Leeds", "org", "Acme"), false));
+                Map.of("birth_date", "1971-04-09", "city", "Leeds", "org", "Acme"),
+                false));
   }
 
   /** The identifier has the fingerprint of the first name, and all the dates have one term. */

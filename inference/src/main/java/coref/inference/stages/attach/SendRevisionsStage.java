@@ -60,7 +60,8 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
         });
     LongSortedSet again =
         expanding
-            ? SubEntityExpander.markedWithinBudget(shard, lookup, context.settings(), handle -> !waitsForLastStep(handle, shard))
+            ? SubEntityExpander.markedWithinBudget(
+                shard, lookup, context.settings(), handle -> !waitsForLastStep(handle, shard))
             : new LongRBTreeSet();
     if (!storedUnder.equals(context.modelAddress())) {
       shard.scan(

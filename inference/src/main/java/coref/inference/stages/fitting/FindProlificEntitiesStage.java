@@ -1,75 +1,118 @@
 package coref.inference.stages.fitting;
 
+import static coref.model.ProlificEntities.NO_KEY;
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
+import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.model.Model;
 import coref.model.ProlificEntities;
 import coref.model.Summary;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.features.Features;
-import coref.model.features.TokenizedField;
 import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.Function;
 
 /**
- * Counts the distinct values under each identifier and company's name, by a sample of the values,
- * to find the {@link ProlificEntities}. It reads only mentions, so a rebuild finds them before it
- * builds a row.
+ * Counts the distinct values of each entity, by a sample of the values, to find the {@link
+ * ProlificEntities}. It reads only the record, so a rebuild finds them before it builds a row. A
+ * mention that has no entity yet counts for its identifier or name.
  *
  * @param interval one distinct value in this many is sampled
+ * @param generation which has the assignments
+ * @param placeholders the model's common values, ascending
  */
-public record FindProlificEntitiesStage(long interval) implements Stage {
-  /** A key is listed once so many of its values are sampled. */
+public record FindProlificEntitiesStage(long interval, int generation, long[] placeholders)
+    implements Stage {
+  /** An entity is prolific once so many of its values are sampled. */
   private static final int SAMPLED = 128;
 
+  /** It loses a field of which so many are. */
+  private static final int SAMPLED_OF_FIELD = 16;
+
+  /** Its mentions with a key are listed if so many of their values are. */
+  private static final int SAMPLED_UNDER_KEY = 3;
+
+  /** One value, and the keys of a mention that has it. */
+  private record Sample(long value, long field, long identifier, long name) {
+    static Sample read(ByteReader in) {
+      return new Sample(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+    }
+  }
+
   /** Runs this stage and {@link CountSampledValuesStage}, unless rows have no limit. */
-  public static ProlificEntities runOn(Workers workers, InferenceSettings settings) {
+  public static Model addTo(
+      Model model, Workers workers, InferenceSettings settings, int generation) {
     // Well below what calls for a refit, so that the refit surely lists the entity that did.
     long values = settings.prolificBytes() / 2 / Summary.BYTES_PER_VALUE;
     if (values > Integer.MAX_VALUE) {
-      return ProlificEntities.NONE;
+      return model.with(ProlificEntities.NONE);
     }
-    workers.run(new FindProlificEntitiesStage(values / SAMPLED));
-    return new ProlificEntities(
-        workers.run(new CountSampledValuesStage()).payloads().stream()
-            .mapToLong(payload -> new ByteReader(payload).fixed64())
-            .toArray());
+    long[] placeholders = model.commonValues().values();
+    workers.run(new FindProlificEntitiesStage(values / SAMPLED, generation, placeholders));
+    return model.with(
+        new ProlificEntities(
+            workers.run(new CountSampledValuesStage()).payloads().stream()
+                .mapToLong(payload -> new ByteReader(payload).fixed64())
+                .toArray()));
   }
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
+    ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     LongSet sent = new LongOpenHashSet();
     shard.scan(
         InferenceTables.MENTIONS,
         (handle, row) -> {
           if (shard.get(InferenceTables.QUARANTINE, handle) == null) {
-            sample(ShardLookup.mentionOf(row), sent, exchange);
+            sample(ShardLookup.mentionOf(row), lookup.assignment(handle), sent, exchange);
           }
           return true;
         });
   }
 
-  private void sample(Mention mention, LongSet sent, Exchange exchange) {
+  private void sample(Mention mention, Assignment assigned, LongSet sent, Exchange exchange) {
     Features features = Features.of(mention);
-    for (long key : ProlificEntities.keysOf(features, mention.type() == Mention.Type.PERSON)) {
-      for (TokenizedField field : features.fields()) {
-        for (long token : field.tokens()) {
-          long value = Hashes.of(key, token);
-          if (value % interval == 0 && sent.add(value)) {
-            exchange.send(MessageChannels.SAMPLED_VALUES, key).fixed64(value);
-          }
-        }
-      }
+    boolean person = mention.type() == Mention.Type.PERSON;
+    long given = ProlificEntities.identifierKey(features, person);
+    long identifier = Arrays.binarySearch(placeholders, given) < 0 ? given : NO_KEY;
+    long name = ProlificEntities.nameKey(features, person);
+    boolean nameTells = !person || features.birthDate() != null;
+    long entity =
+        assigned != null
+            ? assigned.entity()
+            : identifier == NO_KEY && nameTells ? name : identifier;
+    if (entity == NO_KEY) {
+      return;
     }
+    ProlificEntities.forEachValue(
+        features,
+        (field, token) -> {
+          long value = Hashes.of(entity, token);
+          if (value % interval == 0 && sent.add(value)) {
+            ByteWriter out = exchange.send(MessageChannels.SAMPLED_VALUES, entity);
+            out.fixed64(value).fixed64(field).fixed64(identifier).fixed64(name);
+          }
+        });
   }
 
   private record CountSampledValuesStage() implements Stage {
@@ -77,12 +120,35 @@ public record FindProlificEntitiesStage(long interval) implements Stage {
     public void run(Shard shard, Exchange exchange, Counters counters) {
       exchange.forEachKey(
           MessageChannels.SAMPLED_VALUES,
-          ByteReader::fixed64,
-          (key, values) -> {
-            if (values.size() >= SAMPLED && new LongOpenHashSet(values).size() >= SAMPLED) {
-              counters.addPayload(new ByteWriter().fixed64(key).toBytes());
+          Sample::read,
+          (entity, samples) -> {
+            LongSet values = new LongOpenHashSet();
+            samples.removeIf(sample -> !values.add(sample.value));
+            if (samples.size() >= SAMPLED) {
+              entriesFor(samples)
+                  .forEach(entry -> counters.addPayload(new ByteWriter().fixed64(entry).toBytes()));
             }
           });
+    }
+
+    /** A name is listed only where no identifier does, since it may be that of others too. */
+    private static List<Long> entriesFor(List<Sample> samples) {
+      Set<Long> fields = frequent(samples, Sample::field, SAMPLED_OF_FIELD);
+      Set<Long> keys = frequent(samples, Sample::identifier, SAMPLED_UNDER_KEY);
+      samples.removeIf(sample -> keys.contains(sample.identifier));
+      keys.addAll(frequent(samples, Sample::name, SAMPLED_UNDER_KEY));
+      List<Long> entries = new ArrayList<>(keys);
+      for (long key : keys) {
+        fields.forEach(field -> entries.add(ProlificEntities.fieldUnder(key, field)));
+      }
+      return entries;
+    }
+
+    private static Set<Long> frequent(List<Sample> samples, Function<Sample, Long> of, int least) {
+      Map<Long, Long> counts = samples.stream().collect(groupingBy(of, counting()));
+      counts.values().removeIf(count -> count < least);
+      counts.remove(NO_KEY);
+      return new TreeSet<>(counts.keySet());
     }
   }
 }

@@ -40,11 +40,12 @@ public final class IdleSearch {
       Slice slice) {
     RoundContext context =
         RoundContext.after(
-            previous,
-            settings
-                .withSeed(Hashes.of(settings.seed(), pass))
-                .withSamplerSettings(settings.samplerSettings().forIdleSearch()),
-            models).with(RoundContext.Marks.NONE);
+                previous,
+                settings
+                    .withSeed(Hashes.of(settings.seed(), pass))
+                    .withSamplerSettings(settings.samplerSettings().forIdleSearch()),
+                models)
+            .with(RoundContext.Marks.NONE);
     Stage scan =
         new ScanBlockingKeysStage(context, slice).then(new ResampleEntitiesStage(context, slice));
     List<Counters> rounds =

@@ -8,16 +8,21 @@ import coref.inference.context.ModelStore;
 import coref.inference.context.RoundContext;
 import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.FusingWorkers;
+import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.QuarantineCounts;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.DetectCommonValuesStage;
+import coref.inference.stages.admission.DetectCommonValuesStage.ModelToCheck;
 import coref.inference.stages.admission.UpdateQuarantineStage;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.fitting.FindProlificEntitiesStage;
@@ -154,12 +159,13 @@ public final class DerivedTableRebuild {
     Counters counts = passes.run(workers -> count(workers, generation, retryRequests));
     CorpusSize size =
         new CorpusSize(counts.get(CounterNames.ADDED), counts.get(CounterNames.COMPANIES));
+    long shards = counts.get(CountRecordStage.SHARDS);
     mentions = size.mentions();
     if (mentions == 0) {
       return ResolutionState.EMPTY;
     }
     if (fitted == null) {
-      fitted = passes.run(workers -> choose(workers, previous, model, size));
+      fitted = model == null ? fit(previous, size, shards) : keep(model, previous, size);
     }
     RefitProgress refit = fitted.equals(previous.model()) ? restarted(previous.refit()) : null;
     RoundContext context =
@@ -173,7 +179,7 @@ public final class DerivedTableRebuild {
             RoundContext.BlockingMode.RESCORING);
     ResolutionState empty =
         resolution(context, fitted, refit, counts, new Counters(), retryRequests);
-    Counters built = buildSlices(context, empty, counts.get(CountRecordStage.SHARDS));
+    Counters built = buildSlices(context, empty, shards);
     if (built.get(SummarizeForRebuildStage.SUMMARIZED) != size.mentions()) {
       throw new IncompleteRecordException(
           size.mentions(), built.get(SummarizeForRebuildStage.SUMMARIZED));
@@ -190,21 +196,63 @@ public final class DerivedTableRebuild {
   }
 
   /** A model that is given counts as tried on this corpus, so that no refit follows by itself. */
-  private ModelRef choose(Workers workers, ResolutionState previous, Model given, CorpusSize size) {
-    if (given != null
-        && previous.model() != null
-        && given.version().equals(previous.model().version())) {
-      return previous.model();
-    }
+  private ModelRef keep(Model given, ResolutionState previous, CorpusSize size) {
+    return previous.model() != null && given.version().equals(previous.model().version())
+        ? previous.model()
+        : passes.run(workers -> save(given, size));
+  }
+
+  /** The old model cannot be read, as after an upgrade, but the sketches show what it listed. */
+  private ModelRef fit(ResolutionState previous, CorpusSize size, long shards) {
     Model model =
-        given == null
-            ? ModelFitter.fit(ModelFitter.collectSample(workers, new Counters()))
-                .with(FindProlificEntitiesStage.runOn(workers, settings))
-            : given;
-    if (given == null) {
-      // The old model cannot be read, as after an upgrade, but the sketches show what it listed.
-      model = model.with(DetectCommonValuesStage.underrated(workers));
+        passes.run(workers -> ModelFitter.fit(ModelFitter.collectSample(workers, new Counters())));
+    if (previous.model() == null) { // An export has no sketches.
+      ModelToCheck checked = new ModelToCheck(models, passes.run(workers -> models.save(model)));
+      for (Slice slice = firstSlice(shards); slice != null; slice = slice.next()) {
+        Stage sketch = new SketchStoredMentionsStage(checked, slice);
+        passes.run(
+            workers -> {
+              workers.run(sketch);
+              return workers.run(DetectCommonValuesStage.of(null, null, mentions, mentions));
+            });
+      }
     }
+    return passes.run(
+        workers -> {
+          Model listing = model.with(DetectCommonValuesStage.underrated(workers));
+          return save(
+              FindProlificEntitiesStage.addTo(listing, workers, settings, previous.generation()),
+              size);
+        });
+  }
+
+  private record SketchStoredMentionsStage(ModelToCheck model, Slice slice) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      DetectCommonValuesStage.OccurrenceSender uses = model.sender();
+      long first = shard.sharding().firstKey(shard.index());
+      long span = shard.sharding().lastKey(shard.index()) - first;
+      shard.scan(
+          InferenceTables.MENTIONS,
+          first + slice.first(span),
+          first + slice.last(span),
+          (handle, row) -> {
+            if (shard.get(InferenceTables.QUARANTINE, handle) == null) {
+              Mention mention = ShardLookup.mentionOf(row);
+              uses.offer(ShardLookup.keyOf(mention.id()), mention);
+            }
+            return true;
+          });
+      uses.send(exchange);
+    }
+  }
+
+  private Slice firstSlice(long shards) {
+    long perSlice = settings.sliceMentions() * shards;
+    return new Slice(0, Math.toIntExact((mentions + perSlice - 1) / perSlice));
+  }
+
+  private ModelRef save(Model model, CorpusSize size) {
     return new ModelRef(
         model.version(),
         models.save(model),
@@ -227,10 +275,8 @@ public final class DerivedTableRebuild {
   }
 
   private Counters buildSlices(RoundContext context, ResolutionState resolution, long shards) {
-    long perSlice = settings.sliceMentions() * shards;
-    int slices = Math.toIntExact((resolution.mentions() + perSlice - 1) / perSlice);
     Counters total = new Counters();
-    for (Slice slice = new Slice(0, slices); slice != null; slice = slice.next()) {
+    for (Slice slice = firstSlice(shards); slice != null; slice = slice.next()) {
       SummarizeForRebuildStage next =
           new SummarizeForRebuildStage(context, slice, new long[(int) shards], 0);
       while (next != null) {
@@ -279,6 +325,7 @@ public final class DerivedTableRebuild {
         counts.get(CounterNames.COMPANIES),
         counts.get(DecisionStages.ACTIVE),
         counts.get(DecisionStages.CONTRADICTED),
-        UpdateQuarantineStage.after(new QuarantineCounts(0, 0, retryRequests), counts), 0);
+        UpdateQuarantineStage.after(new QuarantineCounts(0, 0, retryRequests), counts),
+        0);
   }
 }

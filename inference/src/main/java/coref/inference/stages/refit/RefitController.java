@@ -172,7 +172,7 @@ public final class RefitController {
       boolean requested,
       MentionInput input) {
     if (state.model == null) {
-      return new ModelState(fit(workers, input, size, CommonValues.NONE), 0, 0, null);
+      return new ModelState(fit(workers, input, size, CommonValues.NONE, 0), 0, 0, null);
     }
     // A model that is made for a larger corpus waits for the end of its load.
     boolean outgrown =
@@ -184,7 +184,7 @@ public final class RefitController {
     }
     abandon(workers, state);
     CommonValues common = models.load(state.model.address()).commonValues();
-    ModelRef model = fit(workers, input, size, common);
+    ModelRef model = fit(workers, input, size, common, state.generation);
     RefitProgress refit = new RefitProgress(RefitPhase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
   }
@@ -272,7 +272,9 @@ public final class RefitController {
       Slice first = new Slice(0, Math.max(least, slices(size, workers.sharding().shards())));
       Model model =
           withProlific(
-              takeTrial().model().with(DetectCommonValuesStage.underrated(workers)), workers);
+              takeTrial().model().with(DetectCommonValuesStage.underrated(workers)),
+              workers,
+              state.generation);
       state =
           state.with(
               new RefitProgress(
@@ -341,7 +343,7 @@ public final class RefitController {
 
   /** Fits to a whole bulk load, or else to the stored mentions, for the corpus that is expected. */
   private ModelRef fit(
-      Workers workers, MentionInput input, CorpusSize stored, CommonValues common) {
+      Workers workers, MentionInput input, CorpusSize stored, CommonValues common, int generation) {
     MentionInput unread = input.namePass() == null ? null : input.namePass().unread();
     if (unread != null) {
       TrainingSampleBySource sample = ModelFitter.collectSample(workers, unread);
@@ -349,16 +351,16 @@ public final class RefitController {
           new CorpusSize(
               sample.samples().stream().mapToLong(TrainingSample::offered).sum(),
               sample.samples().stream().mapToLong(own -> own.offered(Mention.Type.COMPANY)).sum());
-      return save(withProlific(ModelFitter.fit(sample).with(common), workers), whole);
+      return save(withProlific(ModelFitter.fit(sample).with(common), workers, generation), whole);
     }
     TrainingSampleBySource sample = ModelFitter.collectSample(workers, new Counters());
     double ahead = Math.max(1, (double) input.expectedCorpus() / stored.mentions);
     sample.samples().forEach(own -> own.extrapolate(ahead));
-    return save(withProlific(ModelFitter.fit(sample).with(common), workers), stored);
+    return save(withProlific(ModelFitter.fit(sample).with(common), workers, generation), stored);
   }
 
-  private Model withProlific(Model model, Workers workers) {
-    return model.with(FindProlificEntitiesStage.runOn(workers, settings));
+  private Model withProlific(Model model, Workers workers, int generation) {
+    return FindProlificEntitiesStage.addTo(model, workers, settings, generation);
   }
 
   private static boolean isOversized(ModelRef model, CorpusSize size) {

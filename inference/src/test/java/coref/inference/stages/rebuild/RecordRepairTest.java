@@ -144,7 +144,8 @@ final class RecordRepairTest {
           (shard, exchange, counters) -> {
             ShardLookup lookup = new ShardLookup(shard, ResolutionState.EMPTY);
             assertThat(
-                    SubEntityExpander.markedWithinBudget(shard, lookup, InferenceSettings.STANDARD, handle -> true))
+                    SubEntityExpander.markedWithinBudget(
+                        shard, lookup, InferenceSettings.STANDARD, handle -> true))
                 .isEmpty();
           });
     }
