@@ -17,6 +17,7 @@ import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.context.RoundContext;
+import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.FusingWorkers;
@@ -31,6 +32,7 @@ import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.MentionInput.NamePass;
+import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.erasure.ErasedBodies;
 import coref.inference.stages.idle.IdleSearch;
 import coref.inference.stages.ids.SettleIds;
@@ -222,11 +224,18 @@ final class EpochBuilder {
     private final long mentions;
     private final PassPlan plan;
     private final MentionInput input;
-    private final Counters totals = new Counters();
+    private Counters totals = new Counters();
     private Manifest built;
     private boolean first = true;
     private LongSupplier freeBytes;
     private DiskBudget.Allowance allowance;
+
+    /**
+     * What a task needed for an item that could not be divided, such as a decision on a very large
+     * entity. Later passes may hold as much besides their budget. Or else they would all be halved
+     * down to single items that need it too.
+     */
+    private long indivisibleBytes;
 
     BuildAttempt(Manifest base, Cut cut, long refitRequests, long expectedCorpus)
         throws IOException {
@@ -343,15 +352,49 @@ final class EpochBuilder {
       } else if (expectedCorpus > 0 && first) {
         taken = taken.beginningLoad(expectedCorpus);
       }
-      long taskBytes = limited ? search.taskBytes() : Long.MAX_VALUE;
+      Manifest builtBefore = built;
+      boolean wasFirst = first;
+      Counters totalsBefore = new Counters();
+      totalsBefore.add(totals);
+      try {
+        // A step is as small as it can be.
+        for (boolean done = runPass(taken, last, limited); !done; ) {
+          done = runPass(nothing(), false, false);
+        }
+      } catch (IOException | RuntimeException | VirtualMachineError e) {
+        built = builtBefore;
+        first = wasFirst;
+        totals = totalsBefore;
+        throw e;
+      }
+    }
+
+    private MentionInput nothing() {
+      return input.within(KeyRange.NONE).during(RecoveryPass.NOTHING);
+    }
+
+    /** Returns false if the regrouping of a long chain of decisions takes further steps. */
+    private boolean runPass(MentionInput taken, boolean last, boolean limited) throws IOException {
+      long taskBytes =
+          limited ? search.taskBytes() + indivisibleBytes : MemoryBoundedWorkers.NO_LIMIT;
       boolean refit = last && refitRequests > base.refitRequests();
       try (EpochWorkers workers = factory.begin(built, mentions)) {
-        FusingWorkers pipeline = beginPass(new MemoryBoundedWorkers(workers, taskBytes));
+        FusingWorkers pipeline =
+            beginPass(
+                new MemoryBoundedWorkers(
+                    workers,
+                    taskBytes,
+                    peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
         Result outcome = resolve(pipeline, PassPosition.of(first, last), taken, refit);
+        boolean done = outcome.totals().get(DecisionStages.UNFINISHED) == 0;
+        if (last && !done) {
+          throw new ShardOverflowException("its decisions are regrouped in steps");
+        }
         // A refit ends most loads, and its review would leave their merges to the first days.
         RefitProgress underWay = outcome.resolution().refit();
         boolean reviewing = underWay != null && underWay.phase() == RefitPhase.REVIEWING;
         commit(outcome, pipeline, workers, reviewing && mentions == 0);
+        return done;
       }
     }
 
@@ -369,11 +412,10 @@ final class EpochBuilder {
 
     @Override
     public void runControlPass() throws IOException {
-      RecoveryPass nothing = new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.NONE, null);
       try (EpochWorkers workers = factory.begin(built, mentions)) {
         new CountInputStage(input, KeyRange.NONE, 0).runOn(workers);
         FusingWorkers pipeline = beginPass(workers);
-        resolve(pipeline, PassPosition.EARLIER, input.within(KeyRange.NONE).during(nothing), false);
+        resolve(pipeline, PassPosition.EARLIER, nothing(), false);
         pipeline.defer(new WriteOneRowStage());
         discard(write(pipeline, limits(0)));
       }
@@ -404,6 +446,7 @@ final class EpochBuilder {
 
     @Override
     public void failed() {
+      indivisibleBytes = 0;
       diskBudget.failed(base);
     }
 

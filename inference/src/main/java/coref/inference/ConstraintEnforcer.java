@@ -32,21 +32,28 @@ final class ConstraintEnforcer {
             + totals.get(RemoveErasedMentionsStage.REMOVED);
     if (pending > 0) {
       totals.add(DecisionStages.storeDecisions(workers));
-      if (totals.get(DecisionStages.RECHECKED) > 0) {
-        rounds.addAll(regroup(workers, context, totals));
-      }
     }
-    for (boolean stale = totals.get(DecisionStages.STALE) > 0; stale; ) {
-      stale = DecisionStages.takeStaleDecisions(workers);
-      rounds.addAll(regroup(workers, context, totals));
+    boolean stale =
+        totals.get(DecisionStages.RECHECKED) > 0
+            ? regroup(workers, context, totals, rounds)
+            : totals.get(DecisionStages.STALE) > 0;
+    while (stale) {
+      DecisionStages.takeStaleDecisions(workers);
+      stale = regroup(workers, context, totals, rounds);
     }
     return rounds;
   }
 
-  private static List<Counters> regroup(
-      FusingWorkers workers, RoundContext context, Counters totals) {
-    totals.add(DecisionStages.resolveConstraints(workers, context.generation()));
+  /** Returns whether this pass takes another batch. */
+  private static boolean regroup(
+      FusingWorkers workers, RoundContext context, Counters totals, List<Counters> rounds) {
+    Counters resolved = DecisionStages.resolveConstraints(workers, context);
+    totals.add(resolved);
     workers.run(new ExtractConstrainedStage(context));
-    return Rounds.resample(workers, context, new RegroupConstrainedStage(context));
+    boolean unfinished = resolved.get(DecisionStages.UNFINISHED) > 0;
+    // A round would mend the chains that are still in pieces by undoing the step.
+    RoundContext search = unfinished ? context.withoutRounds() : context;
+    rounds.addAll(Rounds.resample(workers, search, new RegroupConstrainedStage(context)));
+    return !unfinished && resolved.get(DecisionStages.STALE) > 0;
   }
 }

@@ -33,10 +33,13 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 @Tag("slow")
 final class DecisionsTest {
@@ -403,6 +406,69 @@ final class DecisionsTest {
     advance(false);
     assertThat(ChainSize.isOverLimit(further, resolver.shardFor(DecisionStore.FIRST_KEY).rows()))
         .isFalse();
+  }
+
+  /** With so little memory, a few mentions are a long chain and fill a step. */
+  @ParameterizedTest
+  @ValueSource(ints = {32 << 10, 96 << 10})
+  void everyEpochObeysARandomHistoryWhoseChainsAreRegroupedInSteps(int taskBytes) {
+    mentions.addAll(people.mentions("m", 120, 15));
+    AtomicInteger steps = new AtomicInteger();
+    resolver.observe(
+        stage ->
+            assertThat(steps.addAndGet(stage.name().contains("Extract") ? 1 : 0)).isLessThan(200));
+    for (int epoch = 0; epoch < Integer.getInteger("epochs", 60); epoch++) {
+      // A pass takes few decisions with so little memory.
+      boolean many = epoch % 6 == 0;
+      resolver.limitTaskBytes(many ? 1 << 30 : taskBytes);
+      while (many && standing.size() > 120) {
+        revoke(new ArrayList<>(standing).get(random.nextInt(standing.size())));
+      }
+      IntStream.range(0, many ? 80 : 2).forEach(i -> ruleAtRandom());
+      IntStream.range(0, epoch == 0 ? 0 : random.nextInt(12)).forEach(i -> reviseAtRandom());
+      erase("m" + random.nextInt(1000));
+      steps.set(0);
+      epoch(false);
+    }
+  }
+
+  @Test
+  void aDecisionOnALongChainTakesOutOnlyTheMentionsThatItChanges() {
+    add("m", 200, "Maria Okafor", MARIA);
+    add("s", 1, "Wei Dorsen", Map.of());
+    IntStream.range(1, 200).forEach(i -> make(SAME, "m" + (i - 1), "m" + i));
+    Map<String, Long> before = epoch(false);
+    resolver.limitTaskBytes(64 << 10);
+    AtomicInteger extracted = new AtomicInteger();
+    resolver.observe(stage -> extracted.addAndGet(stage.name().contains("Extract") ? 1 : 0));
+
+    make(SAME, "m7", "s0");
+    assertThat(epoch(false).values()).containsOnly(before.get("m0"));
+    assertThat(extracted).as("steps").hasValue(1);
+
+    // The halves are parted in steps, and the evidence then joins them again.
+    revoke(new Decision(SAME, "m99", "m100"));
+    assertThat(epoch(false).values()).containsOnly(before.get("m0"));
+    assertThat(extracted).as("steps").hasValueGreaterThan(3);
+  }
+
+  @Test
+  void aMentionThatWaitsForALaterBatchIsRecheckedThoughItsPartnerIsErased() {
+    int pairs = 5_200;
+    IntStream.range(0, pairs).forEach(i -> add("p" + i + "-", 2, "Person " + i, Map.of()));
+    add("x", 1, "Wei Dorsen", Map.of());
+    IntStream.range(0, pairs).forEach(i -> make(SAME, "p" + i + "-0", "p" + i + "-1"));
+    IntStream.range(0, pairs).forEach(i -> make(DIFFERENT, "p" + i + "-0", "x0"));
+    advance(false);
+
+    for (int i = 0; i < pairs; i++) {
+      String id = "p" + i + "-0";
+      mentions.add(
+          new Mention(id, null, Mention.Type.PERSON, "Other " + i, Map.of(), null, 1, Map.of()));
+    }
+    erase("x0");
+    assertThat(advance(false).decisions()).isEqualTo(pairs);
+    InvariantChecker.of(resolver, corpus, standing);
   }
 
   @Test

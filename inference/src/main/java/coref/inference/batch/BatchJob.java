@@ -3,6 +3,7 @@ package coref.inference.batch;
 import coref.inference.EpochResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
+import coref.inference.context.RecoveryPass;
 import coref.inference.dataflow.BatchWorkers;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
@@ -14,6 +15,7 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.idle.IdleSearch;
 import coref.model.Model;
 import java.util.ArrayList;
@@ -86,7 +88,14 @@ public class BatchJob {
 
   /** One epoch. */
   public ResolutionState advance(MentionInput input, boolean refit) {
-    return epoch(pipeline -> resolver.runEpoch(pipeline, resolution, input, refit));
+    ResolutionState base = resolution;
+    long steps = totals.get(DecisionStages.UNFINISHED);
+    epoch(pipeline -> resolver.runEpoch(pipeline, base, input, refit));
+    for (; steps < totals.get(DecisionStages.UNFINISHED); steps++) {
+      MentionInput step = NOTHING.during(RecoveryPass.NOTHING);
+      epoch(pipeline -> resolver.runEpoch(pipeline, resolution.atSameEpoch(base), step, false));
+    }
+    return resolution;
   }
 
   /** One pass of the {@link IdleSearch}, in so many epochs. */

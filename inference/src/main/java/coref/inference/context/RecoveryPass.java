@@ -12,6 +12,10 @@ import java.io.Serializable;
  */
 public record RecoveryPass(RecoveryAction action, KeyRange keys, String error)
     implements Serializable {
+  /** For a pass without input. */
+  public static final RecoveryPass NOTHING =
+      new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.NONE, null);
+
   /** What becomes of the mentions. */
   public enum RecoveryAction {
     /** The source's mentions are resolved as usual. */

@@ -7,6 +7,7 @@ package coref.inference.dataflow;
 public final class MemoryBudget {
   private long limit = Long.MAX_VALUE;
   private long held;
+  private long peak;
 
   /** Stops a task that holds more than its limit. */
   public static final class BudgetExceededException extends RuntimeException {
@@ -21,9 +22,15 @@ public final class MemoryBudget {
   /** Counts the bytes in. Throws {@link BudgetExceededException} if that is over the limit. */
   public void reserve(long bytes) {
     held += bytes;
+    peak = Math.max(peak, held);
     if (held > limit) {
       throw new BudgetExceededException();
     }
+  }
+
+  /** The most that was ever held. */
+  public long peak() {
+    return peak;
   }
 
   public void release(long bytes) {

@@ -65,8 +65,9 @@ public record InferenceTables(Table assignments, Table entities, Table pages, Ta
   public static final Table DECISIONS_BY_MENTION = new Table(10, "decided", Kind.PACKED);
 
   /**
-   * The keys of the decisions that are still to be rechecked, with empty rows: by further batches
-   * of this pass, or after a salvage. A pass rechecks all, since the score is inexact until then.
+   * What is still to be rechecked. After a rebuild: the keys of decisions, with empty rows. For
+   * further batches of this pass: rows of mentions' ids. A pass rechecks all, since the score is
+   * inexact until then.
    */
   public static final Table STALE_DECISIONS = new Table(26, "stale decisions", Kind.PACKED);
 

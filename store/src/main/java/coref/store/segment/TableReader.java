@@ -287,8 +287,12 @@ final class TableReader {
     private BlockSeeker seeker;
     private int number;
     private int finalBlock;
-    private RowBlock block;
     private boolean ended;
+
+    /**
+     * Null at a large row until it is asked for. A merge would otherwise hold all of its versions.
+     */
+    private RowBlock block;
 
     TableCursor(long first, long last) {
       this.first = first;
@@ -313,24 +317,41 @@ final class TableReader {
       seeker = borrow();
       finalBlock = seeker.blockOf(last);
       number = seeker.blockOf(first);
-      block = seeker.moveTo(number, header.index());
-      block.seek(first);
-      return block.key() <= last;
+      return enter(first, header.index());
     }
 
     private boolean step() {
-      if (block.key() >= last) {
+      if (key() >= last) {
         return false;
       }
-      if (!block.next()) {
-        if (number >= finalBlock) {
-          throw new CorruptSegmentException(header.table().name() + " ends before its last key");
-        }
-        long before = block.key();
-        block = seeker.moveTo(++number, seeker.index.end(finalBlock));
-        block.seek(before + 1);
+      if (block != null && block.next()) {
+        return key() <= last;
       }
-      return block.key() <= last;
+      if (number >= finalBlock) {
+        throw new CorruptSegmentException(header.table().name() + " ends before its last key");
+      }
+      long next = key() + 1;
+      number++;
+      return enter(next, seeker.index.end(finalBlock));
+    }
+
+    /** Moves to the current block's first row from this key on. */
+    private boolean enter(long from, long readAheadLimit) {
+      block = isLarge(seeker.index, number) ? null : seeker.moveTo(number, readAheadLimit);
+      if (block != null) {
+        block.seek(from);
+      }
+      return key() <= last;
+    }
+
+    private RowBlock loaded() {
+      if (block == null) {
+        long key = key();
+        RowBlock large = seeker.moveTo(number, header.index());
+        large.seek(key);
+        block = large;
+      }
+      return block;
     }
 
     private boolean lacksGroup() {
@@ -341,17 +362,17 @@ final class TableReader {
 
     @Override
     public long key() {
-      return block.key();
+      return block == null ? seeker.index.lastKey(number) : block.key();
     }
 
     @Override
     public byte[] row() {
-      return block.row();
+      return loaded().row();
     }
 
     @Override
     public boolean isPatch() {
-      return block.isPatch();
+      return loaded().isPatch();
     }
   }
 }

@@ -9,15 +9,26 @@ import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
 import java.util.Map;
+import java.util.function.LongConsumer;
 
 /**
  * Holds every task to a number of bytes. A task stops when its {@link MemoryBudget} is spent, and
  * the senders notice a shard that would be sent too much, before that shard fetches it. Either way
  * {@link #run} throws {@link ShardOverflowException}.
+ *
+ * @param peaks is told the most that each task has held, if there is {@link #NO_LIMIT}
  */
-public record MemoryBoundedWorkers(Workers workers, long taskBytes) implements Workers {
+public record MemoryBoundedWorkers(Workers workers, long taskBytes, LongConsumer peaks)
+    implements Workers {
+  public static final long NO_LIMIT = Long.MAX_VALUE;
+
+  private static final String PEAK = "peak of shard ";
   private static final String STOPPED = "tasks over their budget";
   private static final String EXCESS = "excess for shard ";
+
+  public MemoryBoundedWorkers(Workers workers, long taskBytes) {
+    this(workers, taskBytes, peak -> {});
+  }
 
   @Override
   public Sharding sharding() {
@@ -35,7 +46,9 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes) implements W
             "%s needs more than a task's %d bytes (%s: %d)"
                 .formatted(stage.name(), taskBytes, sum.getKey(), sum.getValue()));
       }
-      if (!excess) {
+      if (sum.getKey().startsWith(PEAK)) {
+        peaks.accept(sum.getValue());
+      } else if (!excess) {
         own.add(sum.getKey(), sum.getValue());
       }
     }
@@ -54,7 +67,10 @@ public record MemoryBoundedWorkers(Workers workers, long taskBytes) implements W
         // Not rethrown, since the engine would only run the task again.
         counters.add(STOPPED, 1);
       }
-      exchange.budget().limit(Long.MAX_VALUE);
+      exchange.budget().limit(NO_LIMIT);
+      if (taskBytes == NO_LIMIT) {
+        counters.add(PEAK + shard.index(), exchange.budget().peak());
+      }
       // Counting the bytes between every pair of shards would be all-to-all, so only those above an
       // allowance are reported. Together the allowances are half a task's budget.
       int shards = shard.sharding().shards();

@@ -1,5 +1,6 @@
 package coref.inference.stages.decisions;
 
+import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Workers;
@@ -27,6 +28,12 @@ public final class DecisionStages {
    */
   public static final String STALE = "stale_decisions";
 
+  /**
+   * Positive if the pass has taken only a {@linkplain RegroupPlan step}, and decisions are still
+   * broken. Passes without input have to follow at once, until one leaves this at zero.
+   */
+  public static final String UNFINISHED = "unfinished_steps";
+
   /** The change in the number of decisions that stand. */
   public static final String ACTIVE = "decisions";
 
@@ -44,11 +51,11 @@ public final class DecisionStages {
 
   /**
    * Judges the mentions that {@link #storeDecisions} rechecked, and sends the next stage their
-   * {@link RegroupRequest}s.
+   * {@link RegroupRequest}s. It counts {@link #STALE} and {@link #UNFINISHED}.
    */
-  public static Counters resolveConstraints(Workers workers, int generation) {
-    workers.run(new LocateMentionsStage(generation));
-    return workers.run(new ResolveConstraintsStage());
+  public static Counters resolveConstraints(Workers workers, RoundContext context) {
+    workers.run(new LocateMentionsStage(context.generation()));
+    return workers.run(new ResolveConstraintsStage(context.settings().movableBytes()));
   }
 
   /** Counts {@link #STALE} on one shard. */
@@ -61,9 +68,9 @@ public final class DecisionStages {
         });
   }
 
-  /** Takes the place of {@link #storeDecisions}. Returns whether stale decisions are left. */
-  public static boolean takeStaleDecisions(Workers workers) {
-    return workers.run(new RecheckStaleDecisionsStage()).get(STALE) > 0;
+  /** Takes the place of {@link #storeDecisions}. */
+  public static void takeStaleDecisions(Workers workers) {
+    workers.run(new RecheckStaleDecisionsStage());
   }
 
   /** Derives the mentions' constraints from the decision states, and counts those that stand. */

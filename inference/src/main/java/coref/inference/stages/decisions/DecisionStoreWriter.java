@@ -59,11 +59,6 @@ final class DecisionStoreWriter {
     replace(key, before, after);
   }
 
-  /** Has a later batch recheck both of its mentions. */
-  void markStale(Decision decision) {
-    shard.put(InferenceTables.STALE_DECISIONS, find(decision), new byte[0]);
-  }
-
   /** Lists and counts a decision state that is stored already. */
   void index(long key, DecisionState state) {
     list(key, state.decision());

@@ -13,6 +13,7 @@ import coref.inference.subentities.MoveUnit;
 import coref.inference.updates.SummaryRevision;
 import coref.model.Summary;
 import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 
 /**
  * Carries out the {@link RegroupRequest}s. Each mention sends the center its summary with the old
@@ -22,13 +23,16 @@ import coref.model.codec.ByteReader;
 public record ExtractConstrainedStage(RoundContext context) implements Stage {
   /** A mention that is taken out of its entity, and put into a group. */
   record ExtractedMention(
-      long entity, int group, SummaryRevision oldSummary, SummaryRevision newSummary) {
+      long entity,
+      RegroupRequest.Group group,
+      SummaryRevision oldSummary,
+      SummaryRevision newSummary) {
     static ExtractedMention read(ByteReader in) {
       long handle = in.fixed64();
       Assignment from = Assignment.fromRow(in.bytes());
       return new ExtractedMention(
           from.entity(),
-          in.count(),
+          RegroupRequest.Group.read(in),
           new SummaryRevision(true, handle, from.page(), in.bytes()),
           new SummaryRevision(false, handle, EntityIds.NONE, in.bytes()));
     }
@@ -42,11 +46,14 @@ public record ExtractConstrainedStage(RoundContext context) implements Stage {
         order -> {
           Summary summary = context.model().summarize(lookup.mention(order.handle()));
           long[] old = MentionConstraints.replace(shard, order.handle(), order.constraints());
-          exchange
-              .send(MessageChannels.EXTRACTED_MENTIONS, order.center())
-              .fixed64(order.handle())
-              .bytes(lookup.assignment(order.handle()).toRow())
-              .varint(order.group())
+          ByteWriter out =
+              exchange
+                  .send(MessageChannels.EXTRACTED_MENTIONS, order.center())
+                  .fixed64(order.handle())
+                  .bytes(lookup.assignment(order.handle()).toRow());
+          order
+              .group()
+              .writeTo(out)
               .bytes(MoveUnit.pack(summary.withConstraints(old)))
               .bytes(MoveUnit.pack(summary.withConstraints(order.constraints())));
         });

@@ -8,22 +8,48 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 
-/** Tells the decision store the type and the entity of each mention that is being rechecked. */
+/**
+ * Tells the decision store the type and the entity of each mention that is being rechecked, and the
+ * entity of each <em>bystander</em>: another mention that one of them is "different" from.
+ */
 record LocateMentionsStage(int generation) implements Stage {
-  record LocatedMention(String id, long handle, boolean person, long entity) {
-    static List<LocatedMention> receive(Exchange exchange) {
+  /** Its constraints are those that its entity has for it, and the bytes those of its text. */
+  record LocatedMention(
+      String id, long handle, boolean person, long entity, long[] constraints, int bytes) {
+    static List<LocatedMention> receive(Exchange exchange, Map<String, Long> bystanders) {
       List<LocatedMention> all = new ArrayList<>();
       exchange.forEach(
           MessageChannels.LOCATED_MENTIONS,
-          (storeKey, in) ->
+          (storeKey, in) -> {
+            String id = in.string();
+            long entity = in.fixed64();
+            if (in.varint() == BYSTANDER) {
+              bystanders.put(id, entity);
+            } else {
               all.add(
-                  new LocatedMention(in.string(), in.fixed64(), in.varint() == 1, in.fixed64())));
+                  new LocatedMention(
+                      id, in.fixed64(), in.varint() == 1, entity, in.longs(), in.count()));
+            }
+          });
       return all;
     }
+  }
+
+  static final int RECHECKED = 0;
+  static final int BYSTANDER = 1;
+
+  static void ask(String id, int role, Exchange exchange) {
+    exchange
+        .send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id))
+        .string(id)
+        .varint(role);
   }
 
   @Override
@@ -31,13 +57,26 @@ record LocateMentionsStage(int generation) implements Stage {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEach(
         MessageChannels.MENTIONS_TO_LOCATE,
-        (key, in) -> locate(in.string(), lookup, shard, exchange));
+        (key, in) -> locate(in.string(), in.count(), lookup, shard, exchange));
   }
 
-  private static void locate(String id, ShardLookup lookup, Shard shard, Exchange exchange) {
+  private static ByteWriter reply(String id, Assignment assignment, int role, Exchange exchange) {
+    return exchange
+        .send(MessageChannels.LOCATED_MENTIONS, DecisionStore.FIRST_KEY)
+        .string(id)
+        .fixed64(assignment.entity())
+        .varint(role);
+  }
+
+  private static void locate(
+      String id, int role, ShardLookup lookup, Shard shard, Exchange exchange) {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
-    if (lookup.isErased(handle)) {
+    if (role == BYSTANDER) {
+      if (assignment != null) {
+        reply(id, assignment, role, exchange);
+      }
+    } else if (lookup.isErased(handle)) {
       exchange.send(MessageChannels.ERASED_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     } else if (lookup.isQuarantined(handle)) {
       // It stays alone. The row of constraints has its decisions judged again when it is released.
@@ -47,13 +86,12 @@ record LocateMentionsStage(int generation) implements Stage {
       // A gateway lets no unknown mention through, but a salvage may have given this one up since.
       exchange.send(MessageChannels.MISSING_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     } else {
-      boolean person = lookup.mention(handle).type() == Mention.Type.PERSON;
-      exchange
-          .send(MessageChannels.LOCATED_MENTIONS, DecisionStore.FIRST_KEY)
-          .string(id)
+      byte[] body = shard.get(InferenceTables.MENTIONS, handle);
+      reply(id, assignment, role, exchange)
           .fixed64(handle)
-          .varint(person ? 1 : 0)
-          .fixed64(assignment.entity());
+          .varint(Mention.typeOf(new ByteReader(body)) == Mention.Type.PERSON ? 1 : 0)
+          .longs(MentionConstraints.current(shard, handle))
+          .varint(body.length);
     }
   }
 }

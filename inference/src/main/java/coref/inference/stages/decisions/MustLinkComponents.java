@@ -1,8 +1,6 @@
 package coref.inference.stages.decisions;
 
 import coref.inference.dataflow.Exchange;
-import coref.inference.schema.MessageChannels;
-import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
 import java.util.ArrayDeque;
 import java.util.LinkedHashSet;
@@ -20,6 +18,7 @@ final class MustLinkComponents {
 
   private final DecisionStore store;
   private final Set<String> mentions = new LinkedHashSet<>();
+  private final Set<String> different = new LinkedHashSet<>();
 
   MustLinkComponents(DecisionStore store) {
     this.store = store;
@@ -38,9 +37,9 @@ final class MustLinkComponents {
     for (String member; (member = reached.poll()) != null; ) {
       for (DecisionState state : store.statesOn(member).values()) {
         Decision decision = state.decision();
-        if (state.isActive()
-            && decision.kind() == Decision.Kind.SAME
-            && mentions.add(decision.other(member))) {
+        if (state.isActive() && decision.kind() != Decision.Kind.SAME) {
+          different.add(decision.other(member));
+        } else if (state.isActive() && mentions.add(decision.other(member))) {
           reached.add(decision.other(member));
         }
       }
@@ -49,9 +48,9 @@ final class MustLinkComponents {
 
   /** Hands the mentions to {@link LocateMentionsStage}, and returns how many they are. */
   int sendToLocate(Exchange exchange) {
-    for (String id : mentions) {
-      exchange.send(MessageChannels.MENTIONS_TO_LOCATE, ShardLookup.keyOf(id)).string(id);
-    }
+    mentions.forEach(id -> LocateMentionsStage.ask(id, LocateMentionsStage.RECHECKED, exchange));
+    different.removeAll(mentions);
+    different.forEach(id -> LocateMentionsStage.ask(id, LocateMentionsStage.BYSTANDER, exchange));
     return mentions.size();
   }
 }

@@ -5,29 +5,94 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
+import java.util.ArrayList;
+import java.util.Collection;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
 
 /**
- * Takes as many {@linkplain InferenceTables#STALE_DECISIONS stale} decisions as can be rechecked at
- * one time, and hands their mentions to {@link LocateMentionsStage}. It counts those that are left.
+ * Takes as many {@linkplain InferenceTables#STALE_DECISIONS stale} mentions as can be rechecked at
+ * one time, and hands them to {@link LocateMentionsStage}. An unfinished batch comes first.
  */
 record RecheckStaleDecisionsStage() implements Stage {
+  /** The row of a batch that takes further steps. */
+  private static final long UNFINISHED = DecisionStore.FIRST_KEY;
+
+  /** The row of its {@link Progress}. */
+  private static final long PROGRESS = UNFINISHED + 1;
+
+  /** How many steps a batch has taken, and the mentions whose groups they have completed. */
+  record Progress(int steps, Set<String> finished) {}
+
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     MustLinkComponents components = new MustLinkComponents(new DecisionStore(shard));
     LongList keys = new LongArrayList();
-    shard.scan(InferenceTables.STALE_DECISIONS, (key, row) -> keys.add(key));
+    shard.scan(InferenceTables.STALE_DECISIONS, (key, row) -> keys.add(key) && key != UNFINISHED);
     for (long key : keys) {
       if (components.hasRoom()) {
-        byte[] row = shard.get(InferenceTables.DECISION_STATES, key);
-        if (row != null) {
-          DecisionState.fromRow(row).decision().mentions().forEach(components::add);
+        mentionsAt(key, shard).forEach(components::add);
+        byte[] state = shard.get(InferenceTables.DECISION_STATES, key);
+        if (state != null) {
+          DecisionState.fromRow(state).decision().mentions().forEach(components::add);
         }
         shard.delete(InferenceTables.STALE_DECISIONS, key);
       }
     }
     components.sendToLocate(exchange);
-    DecisionStages.countStale(shard, counters);
+  }
+
+  /** Has one later batch recheck all of these, even if the decisions between them are deleted. */
+  static void markStale(Collection<String> mentions, Shard shard) {
+    // In the lower half of the keys. Those of the decision states begin at the top.
+    long hash = Hashes.of(mentions.iterator().next());
+    long key = Math.max(PROGRESS + 1, Long.remainderUnsigned(hash, DecisionStore.LAST_KEY / 2));
+    Set<String> all = new LinkedHashSet<>(mentionsAt(key, shard));
+    all.addAll(mentions);
+    put(key, all, shard);
+  }
+
+  /** Has the next batch be the same as this one. */
+  static void markUnfinished(List<String> batch, Progress progress, Shard shard) {
+    put(UNFINISHED, batch, shard);
+    ByteWriter out = new ByteWriter().varint(progress.steps);
+    progress.finished.forEach(out::string);
+    shard.put(InferenceTables.STALE_DECISIONS, PROGRESS, out.toBytes());
+  }
+
+  static Progress takeProgress(Shard shard) {
+    byte[] row = shard.get(InferenceTables.STALE_DECISIONS, PROGRESS);
+    if (row == null) {
+      return new Progress(0, Set.of());
+    }
+    shard.delete(InferenceTables.STALE_DECISIONS, PROGRESS);
+    ByteReader in = new ByteReader(row);
+    return new Progress(in.count(), new HashSet<>(mentionsIn(in)));
+  }
+
+  private static List<String> mentionsAt(long key, Shard shard) {
+    byte[] row = shard.get(InferenceTables.STALE_DECISIONS, key);
+    return row == null ? List.of() : mentionsIn(new ByteReader(row));
+  }
+
+  private static List<String> mentionsIn(ByteReader in) {
+    List<String> mentions = new ArrayList<>();
+    while (in.hasMore()) {
+      mentions.add(in.string());
+    }
+    return mentions;
+  }
+
+  private static void put(long key, Collection<String> mentions, Shard shard) {
+    ByteWriter out = new ByteWriter();
+    mentions.forEach(out::string);
+    shard.put(InferenceTables.STALE_DECISIONS, key, out.toBytes());
   }
 }

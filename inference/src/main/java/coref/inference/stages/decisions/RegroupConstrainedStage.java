@@ -10,8 +10,10 @@ import coref.inference.entities.StoredEntity;
 import coref.inference.moves.OwnedEntities;
 import coref.inference.moves.WorkCounter;
 import coref.inference.sampler.Sampler;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.ExtractConstrainedStage.ExtractedMention;
+import coref.inference.stages.decisions.RegroupRequest.Group;
 import coref.inference.subentities.MoveUnit;
 import coref.inference.subentities.UnpackedEntity;
 import coref.inference.superentities.SuperEntity;
@@ -30,6 +32,8 @@ import java.util.Deque;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
+import java.util.function.Function;
+import java.util.function.LongPredicate;
 import java.util.function.Predicate;
 
 /**
@@ -44,7 +48,7 @@ import java.util.function.Predicate;
  * <p>Decisions can connect any number of entities of any size, so only the smallest are sampled, up
  * to a limit in bytes. Each of the others is unpacked alone and stays whole: it loses the mentions
  * that the decisions name, and takes back those that gain by it. The largest also takes in sampled
- * entities.
+ * entities, and so does one that {@linkplain RegroupPlan anchors} a long chain.
  */
 public record RegroupConstrainedStage(RoundContext context) implements Stage {
   private static final int MAX_SOURCES = 8;
@@ -79,15 +83,14 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
       WorkCounter work) {
     Model model = worker.model();
     Map<Long, AffectedEntity> affected = new TreeMap<>();
-    Map<Integer, List<MoveUnit>> groups = new TreeMap<>();
+    Map<Group, List<MoveUnit>> groups = new TreeMap<>(Comparator.comparingInt(Group::number));
+    Function<Long, AffectedEntity> load =
+        id -> {
+          StoredEntity entity = context.entity(id, rows.remove(id.longValue()), model);
+          return new AffectedEntity(entity, entity.indexedBytes(), new ArrayList<>());
+        };
     for (ExtractedMention mention : lifted) {
-      AffectedEntity from = affected.get(mention.entity());
-      if (from == null) {
-        byte[] row = rows.remove(mention.entity());
-        StoredEntity entity = context.entity(mention.entity(), row, model);
-        from = new AffectedEntity(entity, entity.indexedBytes(), new ArrayList<>());
-        affected.put(mention.entity(), from);
-      }
+      AffectedEntity from = affected.computeIfAbsent(mention.entity(), load);
       from.withdrawals.add(mention.oldSummary());
       groups
           .computeIfAbsent(mention.group(), absent -> new ArrayList<>())
@@ -95,9 +98,30 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
               SummaryRevision.added(from.entity, List.of(mention.newSummary()), model, exchange));
     }
     List<UnpackedEntity> loose = new ArrayList<>();
-    groups.values().forEach(group -> loose.add(UnpackedEntity.of(group, model)));
+    groups.forEach(
+        (group, units) -> {
+          if (group.complete() && group.anchor() == EntityIds.NONE) {
+            loose.add(UnpackedEntity.of(units, model));
+          }
+        });
     List<StoredEntity> before = new ArrayList<>();
-    UnpackedEntity largest = null;
+    List<UnpackedEntity> whole = new ArrayList<>();
+    // The rest of their chains would draw them back.
+    List<UnpackedEntity> incomplete = new ArrayList<>();
+    groups.forEach(
+        (group, units) -> {
+          if (group.anchor() != EntityIds.NONE) {
+            AffectedEntity anchor = affected.computeIfAbsent(group.anchor(), load);
+            affected.remove(group.anchor());
+            units.addAll(0, anchor.remaining(worker, exchange));
+            UnpackedEntity unpacked = ownSum(units);
+            absorb(unpacked, loose, unit -> unit.entity() == group.anchor());
+            (group.complete() ? whole : incomplete).add(unpacked);
+            before.add(anchor.entity);
+          } else if (!group.complete()) {
+            incomplete.add(ownSum(units));
+          }
+        });
     Deque<AffectedEntity> unsampled = removeTooLarge(affected);
     while (!unsampled.isEmpty()) {
       AffectedEntity large = unsampled.removeFirst();
@@ -105,7 +129,7 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
       // Before the sampling, which might attach them to a group that belongs elsewhere.
       absorb(unpacked, loose, unit -> unit.entity() == large.entity.id());
       if (unsampled.isEmpty()) {
-        largest = unpacked;
+        whole.add(unpacked);
         before.add(large.entity);
       } else {
         worker.storeUnchanged(
@@ -135,11 +159,16 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
       boolean better = other.score() > one.score() && obeyed(other) >= obeyed(one);
       after.addAll((better ? other : one).entities());
     }
-    if (largest != null) {
-      absorb(largest, after, unit -> true);
-      after.add(largest);
+    whole.sort(Comparator.comparingLong(entity -> entity.summary().size()));
+    for (UnpackedEntity entity : whole) {
+      absorb(entity, after, unit -> true);
+      after.add(entity);
     }
-    worker.storeUnchanged(new SuperEntity(center, before, after, true, SuperEntityWorker.ALL_KEYS));
+    after.addAll(incomplete);
+    // All that share a key with a long chain would send themselves to it, at each decision.
+    boolean anchored = groups.keySet().stream().anyMatch(one -> one.anchor() != EntityIds.NONE);
+    LongPredicate probed = anchored ? SuperEntityWorker.NO_KEYS : SuperEntityWorker.ALL_KEYS;
+    worker.storeUnchanged(new SuperEntity(center, before, after, true, probed));
   }
 
   private static long obeyed(OwnedEntities entities) {

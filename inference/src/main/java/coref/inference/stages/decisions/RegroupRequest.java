@@ -2,6 +2,8 @@ package coref.inference.stages.decisions;
 
 import coref.inference.dataflow.Exchange;
 import coref.inference.schema.MessageChannels;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import java.util.function.Consumer;
 
 /**
@@ -10,7 +12,23 @@ import java.util.function.Consumer;
  * @param center the entity at whose home shard the group is sampled, with all the entities that its
  *     mentions came from
  */
-public record RegroupRequest(long handle, long[] constraints, int group, long center) {
+public record RegroupRequest(long handle, long[] constraints, Group group, long center) {
+  /**
+   * A must-link group, as the {@link RegroupPlan} has it.
+   *
+   * @param anchor the entity that it has to join, or {@link coref.inference.schema.EntityIds#NONE}
+   * @param complete false if further steps bring more of its mentions
+   */
+  public record Group(int number, long anchor, boolean complete) {
+    ByteWriter writeTo(ByteWriter out) {
+      return out.varint(number).fixed64(anchor).varint(complete ? 1 : 0);
+    }
+
+    static Group read(ByteReader in) {
+      return new Group(in.count(), in.fixed64(), in.varint() == 1);
+    }
+  }
+
   /**
    * Tells an entity that some of its mentions are regrouped, and that it has to be sent to the same
    * center.
@@ -28,10 +46,8 @@ public record RegroupRequest(long handle, long[] constraints, int group, long ce
   }
 
   void send(Exchange exchange) {
-    exchange
-        .send(MessageChannels.MENTION_REQUESTS, handle)
-        .longs(constraints)
-        .varint(group)
+    group
+        .writeTo(exchange.send(MessageChannels.MENTION_REQUESTS, handle).longs(constraints))
         .fixed64(center);
   }
 
@@ -39,6 +55,6 @@ public record RegroupRequest(long handle, long[] constraints, int group, long ce
     exchange.forEach(
         MessageChannels.MENTION_REQUESTS,
         (handle, in) ->
-            reader.accept(new RegroupRequest(handle, in.longs(), in.count(), in.fixed64())));
+            reader.accept(new RegroupRequest(handle, in.longs(), Group.read(in), in.fixed64())));
   }
 }

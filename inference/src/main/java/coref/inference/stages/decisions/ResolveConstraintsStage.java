@@ -7,30 +7,35 @@ import coref.inference.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
 import coref.inference.stages.decisions.DecisionEvent.Attribution;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
+import coref.inference.stages.decisions.RecheckStaleDecisionsStage.Progress;
 import coref.model.Decision;
-import it.unimi.dsi.fastutil.longs.Long2IntLinkedOpenHashMap;
-import it.unimi.dsi.fastutil.longs.Long2IntMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Judges the decisions on the rechecked mentions, and gives each of those its {@link
- * RegroupRequest}.
+ * RegroupRequest}, unless the {@link RegroupPlan} leaves it where it is.
  */
-record ResolveConstraintsStage() implements Stage {
+record ResolveConstraintsStage(long stepBytes) implements Stage {
   private static final String LOST =
       "One of its mentions was lost. Make it again after sending the mention.";
+
+  /** Steps grow after so many, so that they are certain to end. */
+  private static final int STEPS_TO_GROW = 256;
 
   /** A decision that stands, without the bulk of its decision state. */
   private record ActiveDecision(long key, long ticket, Decision decision) {}
 
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    List<LocatedMention> mentions = LocatedMention.receive(exchange);
+    Map<String, Long> bystanders = new HashMap<>();
+    List<LocatedMention> mentions = LocatedMention.receive(exchange, bystanders);
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
     exchange.forEach(
         MessageChannels.ERASED_MENTIONS, (storeKey, in) -> writer.deleteAllOn(in.string()));
@@ -58,7 +63,43 @@ record ResolveConstraintsStage() implements Stage {
         }
       }
     }
-    sendRequests(mentions, resolver, constraints, exchange);
+    Progress progress = RecheckStaleDecisionsStage.takeProgress(shard);
+    Set<String> finished = progress.finished();
+    List<long[]> ends = constraints.values().stream().map(one -> one.toLongArray()).toList();
+    long bytes = stepBytes * (1 + progress.steps() / STEPS_TO_GROW);
+    RegroupPlan plan = new RegroupPlan(mentions, ends, resolver, finished, bytes);
+    plan.sendRequests(exchange);
+    if (!plan.isLastStep()) {
+      RecheckStaleDecisionsStage.markUnfinished(
+          ids, new Progress(progress.steps() + 1, plan.finished()), shard);
+      counters.add(DecisionStages.UNFINISHED, 1);
+    }
+    Map<String, Long> anchors = plan.anchors();
+    anchors.keySet().removeAll(finished);
+    mentions.stream()
+        .filter(mention -> finished.contains(mention.id()))
+        .forEach(mention -> bystanders.put(mention.id(), mention.entity()));
+    markBrokenByAnchors(decisions, anchors, bystanders, shard);
+    DecisionStages.countStale(shard, counters);
+  }
+
+  /**
+   * A mention may be put into the entity of a bystander. A later batch has both, and parts them.
+   */
+  private static void markBrokenByAnchors(
+      List<Decision> decisions,
+      Map<String, Long> anchors,
+      Map<String, Long> bystanders,
+      Shard shard) {
+    for (Decision decision : decisions) {
+      for (String id : decision.mentions()) {
+        if (decision.kind() == Decision.Kind.DIFFERENT
+            && anchors.containsKey(id)
+            && anchors.get(id).equals(bystanders.get(decision.other(id)))) {
+          RecheckStaleDecisionsStage.markStale(decision.mentions(), shard);
+        }
+      }
+    }
   }
 
   /** No export would verify while a decision stands on a mention that it does not have. */
@@ -89,29 +130,5 @@ record ResolveConstraintsStage() implements Stage {
     List<ActiveDecision> standing = new ArrayList<>(found.values());
     standing.sort(Comparator.comparingLong(ActiveDecision::ticket));
     return standing;
-  }
-
-  /** An entity has one owner, so groups that draw on the same entity have the same center. */
-  private static void sendRequests(
-      List<LocatedMention> mentions,
-      ConstraintResolver resolver,
-      Map<String, LongArrayList> constraints,
-      Exchange exchange) {
-    UnionFind centers = new UnionFind(mentions.size());
-    Long2IntMap entities = new Long2IntLinkedOpenHashMap();
-    for (int i = 0; i < mentions.size(); i++) {
-      entities.putIfAbsent(mentions.get(i).entity(), i);
-      centers.union(i, entities.get(mentions.get(i).entity()));
-      centers.union(i, resolver.groupOf(i));
-    }
-    for (int i = 0; i < mentions.size(); i++) {
-      LocatedMention mention = mentions.get(i);
-      long center = mentions.get(centers.find(i)).entity();
-      long[] ends = constraints.get(mention.id()).toLongArray();
-      new RegroupRequest(mention.handle(), ends, resolver.groupOf(i), center).send(exchange);
-      if (entities.get(mention.entity()) == i) {
-        new RegroupRequest.EntityRequest(mention.entity(), center).send(exchange);
-      }
-    }
   }
 }

@@ -40,7 +40,7 @@ record StoreDecisionsStage() implements Stage {
       if (batch.hasRoom()) {
         decision.mentions().forEach(batch::add);
       } else if (!decision.mentions().stream().allMatch(batch::contains)) {
-        writer.markStale(decision);
+        RecheckStaleDecisionsStage.markStale(decision.mentions(), shard);
       }
     }
     exchange.forEach(
@@ -51,10 +51,8 @@ record StoreDecisionsStage() implements Stage {
           String id = in.string();
           if (batch.hasRoom()) {
             batch.add(id);
-          } else if (!batch.contains(id)) {
-            writer.store().statesOn(id).values().stream()
-                .findFirst()
-                .ifPresent(state -> writer.markStale(state.decision()));
+          } else if (!batch.contains(id) && writer.store().keysOn(id).length > 0) {
+            RecheckStaleDecisionsStage.markStale(List.of(id), shard);
           }
         });
     counters.add(DecisionStages.RECHECKED, batch.sendToLocate(exchange));
