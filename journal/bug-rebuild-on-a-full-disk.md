@@ -13,8 +13,6 @@ So each attempt took the room from the next, in any epoch that failed for lack o
 
 ## What remains
 
-Each of these stops the epochs until there is more disk. The status says why, and nothing is lost.
+This stops the epochs until there is more disk. The status says why, and nothing is lost.
 
 - **A rebuild in a cluster, an upgrade and a salvage** still need the derived tables twice. In a cluster the missing files may come back with their nodes. An upgrade keeps the old tables for the way back, and a salvage reads them.
-- **Mentions that need more than their 10 KiB** (`cases/revisions-outgrow-their-room`). In one copy, we measured 0.5 KB for a generated mention, 3.6 KB for a company whose name has 48 long words, and 16 KB for a short revision of a mention of 27 KB.
-  A gateway knows the size of a request, but not of what it replaces. The only bound that it has is the whole snapshot, and to keep that free would halve what every disk holds.

@@ -133,7 +133,8 @@ final class EpochLoopTest {
             0,
             0,
             null,
-            0);
+            0,
+            null);
     return new EpochResolver.Result(next, totals, List.of());
   }
 

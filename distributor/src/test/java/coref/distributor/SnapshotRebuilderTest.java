@@ -273,7 +273,8 @@ final class SnapshotRebuilderTest {
             was.decisions(),
             was.contradicted(),
             was.quarantine(),
-            0);
+            0,
+            null);
     Manifest base =
         new Manifest(
             original.epoch(), 0, original.cut(), reviewing, original.segments(), original.report());

@@ -243,7 +243,8 @@ public final class EpochResolver {
             previous.decisions() + totals.get(DecisionStages.ACTIVE),
             previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
             UpdateQuarantineStage.after(previous.quarantine(), totals),
-            expansions + expanding);
+            expansions + expanding,
+            previous.longMentions().after(totals));
     return new Result(resolution, totals, rounds);
   }
 

@@ -135,7 +135,8 @@ public final class ScriptedCorpus implements AutoCloseable {
             0,
             0,
             null,
-            0);
+            0,
+            null);
     FusingWorkers pipeline = new FusingWorkers(workers);
     QueryIndex.update(pipeline, resolution, manifest.epoch() + 1, pass);
     pipeline.flush();

@@ -29,7 +29,18 @@ public final class DiskReserve {
   /** What a mention takes until its epoch is old, with its share of the compaction. */
   private static final long BYTES_PER_MENTION = 10 << 10;
 
+  /** Replacing or erasing a mention takes at most this many times its bytes, in all copies. */
+  private static final int REPLACEMENT_EXPANSION = 10;
+
+  /** Decisions and erasures may take half of what mentions leave to compaction. */
+  public static final long MENTIONS_FOR_ORDERS = COMPACTION_BYTES / 2 / BYTES_PER_MENTION;
+
   private DiskReserve() {}
+
+  /** The room for replacing stored mentions of so many bytes, counted in ordinary mentions. */
+  public static long mentionsForReplacing(long bytes) {
+    return bytes * REPLACEMENT_EXPANSION / BYTES_PER_MENTION;
+  }
 
   /** How many bytes epochs can write to the folder's disk. */
   public static long usableBytes(Path folder) {

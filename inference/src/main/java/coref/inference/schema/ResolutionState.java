@@ -37,15 +37,17 @@ public record ResolutionState(
     long decisions,
     long contradicted,
     QuarantineCounts quarantine,
-    int expansions)
+    int expansions,
+    LongMentions longMentions)
     implements Serializable {
 
   public static final ResolutionState EMPTY =
-      new ResolutionState(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY, 0);
+      new ResolutionState(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY, 0, null);
 
-  /** A manifest of an older version has no quarantine. */
+  /** A manifest of an older version has no quarantine, and no count of long mentions. */
   public ResolutionState {
     quarantine = quarantine == null ? QuarantineCounts.EMPTY : quarantine;
+    longMentions = longMentions == null ? LongMentions.NONE : longMentions;
   }
 
   /**
@@ -88,7 +90,8 @@ public record ResolutionState(
         decisions,
         contradicted,
         quarantine,
-        expansions);
+        expansions,
+        longMentions);
   }
 
   public ResolutionState with(QuarantineCounts quarantine) {
@@ -120,7 +123,8 @@ public record ResolutionState(
         decisions,
         contradicted,
         quarantine,
-        expansions);
+        expansions,
+        longMentions);
   }
 
   /**

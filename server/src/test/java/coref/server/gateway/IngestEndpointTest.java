@@ -137,6 +137,21 @@ class IngestEndpointTest {
   }
 
   @Test
+  void roomIsSetAsideForTheLongMentionsThatShortOnesMayReplace() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      String wide =
+          "{\"id\":\"w%d\",\"type\":\"person\",\"name\":\"Ada King\",\"context\":\"%s\"}\n";
+      fixture.resolve(
+          wide.formatted(0, "text ".repeat(1500)) + wide.formatted(1, "word ".repeat(1500)));
+      fixture.room = 12;
+      problem(fixture.post(GatewayFixture.mentions(0, 2)), 429);
+
+      fixture.resolve(wide.formatted(0, "").replace("{", "{\"revision\":1,"));
+      assertThat(fixture.post(GatewayFixture.mentions(0, 2)).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void stalledUploadsLoseTheirMemoryToOthers() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, SMALL);
         Socket first = stall(fixture, 7400);

@@ -8,6 +8,7 @@ import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LongMentions;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
@@ -181,6 +182,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
       shard.put(InferenceTables.CHANGES, handle, MentionChange.NEW.toRow());
       counters.add(CounterNames.ADDED, 1);
       counters.add(CounterNames.COMPANIES, companies(body));
+      LongMentions.count(body, 1, counters);
     } else if (!isRepeat(stored, body)) {
       Mention held = ShardLookup.mentionOf(stored);
       Mention sent = ShardLookup.mentionOf(body);
@@ -191,6 +193,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
       if (replaces) {
         shard.put(InferenceTables.MENTIONS, handle, body);
         counters.add(CounterNames.COMPANIES, companies(body) - companies(stored));
+        LongMentions.count(body, 1, counters);
+        LongMentions.count(stored, -1, counters);
         if (shard.get(InferenceTables.CHANGES, handle) == null) {
           shard.put(
               InferenceTables.CHANGES,

@@ -8,6 +8,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LongMentions;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.UpdateQuarantineStage;
@@ -66,6 +67,7 @@ public record RemoveErasedMentionsStage(RoundContext context, long retryRequests
   private void deleteRows(long handle, ShardLookup lookup, Shard shard, Counters counters) {
     Mention mention = lookup.mention(handle);
     counters.add(REMOVED, 1);
+    LongMentions.count(shard.get(InferenceTables.MENTIONS, handle), -1, counters);
     counters.add(CounterNames.COMPANIES, mention.type() == Mention.Type.COMPANY ? -1 : 0);
     UpdateQuarantineStage.remove(handle, retryRequests, shard, counters);
     SubEntityExpander.unmark(handle, shard);

@@ -9,6 +9,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LongMentions;
 import coref.inference.schema.QuarantineEntry;
 import coref.inference.stages.admission.UpdateQuarantineStage;
 import coref.model.codec.ByteReader;
@@ -26,6 +27,7 @@ record CountRecordStage(long retryRequests) implements Stage {
         InferenceTables.MENTIONS,
         (handle, row) -> {
           mentions[0]++;
+          LongMentions.count(row, 1, counters);
           companies[0] += Mention.typeOf(new ByteReader(row)) == Mention.Type.COMPANY ? 1 : 0;
           return true;
         });

@@ -14,6 +14,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.LongMentions;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.QuarantineCounts;
@@ -326,6 +327,7 @@ public final class DerivedTableRebuild {
         counts.get(DecisionStages.ACTIVE),
         counts.get(DecisionStages.CONTRADICTED),
         UpdateQuarantineStage.after(new QuarantineCounts(0, 0, retryRequests), counts),
-        0);
+        0,
+        LongMentions.NONE.after(counts));
   }
 }

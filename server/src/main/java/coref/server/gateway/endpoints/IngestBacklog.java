@@ -1,7 +1,9 @@
 package coref.server.gateway.endpoints;
 
+import coref.store.DiskReserve;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
+import coref.store.snapshot.Manifest;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Deque;
@@ -18,6 +20,7 @@ final class IngestBacklog {
   private long takenMentions;
   private long takenWeight;
   private long appendingWeight;
+  private long appendingMentions;
   private final long startedNanos = System.nanoTime();
 
   /** Whether the mentions that waited when this process started, if any, may still be waiting. */
@@ -50,19 +53,35 @@ final class IngestBacklog {
         : Duration.ofNanos(System.nanoTime() - taken.peek().nanos);
   }
 
-  /** Counts the body in if it fits. A body is never too large for an empty backlog. */
-  synchronized boolean tryBegin(ValidatedMentions body, Cut published, long allowed) {
-    long weight = weight(published);
-    if (weight > 0 && weight + body.weight() > allowed) {
+  /**
+   * Counts the body in if it fits. An empty backlog allows any.
+   *
+   * @param room how many ordinary mentions this node's disk has room for
+   */
+  synchronized boolean tryBegin(
+      ValidatedMentions body, Manifest published, long allowed, long room) {
+    long weight = weight(published.cut());
+    long waiting = Math.max(appender.backlog(published.cut()), takenMentions + appendingMentions);
+    long replacing = roomForReplacing(waiting + body.mentions(), published);
+    if ((weight > 0 && weight + body.weight() > allowed)
+        || (replacing > 0 && weight + body.weight() + replacing > room)) {
       return false;
     }
     appendingWeight += body.weight();
+    appendingMentions += body.mentions();
     return true;
+  }
+
+  /** However short they are, so many mentions may each replace or erase one of the longest. */
+  static long roomForReplacing(long mentions, Manifest published) {
+    return DiskReserve.mentionsForReplacing(
+        published.resolution().longMentions().bytesOfLongest(mentions));
   }
 
   /** The body's appends have ended, well or not. */
   synchronized void end(ValidatedMentions body) {
     appendingWeight -= body.weight();
+    appendingMentions -= body.mentions();
     taken.add(new AcceptedWork(body.mentions(), body.weight(), System.nanoTime()));
     takenMentions += body.mentions();
     takenWeight += body.weight();

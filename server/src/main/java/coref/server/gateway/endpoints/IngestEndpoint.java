@@ -12,6 +12,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.DiskReserve;
 import coref.store.Orders;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
@@ -114,7 +115,10 @@ public final class IngestEndpoint implements AutoCloseable {
                   () -> requireNoRestore(parse(upload, due), "Nothing was stored."));
             })
         .thenApply(this::requireDiskSpace)
-        .thenCompose(body -> allowance(body.weight()).thenCompose(most -> admit(body, most)))
+        .thenCompose(
+            body ->
+                allowance(body.weight())
+                    .thenCompose(most -> admit(body, most, deployment.mentionCapacity())))
         .thenCompose(
             stored ->
                 epochs.lastSeen().isEmpty()
@@ -145,10 +149,14 @@ public final class IngestEndpoint implements AutoCloseable {
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */
   private ValidatedMentions requireDiskSpace(ValidatedMentions body) {
     long room = deployment.mentionCapacity();
-    if (body.weight() > room) {
+    long needed =
+        body.weight() + IngestBacklog.roomForReplacing(body.mentions(), epochs.lastSeen());
+    if (needed > room) {
+      // Each may replace a long one.
+      long fitting = needed == body.weight() ? room : room * body.mentions() / needed;
       throw ProblemException.overloaded(
           "This node's disk has room to resolve %d more mentions at a time. Send fewer, try again"
-                  .formatted(room)
+                  .formatted(fitting)
               + " later or at another node, or add nodes. Nothing was stored.");
     }
     return body;
@@ -162,7 +170,8 @@ public final class IngestEndpoint implements AutoCloseable {
   /** The same, but the caller has to wake the epochs. */
   CompletableFuture<ApiResponse> storeOne(LogEntry batch, ApiResponse reply) {
     requireEpochsLeft(EpochNumbers.LAST_FOR_DECISIONS);
-    return admit(ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM)
+    long room = deployment.mentionCapacity() + DiskReserve.MENTIONS_FOR_ORDERS;
+    return admit(ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM, room)
         .thenCompose(stored -> keepAsOrder(batch))
         .thenApply(kept -> reply.withHeader(GATEWAY, gateway));
   }
@@ -193,11 +202,11 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   /** Gives how many it stored. */
-  private CompletableFuture<Long> admit(ValidatedMentions body, long allowed) {
+  private CompletableFuture<Long> admit(ValidatedMentions body, long allowed, long room) {
     if (body.mentions() == 0) {
       return completedFuture(0L);
     }
-    if (!backlog.tryBegin(body, epochs.lastSeen().cut(), allowed)) {
+    if (!backlog.tryBegin(body, epochs.lastSeen(), allowed, room)) {
       throw overloaded();
     }
     return parsers
