@@ -10,4 +10,7 @@ A restore takes any export that an epoch can follow. `--above` may use half of t
 
 **Test.** `LocalServiceTest.nearTheLastEpochNothingMoreIsTakenAndAllIsKept`, `RestoreSubmissionTest`, `EpochRateLimitTest`.
 
-**Cost.** After some minutes of a steady feed, a small `serve` publishes once a second and not twenty times. A service that does reach the end can only be read and exported (`cases/no-epochs-left`).
+**Cost.** After some minutes of a steady feed, a small `serve` publishes once a second and not twenty times.
+
+**The way out.** A restore kept the number, so a service at the end could only be read (`cases/no-epochs-left`, found by the developer of the fix above). `coref restore --renumber` now begins at epoch 1, with all entity ids.
+It is the operator's choice, since clients see numbers again. Wider numbers lost: besides a ledger's id, the keys of the feed of changes and its cursors hold an epoch, in 29 to 32 bits.

@@ -53,6 +53,14 @@ public final class RestoreCommand implements Callable<Integer> {
           "Goes on above this epoch too. Give the last that the old service published, if that was after the export.")
   long above;
 
+  // The way out when the epochs' numbers end. Off, since clients then see numbers again that they
+  // have seen before. See journal/bug-last-epochs.md.
+  @Option(
+      names = "--renumber",
+      description =
+          "Numbers the epochs from 1 again. Only for a service that has used up its numbers: clients have to forget the epochs and cursors that they know.")
+  boolean renumber;
+
   // Spares the clients new tokens. Off, since an export cannot know of a later revocation. Turn it
   // on only if you know that there was none. No gain was measured. See
   // journal/bug-restore-revives-shared-tokens.md.
@@ -78,12 +86,14 @@ public final class RestoreCommand implements Callable<Integer> {
     if (abort != folders.isEmpty()) {
       throw new BadInputException("Give the folder that `coref export` wrote, or else --abort.");
     }
-    if (abort && (someSlices || above != 0)) {
-      throw new BadInputException("--abort takes neither --above nor --some-slices.");
+    if (abort && (someSlices || above != 0 || renumber)) {
+      throw new BadInputException(
+          "--abort takes neither --above nor --some-slices nor --renumber.");
     }
     RestoreClient client =
         new RestoreClient(service.client(TIMEOUT), spec.commandLine().getErr()::println)
-            .keepingSharedTokens(keepSharedTokens);
+            .keepingSharedTokens(keepSharedTokens)
+            .renumbering(renumber);
     if (abort) {
       client.abort();
       spec.commandLine().getOut().println("Dropped what had been uploaded.");

@@ -65,8 +65,8 @@ final class Restorer {
     this.settings = settings;
     this.slices = slices;
     this.empty = empty;
-    long above = slices.stream().mapToLong(RestoreSubmission::above).max().orElseThrow();
-    this.epoch = Math.max(empty.epoch(), Math.max(claim().epoch(), above)) + 1;
+    long floor = slices.stream().mapToLong(RestoreSubmission::floor).max().orElseThrow();
+    this.epoch = Math.max(empty.epoch(), floor) + 1;
     Manifest base =
         new Manifest(
             epoch - 1,

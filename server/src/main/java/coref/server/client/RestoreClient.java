@@ -44,6 +44,7 @@ public final class RestoreClient {
 
   private final long maxSubmittedBytes;
   private final boolean keepSharedTokens;
+  private final boolean renumber;
   private final CorefClient client;
   private final Consumer<String> progress;
 
@@ -54,14 +55,16 @@ public final class RestoreClient {
 
   /** An export or a slice that is larger than this is submitted as several slices. */
   public RestoreClient(CorefClient client, Consumer<String> progress, long maxSubmittedBytes) {
-    this(client, progress, maxSubmittedBytes, true);
+    this(client, progress, maxSubmittedBytes, true, false);
   }
 
   private RestoreClient(
       CorefClient client,
       Consumer<String> progress,
       long maxSubmittedBytes,
-      boolean keepSharedTokens) {
+      boolean keepSharedTokens,
+      boolean renumber) {
+    this.renumber = renumber;
     this.maxSubmittedBytes = maxSubmittedBytes;
     this.keepSharedTokens = keepSharedTokens;
     this.client = client;
@@ -70,7 +73,12 @@ public final class RestoreClient {
 
   /** If not, a restore revokes the shared tokens where they may be the old service's. */
   public RestoreClient keepingSharedTokens(boolean keep) {
-    return new RestoreClient(client, progress, maxSubmittedBytes, keep);
+    return new RestoreClient(client, progress, maxSubmittedBytes, keep, renumber);
+  }
+
+  /** If so, the epochs' numbers begin again, and do not go on from the export's. */
+  public RestoreClient renumbering(boolean renumber) {
+    return new RestoreClient(client, progress, maxSubmittedBytes, keepSharedTokens, renumber);
   }
 
   /**
@@ -127,7 +135,7 @@ public final class RestoreClient {
   private String nameOf(ExportFolder slice, long above) throws IOException {
     ExportFolder.Header header = slice.header();
     return new RestoreSubmission(
-            header.claim(), 0, header.parts() * submissionsOf(slice), above, List.of())
+            header.claim(), 0, header.parts() * submissionsOf(slice), above, List.of(), renumber)
         .export();
   }
 
@@ -230,7 +238,12 @@ public final class RestoreClient {
       complete =
           submit(
               new RestoreSubmission(
-                  header.claim(), header.part() * count + i, header.parts() * count, above, some));
+                  header.claim(),
+                  header.part() * count + i,
+                  header.parts() * count,
+                  above,
+                  some,
+                  renumber));
     }
     return complete;
   }

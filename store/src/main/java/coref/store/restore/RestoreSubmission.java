@@ -11,9 +11,15 @@ import java.util.List;
  *
  * @param snapshot what the whole export claims
  * @param above the restored epoch is higher than this, and than the export's
+ * @param renumber whether the export's epoch is disregarded: the way out when the numbers end
  */
 public record RestoreSubmission(
-    SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
+    SnapshotClaim snapshot,
+    int part,
+    int parts,
+    long above,
+    List<StagedChunk> chunks,
+    boolean renumber) {
   public RestoreSubmission {
     if (snapshot == null || chunks == null || chunks.stream().anyMatch(chunk -> chunk == null)) {
       throw new BadInputException("\"snapshot\" and \"chunks\" are required");
@@ -22,25 +28,38 @@ public record RestoreSubmission(
     if (part < 0 || part >= parts || parts > Sharding.BUCKETS) {
       throw new BadInputException("there is no slice %d of %d".formatted(part, parts));
     }
-    if (snapshot.epoch() < 0 || snapshot.epoch() >= EpochNumbers.LAST) {
-      throw new BadInputException("no epoch can follow the export's, " + snapshot.epoch());
+    if (snapshot.epoch() < 0 || (snapshot.epoch() >= EpochNumbers.LAST && !renumber)) {
+      throw new BadInputException(
+          "no epoch can follow the export's, %d; restore it with --renumber"
+              .formatted(snapshot.epoch()));
     }
     // A slip of the finger must not use up the numbers that are left.
-    long highest = (snapshot.epoch() + EpochNumbers.LAST) / 2;
+    long highest = ((renumber ? 0 : snapshot.epoch()) + EpochNumbers.LAST) / 2;
     if (above < 0 || above > highest) {
       throw new BadInputException("the epoch to go on from is not between 0 and " + highest);
     }
   }
 
+  public RestoreSubmission(
+      SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
+    this(snapshot, part, parts, above, chunks, false);
+  }
+
+  /** The restored epoch is higher than this. */
+  public long floor() {
+    return renumber ? above : Math.max(above, snapshot.epoch());
+  }
+
   /** Names the export, by its epoch first. All of its slices have the same name. */
   public String export() {
 
-    return "epoch %d, %d mentions in %d entities, score %d, %s"
+    return "epoch %d, %d mentions in %d entities, score %d, %s%s"
         .formatted(
             snapshot.epoch(),
             snapshot.mentions(),
             snapshot.entities(),
             snapshot.score(),
-            parts == 1 ? "whole" : "in " + parts + " slices");
+            parts == 1 ? "whole" : "in " + parts + " slices",
+            renumber ? ", renumbered" : "");
   }
 }

@@ -188,8 +188,8 @@ public final class IngestEndpoint implements AutoCloseable {
   private void requireEpochsLeft(long last) {
     if (epochs.lastSeen().epoch() > last) {
       throw ProblemException.unavailable(
-          "This service has nearly used up its epoch numbers, and takes nothing more. It can still"
-              + " be read and exported. Nothing was stored.");
+          "This service has nearly used up its epoch numbers, and takes nothing more. Export it, and"
+              + " restore that into a new service with --renumber. Nothing was stored.");
     }
   }
 

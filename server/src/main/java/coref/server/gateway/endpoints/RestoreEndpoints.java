@@ -179,10 +179,7 @@ public final class RestoreEndpoints implements AutoCloseable {
       json.writeStringField("export", staged.slices().get(0).export());
       json.writeNumberField(
           "above",
-          staged.slices().stream()
-              .mapToLong(slice -> Math.max(slice.above(), slice.snapshot().epoch()))
-              .max()
-              .orElseThrow());
+          staged.slices().stream().mapToLong(RestoreSubmission::floor).max().orElseThrow());
       json.writeObjectField(
           "slices", staged.slices().stream().map(RestoreSubmission::part).toList());
     }
