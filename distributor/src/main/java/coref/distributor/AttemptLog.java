@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.inference.dataflow.WorkerFailure;
 import coref.store.BlobStore;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.snapshot.EpochAttempts;
@@ -7,6 +8,7 @@ import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.PassScope;
 import java.io.IOException;
+import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -59,6 +61,15 @@ final class AttemptLog {
     }
   }
 
+  /** Records that the attempt goes on after this share. */
+  void succeeded(PassScope share) {
+    lastFailure = null;
+    EpochAttempts next = attempts.succeeded(share);
+    if (!next.equals(attempts)) {
+      store(next);
+    }
+  }
+
   /** A failure that is reported again on its way up counts once. */
   @SuppressWarnings("ReferenceEquality")
   void failed(Throwable failure) {
@@ -67,8 +78,17 @@ final class AttemptLog {
       if (isOfStorage(failure)) {
         attempts = attempts.running(null);
       }
-      failed(rootCause(failure).getClass().getSimpleName(), describe(failure));
+      String cause = rootCause(failure).getClass().getSimpleName();
+      boolean ofCode = WorkerFailure.ranOutOfMemory(failure) || !mayBeOfMachine(failure);
+      store(attempts.failed(cause, describe(failure), ofCode, System.currentTimeMillis()));
     }
+  }
+
+  private static boolean mayBeOfMachine(Throwable failure) {
+    return failure instanceof IOException
+        || failure instanceof TimeoutException
+        || (failure instanceof WorkerFailure remote && !remote.isBug())
+        || (failure.getCause() != null && mayBeOfMachine(failure.getCause()));
   }
 
   /** Such a failure is blamed on no share: the control reads too little to meet it as well. */

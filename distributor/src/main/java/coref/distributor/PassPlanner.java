@@ -43,6 +43,12 @@ final class PassPlanner {
   /** A mention is quarantined when it has failed alone so often. */
   private static final int BLAMES_ALONE = 2;
 
+  /**
+   * Failures that a machine can cause as well have to be so many in a row, each after a successful
+   * control, before anything is quarantined. A machine that flaps can pass a few controls.
+   */
+  private static final int BLAMES_IN_DOUBT = 10;
+
   /** Runs passes, each on what the successful ones before it have built. */
   interface PassRunner {
     /**
@@ -115,7 +121,7 @@ final class PassPlanner {
       if (!runUnlessTooLarge(scope, last)) {
         return false;
       }
-      log.running(null);
+      log.succeeded(scope);
       if (++completed < passes) {
         LOG.info("epoch {}: pass {} of {} is done", log.current().epoch(), completed, passes);
       }
@@ -200,7 +206,7 @@ final class PassPlanner {
     if (scope.kind() == Kind.ORDINARY) {
       queue.addAll(bisect(scope.as(Kind.ISOLATED)));
     } else if (scope.keys().hasOneKey()) {
-      if (blames.size() < BLAMES_ALONE) {
+      if (!isProven(blames, BLAMES_ALONE)) {
         return attempt(scope, true);
       }
       quarantine(scope.as(retried ? Kind.CONFIRMED : Kind.QUARANTINED), error);
@@ -213,12 +219,20 @@ final class PassPlanner {
       }
     } else if (isOutOfBlames(scope.kind())
         && blames.stream().allMatch(blame -> blame.share().keys().equals(scope.keys()))) {
+      if (!isProven(blames, 1)) {
+        return attempt(scope, true);
+      }
       quarantine(scope.as(Kind.SUSPECTED), error);
     } else {
       // Breadth first, so that few harmless mentions are left in failing shares at the limit.
       queue.addAll(bisect(scope));
     }
     return false;
+  }
+
+  private static boolean isProven(List<BlamedScope> blames, int ofCode) {
+    return blames.stream().filter(BlamedScope::ofCode).count() >= ofCode
+        || blames.size() >= BLAMES_IN_DOUBT;
   }
 
   /** If even this fails, the mentions' text is not at fault, and the attempt ends. */

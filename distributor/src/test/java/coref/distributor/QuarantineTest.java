@@ -290,6 +290,30 @@ final class QuarantineTest {
     assertThat(pointer.latest().report().totals()).containsEntry("passes", 1L);
   }
 
+  /** The worst flapping: the machine is back for each control, and gone for each pass after it. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aMachineThatFlapsGetsNoMentionQuarantined(boolean isTheDistributors) throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    send(60, 61, id -> false);
+    int[] flapsLeft = {10};
+    beforeStage =
+        name -> {
+          boolean isControl =
+              builder.attempts().current().failures() >= 2
+                  && builder.attempts().current().onTrial() == null;
+          if (name.contains("EmitIndexDeltasStage") && !isControl && flapsLeft[0]-- > 0) {
+            if (isTheDistributors) {
+              throw new ProcessDeathError();
+            }
+            throw new UncheckedIOException(new IOException("a bookie does not answer"));
+          }
+        };
+    assertThat(publish().quarantine().mentions()).isZero();
+    assertThat(flapsLeft[0]).isNegative();
+  }
+
   @Test
   void aBlobThatOnlyTheMentionsNeedIsNotBlamedOnThem() throws Exception {
     buggyStage = "InitialClusteringStage";

@@ -94,6 +94,7 @@ final class TaskFailureListener extends SparkListener {
         stage,
         outOfMemory ? "an executor ran out of memory: " + firstLine : firstLine,
         outOfMemory,
+        thrown != null,
         failedExecutors.size(),
         thrown == null ? fromSpark : thrown);
   }

@@ -4,6 +4,11 @@ package coref.inference.dataflow;
 public interface WorkerFailure {
   boolean isOutOfMemory();
 
+  /** Whether a task threw something that has nothing to do with input or output. */
+  default boolean isBug() {
+    return false;
+  }
+
   /** Whether memory ran out, in this process or in a worker's. */
   static boolean ranOutOfMemory(Throwable failure) {
     return failure instanceof OutOfMemoryError

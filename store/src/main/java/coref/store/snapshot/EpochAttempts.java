@@ -30,8 +30,12 @@ public record EpochAttempts(
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int MAX_BLAME_CHARS = 300;
 
-  /** A share, and the start of the error that it failed with. */
-  public record BlamedScope(PassScope share, String error) {}
+  /**
+   * A share, and the start of the error that it failed with.
+   *
+   * @param ofCode whether that was a bug or a lack of memory, which no machine's fault looks like
+   */
+  public record BlamedScope(PassScope share, String error, boolean ofCode) {}
 
   public EpochAttempts {
     blamed = blamed == null ? List.of() : List.copyOf(blamed);
@@ -51,10 +55,20 @@ public record EpochAttempts(
     return new EpochAttempts(epoch, true, failures, firstFailedAt, cause, error, onTrial, blamed);
   }
 
+  /** The share has succeeded, so its failures were not its own. */
+  public EpochAttempts succeeded(PassScope share) {
+    List<BlamedScope> left = blamed.stream().filter(one -> !one.share.equals(share)).toList();
+    return new EpochAttempts(epoch, true, failures, firstFailedAt, cause, error, null, left);
+  }
+
   public EpochAttempts failed(String cause, String error, long now) {
+    return failed(cause, error, false, now);
+  }
+
+  public EpochAttempts failed(String cause, String error, boolean ofCode, long now) {
     String start = error.substring(0, Math.min(error.length(), MAX_BLAME_CHARS));
     Stream<BlamedScope> blame =
-        Stream.ofNullable(onTrial).map(scope -> new BlamedScope(scope, start));
+        Stream.ofNullable(onTrial).map(scope -> new BlamedScope(scope, start, ofCode));
     return new EpochAttempts(
         epoch,
         false,
