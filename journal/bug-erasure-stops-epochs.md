@@ -13,4 +13,4 @@ and rechecked in further batches of the same pass.
 
 **Cost.** A former partner keeps one end of the deleted "different" in its summary, eight bytes with no effect, until it is next rechecked or the tables are rebuilt.
 
-**Still open.** One chain of "same" is regrouped whole, so a smaller pass does not make that less: `chain-outgrows-heap`. The next step is to extract only the mentions whose constraints have changed.
+A chain that is itself too large is [regrouped in steps](bug-chain-outgrows-heap.md).

@@ -357,9 +357,13 @@ final class EpochBuilder {
       Counters totalsBefore = new Counters();
       totalsBefore.add(totals);
       try {
-        // A step is as small as it can be.
-        for (boolean done = runPass(taken, last, limited); !done; ) {
-          done = runPass(nothing(), false, false);
+        if (!last) {
+          runWithSteps(taken, limited);
+        } else if (!runPass(taken, true, limited)) {
+          runWithSteps(taken, limited);
+          if (!runPass(input.within(KeyRange.NONE), true, limited)) {
+            throw new ShardOverflowException("its decisions are regrouped in steps");
+          }
         }
       } catch (IOException | RuntimeException | VirtualMachineError e) {
         built = builtBefore;
@@ -369,11 +373,17 @@ final class EpochBuilder {
       }
     }
 
-    private MentionInput nothing() {
-      return input.within(KeyRange.NONE).during(RecoveryPass.NOTHING);
+    private void runWithSteps(MentionInput taken, boolean limited) throws IOException {
+      MentionInput step = input.within(KeyRange.NONE).during(RecoveryPass.STEP);
+      for (boolean done = runPass(taken, false, limited); !done; ) {
+        done = runPass(step, false, /* limited= */ false); // It is as small as it can be.
+      }
     }
 
-    /** Returns false if the regrouping of a long chain of decisions takes further steps. */
+    /**
+     * Returns false if the regrouping of a long chain of decisions takes further steps. A pass that
+     * was to be the last is then thrown away.
+     */
     private boolean runPass(MentionInput taken, boolean last, boolean limited) throws IOException {
       long taskBytes =
           limited ? search.taskBytes() + indivisibleBytes : MemoryBoundedWorkers.NO_LIMIT;
@@ -388,7 +398,7 @@ final class EpochBuilder {
         Result outcome = resolve(pipeline, PassPosition.of(first, last), taken, refit);
         boolean done = outcome.totals().get(DecisionStages.UNFINISHED) == 0;
         if (last && !done) {
-          throw new ShardOverflowException("its decisions are regrouped in steps");
+          return false;
         }
         // A refit ends most loads, and its review would leave their merges to the first days.
         RefitProgress underWay = outcome.resolution().refit();
@@ -412,10 +422,11 @@ final class EpochBuilder {
 
     @Override
     public void runControlPass() throws IOException {
+      RecoveryPass nothing = new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.NONE, null);
       try (EpochWorkers workers = factory.begin(built, mentions)) {
         new CountInputStage(input, KeyRange.NONE, 0).runOn(workers);
         FusingWorkers pipeline = beginPass(workers);
-        resolve(pipeline, PassPosition.EARLIER, nothing(), false);
+        resolve(pipeline, PassPosition.EARLIER, input.within(KeyRange.NONE).during(nothing), false);
         pipeline.defer(new WriteOneRowStage());
         discard(write(pipeline, limits(0)));
       }

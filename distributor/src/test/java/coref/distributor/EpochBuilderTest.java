@@ -376,6 +376,25 @@ final class EpochBuilderTest {
   }
 
   @Test
+  void aChainThatIsTooLargeForATaskTakesFewPassesAndComesApartWithItsHub() throws IOException {
+    build(200, i -> mention("m" + i, "Maria" + i + " Okafor" + i, null, 0));
+    long apart = snapshot.resolution().entities();
+    limitTasksTo(60_000);
+    for (int i = 1; i < 200; i++) {
+      decide(Decision.Kind.SAME, "m0", "m" + i, i);
+    }
+    build(0, i -> null);
+    assertThat(snapshot.resolution().entities()).isOne();
+    assertThat(passes).isLessThan(100);
+
+    build(1, i -> Mention.tombstone("m0"));
+    assertThat(snapshot.report().totals().get(DecisionStages.UNFINISHED)).isPositive();
+    assertThat(snapshot.resolution().entities()).isGreaterThan(apart / 2);
+    assertThat(snapshot.resolution().decisions()).isZero();
+    assertThat(snapshot.resolution().score()).isLessThan(ConstraintFactor.WEIGHT);
+  }
+
+  @Test
   void revisionsDoNotGrowAnEntityWithoutLimit() throws IOException {
     build(300, i -> filing(i, 0, 0));
     assertThat(snapshot.resolution().entities()).isOne();

@@ -93,6 +93,9 @@ public final class EpochResolver {
       SettleIds.PublishedSizes published) {
     ModelRef known = previous.model();
     RecoveryPass recovery = input.recovery();
+    if (RecoveryPass.STEP.equals(recovery)) {
+      return regroupFurther(workers, previous);
+    }
     ModelToCheck modelToCheck =
         given != null || recovery != null
             ? null
@@ -245,6 +248,42 @@ public final class EpochResolver {
             UpdateQuarantineStage.after(previous.quarantine(), totals),
             expansions + expanding,
             previous.longMentions().after(totals));
+    return new Result(resolution, totals, rounds);
+  }
+
+  /** Goes on where the last pass has left the decisions {@link DecisionStages#UNFINISHED}. */
+  private Result regroupFurther(FusingWorkers workers, ResolutionState previous) {
+    long epoch = previous.epoch() + 1;
+    ModelState state =
+        new ModelState(previous.model(), previous.generation(), previous.score(), previous.refit());
+    Counters totals = new Counters();
+    totals.add(DecisionStages.STALE, 1);
+    RoundContext context = context(epoch, state).with(Marks.TRANSFERS);
+    List<Counters> rounds = ConstraintEnforcer.enforce(workers, context, totals);
+    rounds.forEach(totals::add);
+    long score = state.score() + totals.get(CounterNames.GAIN);
+    state = new ModelState(state.model(), state.generation(), score, state.refit());
+    state = refitController.standStill(workers, state, epoch);
+    ResolutionState resolution =
+        new ResolutionState(
+            epoch,
+            previous.mentions(),
+            previous.entities() + totals.get(CounterNames.ENTITIES),
+            state.score(),
+            previous.conflicts(),
+            state.model(),
+            state.generation(),
+            previous.restless()
+                + totals.get(CounterNames.UNSETTLED)
+                + Long.signum(totals.get(CounterNames.TRANSFERRING)),
+            state.refit(),
+            previous.mentionsWhenSettled(),
+            previous.companies(),
+            previous.decisions() + totals.get(DecisionStages.ACTIVE),
+            previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
+            previous.quarantine(),
+            previous.expansions(),
+            previous.longMentions());
     return new Result(resolution, totals, rounds);
   }
 

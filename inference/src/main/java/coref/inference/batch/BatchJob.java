@@ -92,7 +92,7 @@ public class BatchJob {
     long steps = totals.get(DecisionStages.UNFINISHED);
     epoch(pipeline -> resolver.runEpoch(pipeline, base, input, refit));
     for (; steps < totals.get(DecisionStages.UNFINISHED); steps++) {
-      MentionInput step = NOTHING.during(RecoveryPass.NOTHING);
+      MentionInput step = NOTHING.during(RecoveryPass.STEP);
       epoch(pipeline -> resolver.runEpoch(pipeline, resolution.atSameEpoch(base), step, false));
     }
     return resolution;

@@ -12,9 +12,9 @@ import java.io.Serializable;
  */
 public record RecoveryPass(RecoveryAction action, KeyRange keys, String error)
     implements Serializable {
-  /** For a pass without input. */
-  public static final RecoveryPass NOTHING =
-      new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.NONE, null);
+  /** The next step in regrouping a long chain of decisions. */
+  public static final RecoveryPass STEP =
+      new RecoveryPass(RecoveryAction.REGROUP, KeyRange.NONE, null);
 
   /** What becomes of the mentions. */
   public enum RecoveryAction {
@@ -32,7 +32,9 @@ public record RecoveryPass(RecoveryAction action, KeyRange keys, String error)
     /** A pending mention has failed alone, and stays until a retry is requested. */
     CONFIRM,
     /** There are no mentions. The refit, if any, is given up. */
-    ABANDON_REFIT
+    ABANDON_REFIT,
+    /** There are no mentions, and no failure. What was carried over is left for the next pass. */
+    REGROUP
   }
 
   public boolean quarantines() {

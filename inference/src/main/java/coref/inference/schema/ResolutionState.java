@@ -42,7 +42,8 @@ public record ResolutionState(
     implements Serializable {
 
   public static final ResolutionState EMPTY =
-      new ResolutionState(0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY, 0, null);
+      new ResolutionState(
+          0, 0, 0, 0, 0, null, 0, 0, null, 0, 0, 0, 0, QuarantineCounts.EMPTY, 0, null);
 
   /** A manifest of an older version has no quarantine, and no count of long mentions. */
   public ResolutionState {

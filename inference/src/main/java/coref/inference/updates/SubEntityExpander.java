@@ -200,12 +200,21 @@ public final class SubEntityExpander {
   public static LongSortedSet markedWithinBudget(
       Shard shard, ShardLookup lookup, InferenceSettings settings, LongPredicate wanted) {
     long maxBytes = settings.textBytes() / MAX_ENTITIES_PER_SHARD / shard.sharding().shards();
+    long maxDecidedBytes = settings.movableBytes() / 2 / shard.sharding().shards();
     Long2LongOpenHashMap bytes = new Long2LongOpenHashMap();
     LongSortedSet handles = new LongRBTreeSet();
     for (long handle : marked(shard)) {
       long entity = lookup.assignment(handle).entity();
-      if (wanted.test(handle)
-          && bytes.addTo(entity, shard.get(InferenceTables.MENTIONS, handle).length) < maxBytes) {
+      if (!wanted.test(handle)) {
+        continue;
+      }
+      int length = shard.get(InferenceTables.MENTIONS, handle).length;
+      // Those that decisions name are regrouped afterwards, which should take a single step.
+      boolean fits =
+          shard.get(InferenceTables.CONSTRAINTS, handle) == null
+              ? bytes.addTo(entity, length) < maxBytes
+              : bytes.addTo(EntityIds.NONE, length) < maxDecidedBytes;
+      if (fits) {
         handles.add(handle);
       }
     }
