@@ -27,6 +27,10 @@ def unreliable(service: Service, faults: list[str]) -> Iterator[str]:
             if fault.isdigit():
                 self.answer(int(fault), {"Retry-After": "0"}, b"{}", whole=True)
                 return
+            if fault == "broken head":
+                self.wfile.write(b"HTTP/1.1 200 OK\r\nContent-Ty")
+                self.close_connection = True
+                return
             upstream = http.client.HTTPConnection(urlsplit(service.url).netloc)
             upstream.request(self.command, self.path, body, {"Authorization": self.headers["Authorization"]})
             response = upstream.getresponse()
@@ -61,7 +65,9 @@ def test_column_names_and_keys_mean_the_same_as_for_the_commands(client: Client)
         "crm:7", "person", "Ottoline Farquhar", {"birth_date": "19/04/1971"}
     )
     assert len(client.search("Ottoline Farquhar", attrs={"DOB": "1971-04-19"})) == 1
-    assert [mention.id for mention in frames.mentions(frame.drop(columns="Id"), number_rows=True)] == ["0"]
+    assert [mention.id for mention in frames.mentions(frame.drop(columns="Id"), number_rows=True, id_prefix="")] == [
+        "0"
+    ]
 
 
 def test_a_data_frame_goes_in_and_comes_back_with_its_entities(client: Client) -> None:
@@ -151,6 +157,11 @@ def test_each_failure_has_its_own_error_and_says_what_to_do(service: Service, cl
         Client(service.url, "guess").snapshot()
     with unreachable_url() as dead, pytest.raises(Unavailable, match="cannot be reached"):
         Client(dead, service.token, retry_for=0).snapshot()
+
+
+def test_an_answer_that_breaks_off_in_its_head_is_tried_again(service: Service) -> None:
+    with unreliable(service, ["broken head"]) as url:
+        Client(url, service.token).snapshot()
 
 
 def test_a_node_that_keeps_answering_429_is_left(service: Service) -> None:

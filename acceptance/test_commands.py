@@ -10,7 +10,8 @@ from pathlib import Path
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
-from coref import Client, Mention, frames
+import pytest
+from coref import Client, Mention, Refused, frames
 from running import ENVIRONMENT, LAUNCHER, Service, coref, started
 
 
@@ -36,6 +37,126 @@ def test_an_earlier_file_is_found_though_it_began_with_a_gap(service: Service, t
     service.run("ingest", table, *options)
     table.write_text("name\n" + "Peregrine Holloway\n" * 120)
     assert "--source" in service.run("ingest", table, *options, expect=2).stderr
+
+
+def test_rows_under_erased_ids_are_not_dropped_in_silence(service: Service, tmp_path: Path) -> None:
+    table, options = tmp_path / "wrong.csv", ("--type", "person", "--number-rows", "--wait")
+    table.write_text("name\nCorvina Ashgrove\nLeopold Winterby\n")
+    service.run("ingest", table, *options)
+    service.run("erase", "wrong.csv:2", "--wait")
+    assert "1 of its rows" in service.run("ingest", table, *options).stderr
+    table.write_text("name\nHesper Quennell\n")
+    assert "--source" in service.run("ingest", table, *options, expect=2).stderr
+
+
+def test_too_high_a_revision_is_found_before_anything_is_sent(service: Service, tmp_path: Path) -> None:
+    (tmp_path / "high.ndjson").write_text(json.dumps({"id": "h", "type": "person", "name": "A", "revision": 2**63 - 1}))
+    assert "Nothing was stored" in service.run("ingest", tmp_path / "high.ndjson", expect=2).stderr
+
+
+def test_an_ambiguous_option_is_refused(service: Service, tmp_path: Path) -> None:
+    service.run("search", "Ann Lee", "--attr", "city=York", "--attr", "city=Hull", expect=2)
+    (tmp_path / "t.csv").write_text("id,type,name,pay,pay\n1,person,Ann Lee,1,2\n")
+    assert "twice" in service.run("ingest", tmp_path / "t.csv", "--map", "a=pay", "--map", "a=id", expect=2).stderr
+    assert "2 columns" in service.run("ingest", tmp_path / "t.csv", "--ignore", "pay", expect=2).stderr
+
+
+def test_an_output_that_is_appended_to_keeps_its_lines(service: Service, tmp_path: Path) -> None:
+    (tmp_path / "t.csv").write_text("id,type,name\n1,person,Ann Lee\n")
+    (tmp_path / "all").write_text("earlier\n")
+    assert shell(service, f"cd {tmp_path} && $coref resolve t.csv --out /dev/stdout >> all").returncode == 0
+    assert (tmp_path / "all").read_text().startswith("earlier\n1\t")
+
+
+def test_a_dead_link_in_a_folder_is_refused(tmp_path: Path) -> None:
+    (folder := tmp_path / "in").mkdir()
+    (folder / "a.csv").write_text("id,type,name\n1,person,Ann Lee\n")
+    (folder / "b.csv").symlink_to(tmp_path / "unmounted.csv")
+    for how in [folder], [folder, "--spark", "local[1]"], [folder / "*.csv", "--spark", "local[1]"]:
+        assert "b.csv" in coref("resolve", *how, "--out", tmp_path / "out.tsv", expect=2).stderr
+
+
+def test_a_date_keeps_its_day_in_a_zone_that_java_takes_for_another(
+    service: Service, client: Client, tmp_path: Path
+) -> None:
+    born = pa.array([pd.Timestamp("1962-07-08T22:00Z")], pa.timestamp("us", "Europe/Oslo"))
+    pq.write_table(pa.table({"id": ["oslo"], "name": ["Kari Nordmann"], "born": born}), tmp_path / "t.parquet")
+    service.run("ingest", tmp_path / "t.parquet", "--type", "person", "--wait")
+    assert client.mention("oslo").mention.attrs == {"born": "1962-07-09"}
+
+
+def test_a_long_key_hides_no_entity(service: Service, client: Client) -> None:
+    client.ingest([Mention("long key", "person", "Zenobia Thrupp", {"王" * 20_000: "x"})], wait=True)
+    service.run("search", "Zenobia Thrupp")
+
+
+def test_a_search_prints_one_epoch() -> None:
+    class Moving(BaseHTTPRequestHandler):
+        epoch = 1
+
+        def do_GET(self) -> None:
+            searching = self.path.startswith("/v1/search")
+            Moving.epoch = Moving.epoch if searching else 2
+            found = [{"id": "e1"}] if Moving.epoch == 1 else []
+            answer = {"entities": found} if searching else {"id": "e1", "name": "John Smith", "mentions": []}
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(answer | {"epoch": Moving.epoch}).encode())
+
+    with HTTPServer(("127.0.0.1", 0), Moving) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        printed = Service(f"http://127.0.0.1:{server.server_port}", "token").run("search", "Maria Okafor").stdout
+        server.shutdown()
+    assert "in epoch 2" in printed and "John Smith" not in printed
+
+
+def test_a_maintenance_page_confirms_nothing() -> None:
+    class Page(BaseHTTPRequestHandler):
+        def do_DELETE(self) -> None:
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b"<p>Back soon")
+
+    with HTTPServer(("127.0.0.1", 0), Page) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        url = f"http://127.0.0.1:{server.server_port}"
+        Service(url, "token").run("erase", "m1", expect=1)
+        with pytest.raises(Refused):
+            Client(url, "token").erase("m1")
+        server.shutdown()
+
+
+def test_spark_steps_out_of_a_link_as_the_system_does(tmp_path: Path) -> None:
+    (tmp_path / "real/day").mkdir(parents=True)
+    (tmp_path / "link").symlink_to(tmp_path / "real/day")
+    (tmp_path / "real/in.csv").write_text("id,type,name\n1,person,Ann Lee\n")
+    coref("resolve", f"{tmp_path}/link/../in.csv", "--out", f"{tmp_path}/link/../out.tsv", "--spark", "local[1]")
+    assert (tmp_path / "real/out.tsv").exists()
+
+
+def test_the_driver_runs_here_whatever_spark_s_defaults_are(tmp_path: Path) -> None:
+    (submit := tmp_path / "bin/spark-submit").parent.mkdir()
+    submit.write_text('#!/bin/sh\necho "$@"')
+    submit.chmod(0o755)
+    job = ("resolve", "in.csv", "--out", tmp_path / "out.tsv", "--spark", "local")
+    assert "--deploy-mode client" in coref(*job, SPARK_HOME=str(tmp_path)).stdout
+    coref(*job, "--conf", "spark.submit.deployMode=cluster", expect=2, SPARK_HOME=str(tmp_path))
+
+
+def test_a_truth_that_is_not_utf_8_is_refused(tmp_path: Path) -> None:
+    (tmp_path / "truth.tsv").write_bytes("a\tMüller\nb\tMöller\n".encode("cp1252"))
+    assert "UTF-8" in coref("evaluate", tmp_path / "truth.tsv", tmp_path / "truth.tsv", expect=2).stderr
+
+
+def test_numbered_frames_need_a_prefix_and_new_conflicts_are_told(
+    client: Client, caplog: pytest.LogCaptureFixture
+) -> None:
+    with pytest.raises(ValueError, match="id_prefix"):
+        frames.mentions(pd.DataFrame({"name": ["A"]}), type="person", number_rows=True)
+    for name in "Ambrose Kettering", "Balthazar Noakes":
+        rows = frames.mentions(pd.DataFrame({"name": [name]}), type="person", number_rows=True, id_prefix="reused")
+        client.ingest(rows, wait=True)
+    assert "1 more mentions are left out" in caplog.text
 
 
 def test_a_pipe_is_checked_before_anything_is_sent(service: Service) -> None:

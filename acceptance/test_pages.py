@@ -254,6 +254,25 @@ def test_compare_calls_equal_only_what_is(page: Page, service: Service, client: 
     expect(page.get_by_role("row", name="City").get_by_text("equal", exact=True)).to_be_visible()
 
 
+def test_compare_shows_a_decision_beyond_the_first_page_and_knows_when_it_cannot_know(
+    page: Page, service: Service, client: Client
+) -> None:
+    ids = [f"ruled{n}" for n in range(102)]
+    client.ingest([Mention(id, "person", f"Ruled {id}") for id in ids], wait=True)
+    for other in ids[1:]:
+        client.decide("different", ids[0], other)
+    eventually(lambda: len(list(client.decisions(mention=ids[0]))) == 101)
+    sign_in(page, service, "compare?a=ruled0&b=ruled1")
+    expect(page.get_by_text("Decided so far")).to_be_visible()
+    for decision in list(client.decisions(mention=ids[0])):
+        client.revoke(decision.id)
+
+    statuses = iter([504, 429, 429])
+    page.route("**/v1/decisions?ticket=*", lambda route: route.fulfill(status=next(statuses), json={"detail": "No."}))
+    page.get_by_role("button", name="Same").click()
+    expect(page.get_by_text("It may or may not be saved")).to_be_visible()
+
+
 def test_an_id_of_dots_can_be_opened(page: Page, service: Service, client: Client) -> None:
     client.ingest([Mention(".", "person", "Dorothea Dotworth"), Mention("..", "person", "Dunstan Dotby")], wait=True)
     sign_in(page, service, "compare?a=.&b=..")

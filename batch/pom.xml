@@ -54,6 +54,12 @@
       <artifactId>dec</artifactId>
       <version>0.1.2</version>
     </dependency>
+    <!-- For its zones, which have each city's own clocks before 1970. -->
+    <dependency>
+      <groupId>joda-time</groupId>
+      <artifactId>joda-time</artifactId>
+      <version>2.15.1</version>
+    </dependency>
   </dependencies>
 
   <build>
@@ -83,6 +89,7 @@
                   <include>org.apache.parquet:*</include>
                   <include>io.airlift:aircompressor</include>
                   <include>org.brotli:dec</include>
+                  <include>joda-time:joda-time</include>
                   <include>commons-pool:commons-pool</include>
                   <include>org.locationtech.jts:jts-core</include>
                 </includes>
@@ -119,6 +126,10 @@
                 <relocation>
                   <pattern>org.brotli</pattern>
                   <shadedPattern>coref.shaded.org.brotli</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.joda.time</pattern>
+                  <shadedPattern>coref.shaded.org.joda.time</shadedPattern>
                 </relocation>
               </relocations>
               <filters>

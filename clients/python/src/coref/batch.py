@@ -55,7 +55,8 @@ def _write_mentions(
     """Each row's position is its id, so that ids which are missing or repeated cannot lose a row."""
     has_id = "id" in map(frames.snake_case, [*map(str, frame.columns), *columns])
     with path.open("w", encoding="utf-8") as file:
-        for position, mention in enumerate(frames.mentions(frame, type=type, columns=columns, number_rows=not has_id)):
+        mentions = frames.mentions(frame, type=type, columns=columns, id_prefix="", number_rows=not has_id)
+        for position, mention in enumerate(mentions):
             print(json.dumps(vars(mention) | {"id": str(position)}), file=file)
 
 

@@ -1,4 +1,5 @@
 import json
+import logging
 import os
 import ssl
 from collections.abc import Iterable, Iterator, Mapping, Sequence
@@ -58,9 +59,13 @@ class Client:
     ) -> int:
         """Returns how many were acknowledged. With `wait`, only once a settled snapshot holds them all."""
         feed = Feed(self._transport)
+        before = self._get("/v1/snapshots/latest")["conflicts"] if wait else 0
         acknowledged = feed.send(mentions)
         if wait:
             feed.wait(timeout)
+            if (conflicts := self._get("/v1/snapshots/latest")["conflicts"] - before) > 0:
+                said = "%d more mentions are left out, since a different one has the same id and revision"
+                logging.getLogger("coref").warning(said, conflicts)
         return acknowledged
 
     def snapshot(self, epoch: int | None = None) -> Snapshot:
@@ -203,11 +208,12 @@ class Client:
         return self._transport.send("GET", path, query).json()
 
     def _items(self, path: str, field: str, /, **query: object) -> Iterator[Json]:
-        cursor = None
+        cursor = end = None
         while True:
             page = self._get(path, limit=_PAGE, cursor=cursor, **query)
             yield from page[field]
-            if not (cursor := page["next"]):
+            end = end or page.get("end")  # Of the audit trail, which may grow faster than it is read.
+            if not (cursor := page["next"]) or (end and int(cursor) >= end):
                 return
 
 

@@ -25,7 +25,9 @@ def mentions(
     *,
     type: Type | None = None,
     columns: Mapping[str, str | Sequence[str]] = {},
-    id_prefix: str = "",
+    id_prefix: str | None = None,
+    # Lets a frame without ids be sent. Off, since a position is no lasting id. Turn it on if no column identifies
+    # a row. No gain was measured. See journal/bug-tomorrows-frame.md.
     number_rows: bool = False,
 ) -> Iterator[Mention]:
     """A mention for each row, to give to `Client.ingest`.
@@ -37,15 +39,20 @@ def mentions(
     its own; but the parts of a field, of an `address` or of a column that `columns` names are joined.
 
     With `number_rows`, a row's id is its position, from 0. `id_prefix` goes in front of every id, and
-    keeps apart the rows of frames whose ids overlap.
+    keeps apart the rows of frames whose ids overlap. Those of numbered frames always do, so each needs its own.
     """
+    if number_rows and id_prefix is None:
+        raise ValueError(
+            "With number_rows, pass an id_prefix that no other frame has had, such as today's date."
+            ' To send a frame again that went without one, pass "".'
+        )
     given = ["type"] * (type is not None) + ["id"] * number_rows
     sources = _sources([str(column) for column in frame.columns], columns, given)
     whole = {*_FIELDS, "address", *map(_key, columns)}
     # Iterating would widen a short float, and 0.1 would become 0.10000000149.
     cells = (column.to_numpy() if column.dtype == "float32" else column for _, column in frame.items())
     rows = enumerate(zip(*cells, strict=True))
-    present = (_mention(row, sources, whole, type, id_prefix, position) for position, row in rows)
+    present = (_mention(row, sources, whole, type, id_prefix or "", position) for position, row in rows)
     known = {key: places for key, places in sources.items() if snake_case(key)}
     pairs = zip(present, frame.itertuples(index=False, name=None), strict=True)
     return (with_earlier_reading(mention, row, known) for mention, row in pairs)

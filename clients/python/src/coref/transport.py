@@ -68,6 +68,8 @@ class Transport:
                     time.sleep(_retry_after(answer) * random.uniform(1, 1.25))
                     continue
                 if answer.status < 500 and answer.status != 408:
+                    if method != "GET":
+                        answer.json()  # A maintenance page confirms nothing.
                     return _unless_refused(answer)
                 trouble = f"{url} answered {answer.status}: {answer.body[:300].decode(errors='replace')}"
             deadline = deadline if failures else time.monotonic() + self._retry_for
@@ -95,7 +97,11 @@ class Transport:
         try:
             connection.request(method, parts.path.rstrip("/") + target, pieces, headers)
             response = connection.getresponse()
-            return Answer(url, response.status, response.headers, response.read())
+            framed = response.chunked or response.length is not None
+            content = response.read()
+            if not framed and not content:  # The library takes the connection's end for that of the head.
+                raise http.client.IncompleteRead(content)
+            return Answer(url, response.status, response.headers, content)
         finally:
             connection.close()
 

@@ -87,10 +87,13 @@ export async function rule(method, resource, { body, query }) {
 
 /** Every request of the API is safe to repeat, so a short outage goes unnoticed. */
 export async function call(method, resource, options) {
+  let unknown = false;
   for (let attempt = 1; ; attempt++) {
     try {
       return await send(method, resource, options);
     } catch (problem) {
+      // Whether this try or an earlier one may have been carried out.
+      problem.unknown = unknown ||= problem.status === 0 || problem.status >= 500;
       if (attempt === ATTEMPTS || ![0, 429, 502, 503, 504].includes(problem.status)) throw problem;
       await pause(attempt * 500);
     }

@@ -1,6 +1,6 @@
 // The analysts' decisions: listing them, revoking one, and waiting for either to show.
 
-import { call, find, firstFilled, mayDecide, path, pause, rule, user } from "./api.js";
+import { call, find, firstFilled, get, mayDecide, path, pause, rule, user } from "./api.js";
 import { address, fill, h, refresh, text } from "./dom.js";
 import { ago, count, label } from "./format.js";
 import { badge, card, code, empty, heading, mentionLink, notice, pager, table, tabs } from "./parts.js";
@@ -42,7 +42,14 @@ async function oneDecision(id) {
 }
 
 export async function decisionsOn(mention) {
-  return (await firstFilled("decisions", { mention, limit: 100 }, "decisions")).decisions;
+  const all = [];
+  let cursor;
+  do {
+    const page = await get("decisions", { mention, limit: 100, cursor });
+    all.push(...page.decisions);
+    cursor = page.next;
+  } while (cursor);
+  return all;
 }
 
 export async function decisionTable(list) {
@@ -104,7 +111,7 @@ export async function takeEffect(send, isShown, outcome) {
   try {
     ({ id } = await send());
   } catch (problem) {
-    const unknown = problem.status === 0 || problem.status >= 500;
+    const { unknown } = problem;
     const advice = unknown ? " It may or may not be saved; sending it again does no harm." : " Nothing was saved.";
     fill(outcome, notice("danger", problem.message, advice));
     return;

@@ -15,6 +15,9 @@ const TOO_LARGE = 422;
 export async function mention({ id = "" }) {
   const [resolved, why, entity] = await read(id);
   const decisions = await decisionsOn(id);
+  const shown = decisions.slice(0, 100);
+  const cut = shown.length < decisions.length ? `: the newest ${shown.length} of ${decisions.length}` : "";
+  const decisionsTitle = `Decisions on this mention${cut}`;
   const content = [
     heading(text(resolved.mention.name), [
       entity.size > 1 ? `One of ${count(entity.size, "mention")} of ` : "The only mention of ",
@@ -24,7 +27,7 @@ export async function mention({ id = "" }) {
     why.refusal
       ? notice("plain", why.refusal)
       : h("div", { class: "columns even" }, reasons(why, entity), alternatives(id, why)),
-    decisions.length > 0 && card("Decisions on this mention", await decisionTable(decisions)),
+    decisions.length > 0 && card(decisionsTitle, await decisionTable(shown)),
   ];
   return { title: resolved.mention.name, epoch: why.epoch ?? resolved.epoch, content };
 }

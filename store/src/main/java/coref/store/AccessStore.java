@@ -56,6 +56,9 @@ public interface AccessStore {
    */
   List<AuditRecord> readAudit(long from) throws IOException;
 
+  /** A number above that of every record that was stored before this call began. */
+  long auditEnd() throws IOException;
+
   /** The blobs to which old records were moved. */
   default List<Long> archives() throws IOException {
     return List.of();

@@ -23,7 +23,9 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
 
 /** How files become mentions: NDJSON as it is, and CSV or Parquet through a mapping. */
 public final class InputOptions implements Serializable {
@@ -31,6 +33,9 @@ public final class InputOptions implements Serializable {
 
   public static final String FILES =
       "Mentions: NDJSON, or a table (.csv, .tsv, either with .gz, .parquet).";
+
+  @Spec(Spec.Target.MIXEE)
+  transient CommandSpec spec;
 
   @Option(
       names = "--map",
@@ -114,6 +119,7 @@ public final class InputOptions implements Serializable {
 
   /** An option that would change nothing is a mistake. */
   public void check(List<InputFile> files) {
+    KeyedOptions.requireDistinctKeys(spec, "--map");
     boolean mapped = !columns.isEmpty() || type != null || !ignored.isEmpty() || numbered;
     if ((mapped || prefixed || lenient)
         && files.stream().allMatch(file -> formatOf(file).isEmpty())) {

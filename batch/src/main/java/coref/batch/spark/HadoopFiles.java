@@ -2,6 +2,7 @@ package coref.batch.spark;
 
 import coref.batch.output.AtomicOutputFile;
 import coref.inference.batch.InputFile;
+import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.store.DurableFiles;
 import java.io.BufferedOutputStream;
@@ -9,6 +10,8 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.Serializable;
+import java.nio.file.DirectoryStream;
+import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -58,7 +61,19 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
 
   /** The path with its scheme and from the root, so that it means the same on every machine. */
   String qualified(String path) throws IOException {
-    return system(path).makeQualified(new Path(path)).toString();
+    FileSystem system = system(path);
+    int steps = (path + "/").lastIndexOf("/../");
+    if (steps < 0 || !(system instanceof RawLocalFileSystem)) {
+      return system.makeQualified(new Path(path)).toString();
+    }
+    // Hadoop strikes out ".." with the name before it, though that may be a link.
+    int end = steps + "/..".length();
+    java.nio.file.Path head =
+        java.nio.file.Path.of(path.substring(0, end).replaceFirst("^file:", ""));
+    if (!Files.isDirectory(head)) {
+      throw new BadInputException(path + ": no such folder; check the path");
+    }
+    return system.makeQualified(new Path(head.toRealPath() + path.substring(end))).toString();
   }
 
   /** As {@link #qualified}, but a local link is followed, and a pipe or a device refused. */
@@ -66,7 +81,8 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     if (!(system(path) instanceof RawLocalFileSystem local)) {
       return qualified(path);
     }
-    java.nio.file.Path target = AtomicOutputFile.target(local.pathToFile(new Path(path)).toPath());
+    java.nio.file.Path target =
+        AtomicOutputFile.target(local.pathToFile(new Path(qualified(path))).toPath());
     if (AtomicOutputFile.isStream(target)) {
       throw new BadInputException(
           path + ": Spark cannot use a pipe or a device; name a file, or leave out --spark");
@@ -86,6 +102,9 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     FileSystem system = system(pattern);
     target(pattern);
     Path path = new Path(qualified(pattern));
+    if (system instanceof RawLocalFileSystem local) {
+      requireNoDeadLinks(local.pathToFile(path).toPath());
+    }
     FileStatus[] matches =
         system.exists(path)
             ? new FileStatus[] {system.getFileStatus(path)}
@@ -102,6 +121,32 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
       }
     }
     return files;
+  }
+
+  /** Hadoop passes over them in silence. */
+  private static void requireNoDeadLinks(java.nio.file.Path pattern) throws IOException {
+    if (Files.exists(pattern)) {
+      LocalFile.list(pattern);
+      return;
+    }
+    java.nio.file.Path root = pattern.getParent();
+    while (!Files.isDirectory(root)) {
+      root = root.getParent();
+    }
+    java.nio.file.Path rest = root.relativize(pattern);
+    try (DirectoryStream<java.nio.file.Path> matches =
+        Files.newDirectoryStream(root, rest.getName(0).toString())) {
+      for (java.nio.file.Path match : matches) {
+        if (InputFile.isHidden(match.getFileName().toString())) {
+          continue;
+        }
+        if (rest.getNameCount() == 1 || Files.notExists(match)) {
+          LocalFile.list(match);
+        } else if (Files.isDirectory(match)) {
+          requireNoDeadLinks(match.resolve(rest.subpath(1, rest.getNameCount())));
+        }
+      }
+    }
   }
 
   private static FileStatus[] globWithoutHidden(FileSystem system, Path pattern)

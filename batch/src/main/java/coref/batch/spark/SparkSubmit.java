@@ -1,5 +1,6 @@
 package coref.batch.spark;
 
+import coref.model.mentions.BadInputException;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -19,11 +20,17 @@ public final class SparkSubmit {
   private static final List<String> ADD_OPENS =
       List.of("java.lang", "java.lang.invoke", "java.nio", "java.util", "sun.nio.ch");
 
+  private static final String DEPLOY_MODE = "spark.submit.deployMode";
+
   private SparkSubmit() {}
 
   /** Returns the job's exit code. */
   public static int run(String master, Map<String, String> settings, List<String> arguments)
       throws IOException, InterruptedException {
+    if (!settings.getOrDefault(DEPLOY_MODE, "client").equals("client")) {
+      throw new BadInputException(
+          DEPLOY_MODE + " has to be client, or nobody here would learn how the job ended");
+    }
     Path jar = Path.of(System.getProperty("coref.sparkJar", "batch/target/coref-spark.jar"));
     if (!Files.isRegularFile(jar)) {
       throw new IOException(jar + " is missing; build it with mvn package");
@@ -58,6 +65,8 @@ public final class SparkSubmit {
   private static List<String> viaInstalled(
       Path script, String master, Map<String, String> settings, Path jar) {
     List<String> command = new ArrayList<>(List.of(script.toString(), "--master", master));
+    // Otherwise spark-submit may exit with 0 as soon as it has handed the job over.
+    command.addAll(List.of("--deploy-mode", "client"));
     settings.forEach((key, value) -> command.addAll(List.of("--conf", key + "=" + value)));
     command.add(jar.toString());
     return command;

@@ -8,6 +8,7 @@ import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.LinkedHashMap;
@@ -33,7 +34,16 @@ final class ColumnLayout {
   ColumnLayout(List<String> header, ColumnMapping mapping) {
     this.header = header;
     this.mapping = mapping;
-    mapping.ignored().forEach(column -> ignored.add(find(column, "--ignore")));
+    for (String column : mapping.ignored()) {
+      int found = find(column, "--ignore");
+      int namesakes = Collections.frequency(header, header.get(found));
+      if (namesakes > 1 && !header.get(found).isBlank()) {
+        throw new BadInputException(
+            "--ignore \"%s\" could mean any of %d columns; rename them"
+                .formatted(column, namesakes));
+      }
+      ignored.add(found);
+    }
     mapping
         .columns()
         .forEach((field, columns) -> sources.put(keyOf(field), findAll(field, columns)));

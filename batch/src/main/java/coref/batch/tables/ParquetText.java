@@ -10,6 +10,7 @@ import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
 import java.time.LocalDate;
+import java.time.LocalDateTime;
 import java.time.LocalTime;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -32,6 +33,7 @@ import org.apache.parquet.schema.LogicalTypeAnnotation.TimeLogicalTypeAnnotation
 import org.apache.parquet.schema.LogicalTypeAnnotation.TimestampLogicalTypeAnnotation;
 import org.apache.parquet.schema.PrimitiveType;
 import org.apache.parquet.schema.Type;
+import org.joda.time.DateTimeZone;
 
 /**
  * One column's values as the text that a CSV of the same table would hold.
@@ -169,6 +171,14 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
     ZonedDateTime local = instant.atZone(zone);
     if (local.equals(local.toLocalDate().atStartOfDay(zone))) {
       return local.toLocalDate().toString();
+    }
+    // Before 1970, Java gives some cities the clocks of others. Joda, as many writers, does not.
+    if (instant.isBefore(Instant.EPOCH) && DateTimeZone.getAvailableIDs().contains(zone.getId())) {
+      int millis = DateTimeZone.forID(zone.getId()).getOffset(instant.toEpochMilli());
+      LocalDateTime own = LocalDateTime.ofInstant(instant.plusMillis(millis), ZoneOffset.UTC);
+      if (own.toLocalTime().equals(LocalTime.MIDNIGHT)) {
+        return own.toLocalDate().toString();
+      }
     }
     return local.getOffset().equals(ZoneOffset.UTC)
         ? instant.toString()

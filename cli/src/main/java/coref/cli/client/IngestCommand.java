@@ -84,7 +84,7 @@ public final class IngestCommand implements Callable<Integer> {
     try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
       if (!unchecked) {
         progress.setActivity("checking the files");
-        check(client, progress);
+        check(client, ingestClient, progress);
       }
       long conflicts = await ? client.latest().path("conflicts").asLong() : 0;
       progress.setActivity(() -> ingestClient.acknowledged() + " mentions acknowledged so far");
@@ -112,13 +112,13 @@ public final class IngestCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void check(CorefClient client, ProgressReporter progress)
+  private void check(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
       throws IOException, InterruptedException {
     for (Path file : files) {
       contents.put(file, NamedFile.rereadable(contents.get(file)));
     }
     try {
-      IngestClient.check(files, asLines(note -> {}));
+      ingestClient.check(files, asLines(note -> {}));
       input.requireDistinctIds(inputs());
       if (input.numbersRows()) {
         progress.setActivity("looking for an earlier file of the same name");
@@ -134,7 +134,12 @@ public final class IngestCommand implements Callable<Integer> {
     earlier.awaitEarlierRows(new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout)));
     for (Path file : files) {
       if (input.formatOf(contents.get(file)).isPresent()) {
-        earlier.require(file, asLines(note -> {}));
+        long erased = earlier.require(file, asLines(note -> {}));
+        if (erased > 0) {
+          spec.commandLine()
+              .getErr()
+              .printf("%s: %d of its rows have erased ids, and stay erased%n", file, erased);
+        }
       }
     }
   }

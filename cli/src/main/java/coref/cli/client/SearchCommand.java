@@ -1,5 +1,6 @@
 package coref.cli.client;
 
+import coref.batch.options.KeyedOptions;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
 import coref.model.mentions.MentionJson;
@@ -56,6 +57,7 @@ public final class SearchCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     OptionChecks.check("--limit", limit, 1, SearchRequest.MAX_LIMIT);
     OptionChecks.check("--filings", filings, 1, Integer.MAX_VALUE);
+    KeyedOptions.requireDistinctKeys(spec, "--attr");
     SearchRequest query =
         new SearchRequest(
             String.join(" ", words),

@@ -8,6 +8,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.query.SearchRequest;
 import coref.server.client.CorefClient;
+import coref.server.client.ErrorResponseException;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.util.LinkedHashMap;
@@ -18,17 +19,36 @@ import java.util.Map;
 public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode> entities) {
   private static final int WIDTH = 120;
 
+  /** An entity is read from the newest epoch, so a search starts again if one is published. */
+  private static final int MAX_TRIES = 10;
+
   public static SearchResultPrinter of(CorefClient client, SearchRequest query, int mentions)
       throws IOException, InterruptedException {
-    JsonNode found = client.get(path(query));
-    // By id, since two of them may have become one since the search.
-    Map<String, JsonNode> entities = new LinkedHashMap<>();
-    for (JsonNode hit : found.path("entities")) {
-      JsonNode entity = listing(client, hit.path("id").asText(), mentions);
-      entities.putIfAbsent(entity.path("id").asText(), entity);
+    for (int tries = 1; ; tries++) {
+      JsonNode found = client.get(path(query));
+      long epoch = found.path("epoch").asLong();
+      // By id, since two of them may have become one since the search.
+      Map<String, JsonNode> entities = new LinkedHashMap<>();
+      try {
+        for (JsonNode hit : found.path("entities")) {
+          JsonNode entity = listing(client, hit.path("id").asText(), mentions);
+          entities.putIfAbsent(entity.path("id").asText(), entity);
+        }
+      } catch (ErrorResponseException e) {
+        if ((e.status() == 404 || e.status() == 410) && tries < MAX_TRIES) {
+          continue;
+        }
+        throw e;
+      }
+      var printer = new SearchResultPrinter(query, epoch, List.copyOf(entities.values()));
+      if (printer.lastEpoch() == epoch || tries == MAX_TRIES) {
+        return printer;
+      }
     }
-    return new SearchResultPrinter(
-        query, found.path("epoch").asLong(), List.copyOf(entities.values()));
+  }
+
+  private long lastEpoch() {
+    return entities.stream().mapToLong(it -> it.path("epoch").asLong()).max().orElse(epoch);
   }
 
   private static String path(SearchRequest query) {
@@ -58,6 +78,9 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
 
   public void print(PrintWriter out) {
     String more = entities.size() == query.limit() ? " (the best; there may be more)" : "";
+    if (lastEpoch() != epoch) {
+      more += ", each as it has become by epoch " + lastEpoch() + " at the latest";
+    }
     out.printf(
         "%s named like \"%s\" in epoch %d%s%n",
         count(entities.size(), "entity", "entities"), query.name(), epoch, more);

@@ -198,6 +198,15 @@ final class ClusterAccessStore implements AccessStore {
     return readArchive(archives.get(0)).stream().filter(it -> it.number() >= from).toList();
   }
 
+  @Override
+  public long auditEnd() throws IOException {
+    createParents();
+    commit(List.of(Op.check(RECORDS, -1)));
+    List<Long> numbers = new ArrayList<>(numbersIn(RECORDS, 0));
+    numbers.addAll(numbersIn(ARCHIVES, 0));
+    return numbers.stream().mapToLong(number -> number + 1).max().orElse(0);
+  }
+
   /** As many of the records as fill an archive, leaving out those whose znodes are gone. */
   private List<AuditRecord> readZnodes(List<Long> numbers) throws IOException {
     List<AuditRecord> records = new ArrayList<>();

@@ -52,13 +52,19 @@ public final class NodeDrain implements AutoCloseable {
           "The member called %s is at %s. The node in %s is another, and no member. Nothing was changed."
               .formatted(id, address, via.dir()));
     }
-    long others = membership.get().available().stream().filter(m -> !m.id().equals(id)).count();
+    membership.drainIf(id, this::requireEnoughOthers);
+  }
+
+  private void requireEnoughOthers(List<String> draining) {
+    long others =
+        membership.get().available().stream()
+            .filter(m -> !m.id().equals(id) && !draining.contains(m.id()))
+            .count();
     if (others < NodeConfig.REPLICATION_FACTOR) {
       throw new BadInputException(
           "Only %d other nodes are in service, and each mention needs %d. Add a node first."
               .formatted(others, NodeConfig.REPLICATION_FACTOR));
     }
-    membership.setDraining(id, true);
   }
 
   public void undo() throws IOException {

@@ -18,11 +18,13 @@ import java.util.concurrent.ThreadLocalRandom;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.TransactionOp;
 import org.apache.curator.utils.ThreadUtils;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -90,6 +92,32 @@ public final class MembershipCache implements AutoCloseable {
       ZooKeeperClients.ensure(curator, DRAINING + "/" + id);
     } else {
       ZooKeeperClients.call(() -> curator.delete().quietly().forPath(DRAINING + "/" + id));
+    }
+  }
+
+  /** Begins a drain unless the check throws. It is given all that drain at that very moment. */
+  public void drainIf(String id, Consumer<List<String>> check) throws IOException {
+    ZooKeeperClients.ensure(curator, DRAINING);
+    for (boolean begun = false; !begun; ) {
+      Stat stat = new Stat();
+      List<String> draining =
+          ZooKeeperClients.call(() -> curator.getChildren().storingStatIn(stat).forPath(DRAINING));
+      check.accept(draining);
+      begun = draining.contains(id) || ZooKeeperClients.call(() -> drainAt(stat.getVersion(), id));
+    }
+  }
+
+  private boolean drainAt(int version, String id) throws Exception {
+    TransactionOp op = curator.transactionOp();
+    try {
+      curator
+          .transaction()
+          .forOperations(
+              op.setData().withVersion(version).forPath(DRAINING, new byte[0]),
+              op.create().forPath(DRAINING + "/" + id, new byte[0]));
+      return true;
+    } catch (KeeperException.BadVersionException | KeeperException.NodeExistsException e) {
+      return false;
     }
   }
 

@@ -313,6 +313,21 @@ class BookieFaultsTest {
     }
   }
 
+  @Test
+  void aDrainCountsThoseThatItsViewDoesNotShowYet() throws Exception {
+    try (MembershipCache first = new MembershipCache(fixture.curator(0));
+        NodeDrain second = new NodeDrain(fixture.node(0), fixture.node(2).id())) {
+      first.setDraining(fixture.node(1).id(), true);
+      try {
+        assertThatThrownBy(second::begin).hasMessageContaining("Only 2 other nodes");
+      } finally {
+        first.setDraining(fixture.node(1).id(), false);
+        second.undo();
+      }
+    }
+    awaitFullMargin();
+  }
+
   private interface Fault {
     void strike() throws Exception;
   }

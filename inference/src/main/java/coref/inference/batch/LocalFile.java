@@ -22,8 +22,12 @@ public record LocalFile(String path, String shortName, boolean inFolder, long si
     }
     List<InputFile> files = new ArrayList<>();
     try (Stream<Path> all = Files.walk(path, FileVisitOption.FOLLOW_LINKS)) {
-      for (Path file : all.filter(Files::isRegularFile).sorted().toList()) {
+      for (Path file : all.filter(it -> !Files.isDirectory(it)).sorted().toList()) {
         String name = path.relativize(file).toString();
+        if (!InputFile.isHidden(name) && !Files.isRegularFile(file)) {
+          throw new BadInputException(
+              file + ": is a pipe, or a link that leads nowhere; mend it, or move it away");
+        }
         if (!InputFile.isHidden(name) && Files.size(file) > 0) {
           files.add(new LocalFile(file.toString(), name, true, Files.size(file)));
         }

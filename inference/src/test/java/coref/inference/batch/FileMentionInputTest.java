@@ -21,7 +21,8 @@ final class FileMentionInputTest {
     Files.writeString(folder.resolve("a"), line("a") + "\n\n" + line("bb") + "\r\n" + line("c"));
     Files.writeString(folder.resolve("blank"), "\n");
     Files.writeString(folder.resolve("_SUCCESS"), "no mention");
-    Files.writeString(Files.createDirectory(folder.resolve("sub")).resolve("d"), line("d") + "\n");
+    Files.writeString(
+        Files.createDirectory(folder.resolve("sub")).resolve("d"), "\uFEFF" + line("d") + "\n");
     try (OutputStream out = new GZIPOutputStream(Files.newOutputStream(folder.resolve("e.gz")))) {
       out.write(line("e").getBytes(UTF_8));
     }

@@ -24,6 +24,7 @@ public final class LineReader {
   private int filled;
   private long number;
   private long discarded;
+  private long offset;
 
   public LineReader(InputStream in) {
     this(in, MAX_LINE_BYTES);
@@ -59,6 +60,7 @@ public final class LineReader {
   private boolean advance() throws IOException {
     number++;
     start = next;
+    offset = discarded + start;
     int length = 0;
     do {
       length = lineBreak(start + length) - start;
@@ -125,9 +127,9 @@ public final class LineReader {
     return number;
   }
 
-  /** How many bytes of the stream come before the current line. */
+  /** How many bytes of the stream come before the current line, and before its byte order mark. */
   public long offset() {
-    return discarded + start;
+    return offset;
   }
 
   /** A copy of the current line, without its line break. */

@@ -42,6 +42,14 @@ public final class MentionJson {
 
   private MentionJson() {}
 
+  /** For JSON with mentions in it, whose keys may be longer than Jackson allows by default. */
+  public static JsonFactory factoryForAnswers() {
+    return JsonFactory.builder()
+        .streamReadConstraints(
+            StreamReadConstraints.builder().maxNameLength(Integer.MAX_VALUE).build())
+        .build();
+  }
+
   /**
    * Parses and checks one line, without its line break.
    *

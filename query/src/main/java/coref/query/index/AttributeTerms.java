@@ -9,6 +9,7 @@ import coref.query.names.TypeBit;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.Map;
+import java.util.regex.Pattern;
 
 /**
  * A term stands for one value of one attribute: a hash of the canonical key and the value's words,
@@ -27,6 +28,7 @@ public final class AttributeTerms {
   private static final int MAX_FOLDED = 500;
 
   private static final int YEAR_DIGITS = 4;
+  private static final Pattern TIME_OF_DAY = Pattern.compile("[T ]\\d\\d?:\\d\\d.*");
 
   private AttributeTerms() {}
 
@@ -47,13 +49,13 @@ public final class AttributeTerms {
           String key = AttributeKeys.identity(sent);
           for (String part : value.split(";", 0)) {
             String date = AttributeValues.date(key, part);
-            if (date != null) {
-              terms.add(hash(key, date));
-              for (int end = YEAR_DIGITS; withPartialDates && end < date.length(); end += 2) {
+            if (date != null && withPartialDates) {
+              for (int end = YEAR_DIGITS; end <= date.length(); end += 2) {
                 terms.add(hash(key, date.substring(0, end)));
               }
-            } else if (!part.isBlank()) {
-              terms.add(hash(key, folded(part)));
+            }
+            if (!part.isBlank() && !(withPartialDates && isWhole(date, part))) {
+              terms.add(of(sent, part));
             }
           }
         });
@@ -64,7 +66,18 @@ public final class AttributeTerms {
   static long of(String sent, String value) {
     String key = AttributeKeys.identity(sent);
     String date = AttributeValues.date(key, value);
-    return hash(key, date == null ? folded(value) : date);
+    return hash(key, isWhole(date, value) ? date : folded(value));
+  }
+
+  /** A reference such as "MD-2019-0042" has a year in it, but further digits too. */
+  private static boolean isWhole(String date, String value) {
+    return date != null
+        && significantDigits(TIME_OF_DAY.matcher(value).replaceFirst(""))
+            <= significantDigits(date);
+  }
+
+  private static long significantDigits(String text) {
+    return text.chars().filter(c -> c >= '1' && c <= '9').count();
   }
 
   /** The term under which an entity counts its mentions with this spelling. */

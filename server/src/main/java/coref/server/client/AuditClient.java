@@ -29,12 +29,15 @@ public record AuditClient(CorefClient client) {
       throws IOException, InterruptedException {
     StringBuilder query = new StringBuilder(PATH + "?limit=10000");
     filters.forEach((name, value) -> query.append('&' + name + '=' + CorefClient.encode(value)));
+    long end = Long.MAX_VALUE;
     for (String cursor = from; cursor != null; ) {
       JsonNode page = client.get(query + "&cursor=" + CorefClient.encode(cursor));
       for (JsonNode entry : page.path("entries")) {
         sink.accept(entry);
       }
-      cursor = page.path("next").textValue();
+      // Searches may be logged faster than pages are read, so it stops where the trail first ended.
+      end = Math.min(end, page.path("end").asLong(end));
+      cursor = page.path("next").asLong() < end ? page.path("next").textValue() : null;
     }
   }
 

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.MentionJson;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -23,9 +24,11 @@ import java.net.http.HttpResponse.BodyHandlers;
 import java.net.http.HttpResponse.BodySubscribers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Semaphore;
@@ -36,10 +39,10 @@ import java.util.function.LongSupplier;
 /**
  * Calls the API at any of several gateways. Every request of the API is idempotent, so each is
  * retried: after a 429 for as long as it takes, and after a 503 or no answer until the client's
- * timeout. Thread-safe.
+ * timeout has passed and every gateway has had a try. Thread-safe.
  */
 public final class CorefClient {
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper JSON = new ObjectMapper(MentionJson.factoryForAnswers());
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
@@ -131,18 +134,9 @@ public final class CorefClient {
     return get("/v1/snapshots/latest");
   }
 
-  /** Whether mentions wait at any of the gateways that can be reached. */
-  boolean hasBacklog() throws InterruptedException {
-    for (URI url : gateways.all()) {
-      try {
-        if (pinnedTo(url).get("/v1/backlog").path("waiting").asLong() > 0) {
-          return true;
-        }
-      } catch (IOException down) {
-        // It cannot say.
-      }
-    }
-    return false;
+  /** Whether mentions wait, whichever gateway acknowledged them. */
+  boolean hasBacklog() throws IOException, InterruptedException {
+    return get("/v1/backlog?all=true").path("waiting").asLong() > 0;
   }
 
   /** Returns once these lines of NDJSON are acknowledged. */
@@ -199,13 +193,13 @@ public final class CorefClient {
 
   JsonNode post(String path, byte[] body) throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body));
-    return parse(send(path, request, ResponseReceiver.IN_MEMORY).body());
+    return change(path, request);
   }
 
   public JsonNode put(String path, Map<String, ?> body) throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder().PUT(BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
-    return parse(send(path, request, ResponseReceiver.IN_MEMORY).body());
+    return change(path, request);
   }
 
   /** A change of users or settings that undoes no later one, however late a try of it arrives. */
@@ -215,7 +209,18 @@ public final class CorefClient {
   }
 
   public JsonNode delete(String path) throws IOException, InterruptedException {
-    return parse(send(path, HttpRequest.newBuilder().DELETE(), ResponseReceiver.IN_MEMORY).body());
+    return change(path, HttpRequest.newBuilder().DELETE());
+  }
+
+  /** A success that is not JSON, such as a proxy's maintenance page, confirms nothing. */
+  private JsonNode change(String path, HttpRequest.Builder request)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = send(path, request, ResponseReceiver.IN_MEMORY);
+    JsonNode answer = parse(response.body());
+    if (!answer.isObject()) {
+      throw new ErrorResponseException(response.uri().resolve("/"), response.statusCode(), answer);
+    }
+    return answer;
   }
 
   /** Saves an answer in a file. A stream that breaks is fetched again from its start. */
@@ -237,8 +242,10 @@ public final class CorefClient {
     long failingSince = 0;
     int refusals = 0;
     int slowTries = 0;
+    Set<URI> untried = new HashSet<>(gateways.all());
     for (int failures = 0; ; ) {
-      URI gateway = gateways.choose();
+      URI gateway = gateways.choose(failures == 0 ? Set.of() : untried);
+      untried.remove(gateway);
       long pause;
       try {
         HttpResponse<byte[]> response =
@@ -253,7 +260,8 @@ public final class CorefClient {
         pause *= Math.min(1 + refusals++ / REFUSALS_PER_BACKOFF_STEP, MAX_BACKOFF_STEPS);
       } catch (IOException e) {
         failingSince = failures++ == 0 ? System.nanoTime() : failingSince;
-        if (isFinal(e) || hasWaitedEnough(Duration.ofNanos(System.nanoTime() - failingSince))) {
+        Duration waited = Duration.ofNanos(System.nanoTime() - failingSince);
+        if (isFinal(e) || (untried.isEmpty() && hasWaitedEnough(waited))) {
           throw e;
         }
         gateways.failed(gateway);

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /**
  * Chooses where a request goes: to the gateway with the fewest under way, so that a paused one
@@ -28,10 +29,13 @@ final class GatewayBalancer {
     return List.copyOf(leastRecentFirst);
   }
 
-  synchronized URI choose() {
+  /** One of these, unless there are none. */
+  synchronized URI choose(Set<URI> preferred) {
     long now = System.nanoTime();
     failedAt.values().removeIf(failed -> now - failed > FAILURE_BACKOFF.toNanos());
-    Comparator<URI> healthyFirst = Comparator.comparing(failedAt::containsKey);
+    Comparator<URI> healthyFirst =
+        Comparator.comparing((URI url) -> !preferred.contains(url))
+            .thenComparing(failedAt::containsKey);
     URI chosen =
         Collections.min(
             leastRecentFirst, healthyFirst.thenComparing(url -> inFlight.getOrDefault(url, 0)));

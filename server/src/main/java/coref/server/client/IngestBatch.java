@@ -1,8 +1,11 @@
 package coref.server.client;
 
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.server.Revisions;
 import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
@@ -35,10 +38,15 @@ final class IngestBatch {
   }
 
   /** Throws for the first bad line, as a gateway would. */
-  void check() {
+  void check(CorefClient client) throws IOException, InterruptedException {
+    long epoch = 0;
     for (int i = 0; i < lines.size(); i++) {
       try {
-        MentionJson.parse(lines.get(i), 0, lines.get(i).length);
+        Mention mention = MentionJson.parse(lines.get(i), 0, lines.get(i).length);
+        if (mention.revision() > Revisions.BASE_MAX + epoch) {
+          epoch = client.latest().path("epoch").asLong();
+          Revisions.check(mention, epoch);
+        }
       } catch (BadInputException e) {
         throw badLine(i, e.getMessage());
       }

@@ -61,11 +61,10 @@ public final class IngestClient {
   }
 
   /** Throws {@link BadInputException} for a bad line. */
-  public static void check(List<Path> files, LineFormat format)
-      throws IOException, InterruptedException {
+  public void check(List<Path> files, LineFormat format) throws IOException, InterruptedException {
     requireReadable(files);
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
-    forEachBatch(files, format, threads, batch -> batch::check);
+    forEachBatch(files, format, threads, batch -> () -> batch.check(client));
   }
 
   /** Returns once every mention of these files of NDJSON is acknowledged. */

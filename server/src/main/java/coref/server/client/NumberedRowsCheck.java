@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicLong;
 
 /**
  * Finds out whether a service has other rows under the ids of a table whose rows are numbered, as
@@ -42,22 +43,43 @@ public final class NumberedRowsCheck {
     }
   }
 
-  /** Throws {@link BadInputException} for a row whose id names a different one. */
-  public void require(Path file, IngestClient.LineFormat format)
+  /**
+   * Throws {@link BadInputException} for a row whose id names a different one. What an erased id
+   * named cannot be known, so other rows have to show that this is the same file.
+   *
+   * @return how many rows have erased ids, and will be dropped
+   */
+  public long require(Path file, IngestClient.LineFormat format)
       throws IOException, InterruptedException {
+    AtomicLong erased = new AtomicLong();
+    AtomicLong known = new AtomicLong();
     try (ParallelTasks lookups = new ParallelTasks(CONCURRENT_LOOKUPS)) {
       format.read(
-          file, (line, number) -> lookups.start(() -> require(parse(line), file + ":" + number)));
+          file,
+          (line, number) ->
+              lookups.start(() -> require(parse(line), file + ":" + number, erased, known)));
       lookups.awaitAll();
     }
+    if (erased.get() > 0 && known.get() == 0) {
+      throw new BadInputException(
+          ("%s: %d of its rows would get the ids of erased ones, from an earlier file of this name,"
+                  + " and be dropped. If they are other rows, pass --source with a new name")
+              .formatted(file, erased.get()));
+    }
+    return erased.get();
   }
 
-  private void require(Mention row, String place) throws IOException, InterruptedException {
+  private void require(Mention row, String place, AtomicLong erased, AtomicLong known)
+      throws IOException, InterruptedException {
     Optional<JsonNode> answer;
     try {
       answer = client.find("/v1/mentions/" + CorefClient.encode(row.id()));
     } catch (ErrorResponseException e) {
-      if (e.status() == 410 || (e.status() == 403 && vouchedFor)) {
+      if (e.status() == 410) {
+        erased.incrementAndGet();
+        return;
+      }
+      if (e.status() == 403 && vouchedFor) {
         return;
       }
       if (e.status() == 403) {
@@ -80,6 +102,7 @@ public final class NumberedRowsCheck {
                     + " if they are versions of the same mentions")
                 .formatted(place, row.id()));
       }
+      known.incrementAndGet();
     }
   }
 

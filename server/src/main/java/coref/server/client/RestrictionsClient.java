@@ -25,16 +25,14 @@ record RestrictionsClient(CorefClient client) {
   private static final String PATH = "/v1/restrictions";
   private static final Set<String> SHARED_TOKENS = Set.of("read", "write");
 
-  /** The issuer is null for an export of an older version. */
-  private record Restrictions(Set<String> revoked, boolean logSearches, String issuer) {
+  private record Restrictions(Set<String> revoked, boolean logSearches) {
     static Restrictions of(JsonNode json) {
       Set<String> revoked = new TreeSet<>();
       json.path("revoked_shared_tokens").forEach(role -> revoked.add(role.asText()));
       if (!SHARED_TOKENS.containsAll(revoked) || !json.path("log_searches").isBoolean()) {
         throw new BadInputException(EXPORT_FILE + " is damaged. Nothing was restored.");
       }
-      return new Restrictions(
-          revoked, json.path("log_searches").booleanValue(), json.path("issuer").textValue());
+      return new Restrictions(revoked, json.path("log_searches").booleanValue());
     }
   }
 
@@ -47,8 +45,8 @@ record RestrictionsClient(CorefClient client) {
   }
 
   /**
-   * Returns once they hold at every node. No export knows of a revocation that came after it, so
-   * shared tokens that may be the old service's are revoked too, unless they are to be kept.
+   * Returns once they hold at every node. No export knows of a revocation or a secret that came
+   * after it, so both shared tokens are revoked, unless they are to be kept.
    */
   void importFrom(Path export, boolean keepSharedTokens, Consumer<String> progress)
       throws IOException, InterruptedException {
@@ -57,9 +55,7 @@ record RestrictionsClient(CorefClient client) {
         Files.exists(file)
             ? Restrictions.of(JSON.readTree(file.toFile()))
             : inTrail(export.resolve(ExportFolder.AUDIT_TRAIL));
-    Restrictions here = Restrictions.of(client.get(PATH));
-    boolean mayBeTheSame = wanted.issuer == null || wanted.issuer.equals(here.issuer);
-    boolean endsAll = mayBeTheSame && !keepSharedTokens;
+    boolean endsAll = !keepSharedTokens;
     for (String role : new TreeSet<>(endsAll ? SHARED_TOKENS : wanted.revoked)) {
       client.delete("/v1/tokens/" + role);
     }
@@ -91,6 +87,6 @@ record RestrictionsClient(CorefClient client) {
       }
     }
     revoked.retainAll(SHARED_TOKENS);
-    return new Restrictions(revoked, logSearches, null);
+    return new Restrictions(revoked, logSearches);
   }
 }

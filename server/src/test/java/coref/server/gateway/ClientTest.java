@@ -3,11 +3,13 @@ package coref.server.gateway;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
+import coref.server.client.AuditClient;
 import coref.server.client.CorefClient;
 import coref.server.client.EpochFailureMonitor;
 import coref.server.client.ExportClient;
@@ -23,6 +25,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -69,6 +72,43 @@ class ClientTest {
         () -> fixture.get("/metrics").response().body().contains("status=\"429\""));
     fixture.epochsHeld = false;
     assertThat(rest.get(2, MINUTES).path("mentions").asLong()).isEqualTo(100);
+  }
+
+  @Test
+  void everyUrlHasATryHoweverLongTheOthersTook() throws Exception {
+    List<URI> urls =
+        List.of(URI.create("http://127.0.0.1:1"), URI.create("http://127.0.0.1:2"), fixture.url);
+
+    assertThat(new CorefClient(urls, TOKENS.of(TokenRole.READ), Duration.ZERO).latest())
+        .isNotEmpty();
+  }
+
+  @Test
+  void theWholeBacklogHasWhatOtherGatewaysAcknowledged() throws Exception {
+    fixture.epochsHeld = true;
+    fixture.post(GatewayFixture.mentions(0, 5));
+    fixture.restartGateway();
+
+    assertThat(fixture.get("/v1/backlog?all=true").json().path("waiting").asLong()).isEqualTo(5);
+  }
+
+  @Test
+  void readingTheTrailEndsThoughItKeepsGrowing() throws Exception {
+    CorefClient admin =
+        new CorefClient(List.of(fixture.url), TOKENS.of(TokenRole.ADMIN), Duration.ZERO);
+    admin.post("/v1/refit", "");
+    int[] read = {0};
+
+    new AuditClient(admin)
+        .read(
+            Map.of(),
+            "0",
+            entry -> {
+              assertThat(++read[0]).isLessThan(10);
+              assertThatCode(() -> admin.post("/v1/refit", "")).doesNotThrowAnyException();
+            });
+
+    assertThat(read[0]).isPositive();
   }
 
   @Test
@@ -133,7 +173,9 @@ class ClientTest {
   void aBadLineIsNamedByFileAndLine() throws Exception {
     List<Path> files = file("\n\n" + GatewayFixture.mentions(0, 30_000) + "\n{\"id\":\"x\"}\n");
     String where = files.get(0) + ":30004: \"type\" is missing";
-    assertThatThrownBy(() -> IngestClient.check(files, IngestClient.LineFormat.NDJSON))
+    assertThatThrownBy(
+            () ->
+                new IngestClient(fixture.client(), 1).check(files, IngestClient.LineFormat.NDJSON))
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith(where);
     List<Path> small = file("\n\n" + GatewayFixture.mentions(0, 3) + "\n{\"id\":\"x\"}\n");

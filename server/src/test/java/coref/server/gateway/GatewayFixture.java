@@ -318,6 +318,11 @@ final class GatewayFixture implements Deployment, AutoCloseable {
       public List<AuditRecord> readAudit(long from) throws IOException {
         return reachable().readAudit(from);
       }
+
+      @Override
+      public long auditEnd() throws IOException {
+        return reachable().auditEnd();
+      }
     };
   }
 

@@ -185,8 +185,8 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"same, 401", "unknown, 401", "other, 200"})
-  void sharedTokensThatMayHaveBeenRevokedAfterTheExportEnd(String adminToken, int status)
+  @CsvSource({"false, false, 401", "true, false, 401", "false, true, 200"})
+  void sharedTokensThatMayHaveBeenRevokedAfterTheExportEnd(boolean older, boolean kept, int status)
       throws Exception {
     Path export = folder.resolve("unrestricted");
     try (GatewayFixture old = new GatewayFixture(folder.resolve("old"), GatewayLimits.DEFAULT)) {
@@ -194,15 +194,16 @@ class RestoreTest {
       new ExportClient(old.client(), export).write("latest", 0, 1);
     }
     Path file = export.resolve("restrictions.json");
-    if (adminToken.equals("unknown")) {
+    if (older) {
       Files.delete(file);
-    } else if (adminToken.equals("other")) {
+    } else {
+      // Whatever secret the old service had then, it may have had this one later.
       Files.writeString(
-          file, Files.readString(file).replace(GatewayFixture.TOKENS.fingerprint(), "other"));
+          file, "{\"revoked_shared_tokens\":[],\"log_searches\":false,\"issuer\":\"other\"}");
     }
     new ExportFolder(export).complete(Files.readAllBytes(export.resolve("snapshot.json")), 0, 1);
 
-    client().keepingSharedTokens(false).restore(List.of(export), verifier, 0);
+    client().keepingSharedTokens(kept).restore(List.of(export), verifier, 0);
 
     assertThat(fixture.get("/v1/me").status()).isEqualTo(status);
     assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(status);

@@ -15,6 +15,7 @@ import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
 import coref.store.snapshot.FormatVersions;
 import java.io.IOException;
 import java.io.InputStream;
@@ -35,7 +36,7 @@ import java.util.stream.Stream;
 public record ExportFolder(Path folder) {
   public static final String AUDIT_TRAIL = "audit.ndjson";
   static final String SNAPSHOT = "snapshot.json";
-  static final ObjectMapper JSON = new ObjectMapper();
+  static final ObjectMapper JSON = new ObjectMapper(MentionJson.factoryForAnswers());
 
   /** Escapes can make a mention's line longer than the one that it came in. */
   private static final int MAX_LINE_BYTES = 8 * LineReader.MAX_LINE_BYTES;

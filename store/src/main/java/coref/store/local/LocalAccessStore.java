@@ -93,4 +93,9 @@ final class LocalAccessStore implements AccessStore {
     }
     return records;
   }
+
+  @Override
+  public synchronized long auditEnd() {
+    return auditFiles.stream().mapToLong(file -> file.position().entries()).sum();
+  }
 }

@@ -22,7 +22,7 @@ import java.util.TreeMap;
  * assignment of the snapshot that each names. One thread uses it at a time.
  */
 final class AnswerChecker {
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper JSON = new ObjectMapper(MentionJson.factoryForAnswers());
 
   /** Claims are kept for this many of the newest epochs: older ones may be gone by the end. */
   private static final int EPOCHS = 12;

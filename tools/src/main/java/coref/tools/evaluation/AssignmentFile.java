@@ -8,6 +8,8 @@ import coref.model.mentions.LineReader;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.nio.charset.CharacterCodingException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.function.BiConsumer;
@@ -24,13 +26,21 @@ public record AssignmentFile(Path path) {
       LineReader lines = new LineReader(in).keepingByteOrderMark();
       try {
         while (lines.next()) {
-          split(new String(lines.bytes(), UTF_8), consumer);
+          split(decode(lines.bytes()), consumer);
         }
       } catch (BadInputException e) {
         throw new BadInputException(path + ":" + lines.number() + ": " + e.getMessage());
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);
+    }
+  }
+
+  private static String decode(byte[] line) {
+    try {
+      return UTF_8.newDecoder().decode(ByteBuffer.wrap(line)).toString();
+    } catch (CharacterCodingException e) {
+      throw new BadInputException("the line is not UTF-8; convert the file");
     }
   }
 

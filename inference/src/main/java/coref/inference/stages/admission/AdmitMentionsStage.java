@@ -41,11 +41,17 @@ public record AdmitMentionsStage(int generation) implements Stage {
     static final Comparator<RankedBody> WINNER_FIRST =
         Comparator.comparing(RankedBody::id)
             .thenComparing(Comparator.comparingLong(RankedBody::revision).reversed())
-            .thenComparing(RankedBody::json, Arrays::compareUnsigned);
+            .thenComparing(RankedBody::json, Arrays::compareUnsigned)
+            .thenComparing(RankedBody::body, Arrays::compareUnsigned);
 
     static RankedBody of(byte[] body) {
       Mention mention = ShardLookup.mentionOf(body);
-      return new RankedBody(mention.id(), mention.revision(), MentionJson.toBytes(mention), body);
+      return new RankedBody(
+          mention.id(),
+          mention.revision(),
+          MentionJson.toBytes(
+              mention.extra().isEmpty() ? mention : MentionJson.withoutLayout(mention)),
+          body);
     }
   }
 
@@ -144,9 +150,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
         better = sent;
       } else if (winner == null || Arrays.equals(withoutLayout(sent.body), winner)) {
         continue;
-      } else if (sent.revision != better.revision) {
+      } else if (sent.revision < ShardLookup.mentionOf(winner).revision()) {
         keepSuperseded(handle, sent.body, shard, counters);
-        better = sent;
       } else if (!isRepeat(sent.body, better.body)) {
         keepConflict(handle, sent.body, shard, counters);
       }
@@ -186,7 +191,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
     } else if (!isRepeat(stored, body)) {
       Mention held = ShardLookup.mentionOf(stored);
       Mention sent = ShardLookup.mentionOf(body);
-      // In another layout, a body that has lost before might sort first.
+      // An older version ranked bodies as they were laid out, so one that lost then may sort first.
       boolean replaces =
           wins(body, stored)
               && (sent.revision() > held.revision() || !isConflict(handle, body, shard));

@@ -10,6 +10,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.MentionJson;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
@@ -43,7 +44,7 @@ import org.slf4j.LoggerFactory;
  */
 public final class AuditTrail implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
-  private static final ObjectMapper JSON = new ObjectMapper();
+  private static final ObjectMapper JSON = new ObjectMapper(MentionJson.factoryForAnswers());
 
   /** Room for a case number, and too little for a description of a person. */
   private static final Pattern REFERENCE = Pattern.compile("[A-Za-z0-9._/:#-]{1,64}");

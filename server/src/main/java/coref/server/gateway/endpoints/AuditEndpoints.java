@@ -60,6 +60,7 @@ public record AuditEndpoints(
     List<RawValue> entries = new ArrayList<>();
     long bytes = 0;
     Long next = null;
+    long end = store.auditEnd();
     for (AuditRecord stored : store.readAudit(from)) {
       if (entries.size() >= limit || bytes >= PAGE_BYTES) {
         break;
@@ -79,6 +80,7 @@ public record AuditEndpoints(
         json -> {
           json.writeObjectField("entries", entries);
           json.writeStringField("next", cursor);
+          json.writeNumberField("end", end);
         });
   }
 

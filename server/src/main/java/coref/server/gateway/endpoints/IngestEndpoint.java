@@ -54,6 +54,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private final IngestLog.Appender appender;
   private final IngestBacklog backlog;
   private final RestoreStaging staging;
+  private final BoundedThreadPool counters = new BoundedThreadPool("backlog", 1);
   private final BoundedThreadPool orders = new BoundedThreadPool("orders", 4);
   private final BoundedThreadPool parsers =
       BoundedThreadPool.lowPriority("parser", Math.min(BoundedThreadPool.CORES, 8));
@@ -244,15 +245,26 @@ public final class IngestEndpoint implements AutoCloseable {
   }
 
   public CompletableFuture<ApiResponse> backlog(ApiRequest request) {
+    // Counts what any gateway has acknowledged. Off, since it asks every stream of the log (not
+    // measured). Turn it on if others may have sent. See journal/bug-tomorrows-file-elsewhere.md.
+    boolean all = request.flag("all");
     return epochs.readLatest(
         snapshot ->
-            completedFuture(
-                ApiResponse.object(
-                    json -> {
-                      json.writeNumberField("epoch", snapshot.epoch());
-                      json.writeStringField("gateway", gateway);
-                      json.writeNumberField("waiting", waiting(snapshot));
-                    })));
+            (all
+                    ? counters.call(() -> waitingAnywhere(snapshot))
+                    : completedFuture(waiting(snapshot)))
+                .thenApply(
+                    waiting ->
+                        ApiResponse.object(
+                            json -> {
+                              json.writeNumberField("epoch", snapshot.epoch());
+                              json.writeStringField("gateway", gateway);
+                              json.writeNumberField("waiting", waiting);
+                            })));
+  }
+
+  private long waitingAnywhere(Manifest snapshot) throws IOException {
+    return deployment.storage().log().cut(snapshot.cut()).mentionsSince(snapshot.cut());
   }
 
   /** How many of the mentions that came through this gateway the snapshot does not hold. */
@@ -272,6 +284,7 @@ public final class IngestEndpoint implements AutoCloseable {
   public void close() {
     parsers.close();
     orders.close();
+    counters.close();
     appender.close();
   }
 }

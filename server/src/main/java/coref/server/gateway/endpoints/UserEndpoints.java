@@ -233,13 +233,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   public CompletableFuture<ApiResponse> restrictions(ApiRequest request) {
     return users
         .newest()
-        .thenApply(
-            table ->
-                ApiResponse.object(
-                    json -> {
-                      writeRestrictions(table, json);
-                      json.writeStringField("issuer", users.fingerprint());
-                    }));
+        .thenApply(table -> ApiResponse.object(json -> writeRestrictions(table, json)));
   }
 
   private static void writeRestrictions(UserTable table, JsonGenerator json) throws IOException {

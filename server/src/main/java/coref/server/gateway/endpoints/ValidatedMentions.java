@@ -3,6 +3,7 @@ package coref.server.gateway.endpoints;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
+import coref.server.Revisions;
 import coref.server.gateway.http.ProblemException;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
@@ -22,13 +23,6 @@ record ValidatedMentions(List<LogEntry> batches) {
   /** Parsed mentions are several times the size of their lines, so few are held at once. */
   private static final int MENTIONS_HELD = 2000;
 
-  /**
-   * A revision may be this plus the newest epoch's number. The epoch that publishes a mention thus
-   * makes room for a higher revision, whereas the highest under a fixed limit could never be
-   * corrected. Nanosecond timestamps stay below this until the year 2116.
-   */
-  private static final long BASE_MAX_REVISION = 1L << 62;
-
   private record LineError(long line, String detail) {}
 
   /** Throws a {@link ProblemException} that lists the bad lines, if there is any. */
@@ -39,7 +33,7 @@ record ValidatedMentions(List<LogEntry> batches) {
     LineReader lines = new LineReader(body);
     while (errors.size() < MAX_ERRORS && advance(lines, errors)) {
       try {
-        Mention mention = checkRevision(lines.mention(), BASE_MAX_REVISION + newestEpoch);
+        Mention mention = Revisions.check(lines.mention(), newestEpoch);
         mentions.add(mention);
       } catch (BadInputException e) {
         errors.add(new LineError(lines.number(), e.getMessage()));
@@ -58,15 +52,6 @@ record ValidatedMentions(List<LogEntry> batches) {
 
   static ValidatedMentions of(LogEntry ruling) {
     return new ValidatedMentions(List.of(ruling));
-  }
-
-  private static Mention checkRevision(Mention mention, long max) {
-    if (mention.revision() > max) {
-      throw new BadInputException(
-          "\"revision\" is %d, which leaves no room to correct it; expected %d or less"
-              .formatted(mention.revision(), max));
-    }
-    return mention;
   }
 
   private static boolean advance(LineReader lines, List<LineError> errors) throws IOException {
