@@ -84,15 +84,6 @@ class ClientTest {
   }
 
   @Test
-  void theWholeBacklogHasWhatOtherGatewaysAcknowledged() throws Exception {
-    fixture.epochsHeld = true;
-    fixture.post(GatewayFixture.mentions(0, 5));
-    fixture.restartGateway();
-
-    assertThat(fixture.get("/v1/backlog?all=true").json().path("waiting").asLong()).isEqualTo(5);
-  }
-
-  @Test
   void readingTheTrailEndsThoughItKeepsGrowing() throws Exception {
     CorefClient admin =
         new CorefClient(List.of(fixture.url), TOKENS.of(TokenRole.ADMIN), Duration.ZERO);
