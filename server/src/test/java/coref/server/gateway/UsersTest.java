@@ -315,6 +315,25 @@ class UsersTest {
   }
 
   @Test
+  void aGrantWithoutATicketUndoesNeitherTheLossOfARightNorARemoval() throws Exception {
+    String admin = "{\"rights\":[\"read\",\"admin\"]}";
+    String read = "{\"rights\":[\"read\"]}";
+    for (String rights : List.of(read, admin, read, read)) {
+      assertThat(send(ADMIN, "PUT", "/v1/users/eve", rights).status()).isEqualTo(200);
+    }
+    assertThat(send(ADMIN, "PUT", "/v1/users/bob", "{\"rights\":[]}").status()).isEqualTo(200);
+    fixture.client().delete("/v1/users/bob");
+    fixture.close();
+    start();
+
+    for (String user : List.of("/v1/users/eve", "/v1/users/bob")) {
+      problem(send(ADMIN, "PUT", user, admin), 409);
+      String anew = user + "?ticket=" + ticket("users");
+      assertThat(send(ADMIN, "PUT", anew, admin).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
   void aDecisionWhoseClientHasHungUpIsNotStored() throws Exception {
     fixture.resolve(GatewayFixture.mentions(0, 2));
     fixture.shardsWaitFor = new CompletableFuture<>();
@@ -336,7 +355,7 @@ class UsersTest {
     fixture.close();
     Path table = folder.resolve("access/users.json");
     ObjectNode json = (ObjectNode) new ObjectMapper().readTree(table.toFile());
-    json.remove("changedAt");
+    json.remove(List.of("changedAt", "everRestricted"));
     json.path("tokens").forEach(token -> ((ObjectNode) token).remove("issuer"));
     Files.writeString(table, json.toString());
     Files.delete(folder.resolve("access/users.json.checked"));

@@ -24,13 +24,15 @@ import java.util.TreeSet;
  * @param tokens by their ids, the oldest first
  * @param revokedSharedTokens the labels of their roles
  * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}
+ * @param everRestricted the users who have ever lost a right, or were removed
  */
 public record UserTable(
     Map<String, Set<Right>> users,
     Map<String, Token> tokens,
     Set<String> revokedSharedTokens,
     boolean logSearches,
-    Map<String, Long> changedAt) {
+    Map<String, Long> changedAt,
+ Set<String> everRestricted) {
 
   /** No user has this name. */
   public static final String SETTINGS = "";
@@ -63,11 +65,12 @@ public record UserTable(
 
   public UserTable {
     changedAt = changedAt == null ? Map.of() : changedAt;
+    everRestricted = everRestricted == null ? Set.of() : everRestricted;
   }
 
   public static UserTable fromBytes(byte[] bytes) throws IOException {
     return bytes.length == 0
-        ? new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of())
+        ? new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of(), Set.of())
         : JSON.readValue(bytes, UserTable.class);
   }
 
@@ -93,7 +96,14 @@ public record UserTable(
   public UserTable withRights(String user, Set<Right> rights) {
     Map<String, Set<Right>> changed = new TreeMap<>(users);
     changed.put(user, rights);
-    return new UserTable(changed, tokens, revokedSharedTokens, logSearches, changedAt);
+    UserTable next = new UserTable(changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted);
+    return rights.containsAll(rightsOf(user)) ? next : next.withRestricted(user);
+  }
+
+  public UserTable withRestricted(String user) {
+    Set<String> changed = new TreeSet<>(everRestricted);
+    changed.add(user);
+    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changedAt, changed);
   }
 
   public UserTable withToken(String id, Token token) {
@@ -101,7 +111,7 @@ public record UserTable(
     List<String> revoked = tokens.keySet().stream().filter(it -> tokens.get(it).revoked).toList();
     revoked.subList(0, Math.max(0, revoked.size() - MAX_REVOKED_TOKENS)).forEach(changed::remove);
     changed.put(id, token);
-    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt);
+    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
   }
 
   public UserTable withRevoked(List<String> tokenIds) {
@@ -110,23 +120,23 @@ public record UserTable(
       Token old = tokens.get(id);
       changed.put(id, new Token(old.user, old.sha256, old.created, old.readOnly, true, old.issuer));
     }
-    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt);
+    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
   }
 
   public UserTable withRevoked(TokenRole sharedToken) {
     Set<String> changed = new TreeSet<>(revokedSharedTokens);
     changed.add(sharedToken.label());
-    return new UserTable(users, tokens, changed, logSearches, changedAt);
+    return new UserTable(users, tokens, changed, logSearches, changedAt, everRestricted);
   }
 
   public UserTable withLogSearches(boolean on) {
-    return new UserTable(users, tokens, revokedSharedTokens, on, changedAt);
+    return new UserTable(users, tokens, revokedSharedTokens, on, changedAt, everRestricted);
   }
 
   public UserTable withChangedAt(String subject, long ticket) {
     Map<String, Long> changed = new LinkedHashMap<>(changedAt);
     changed.put(subject, ticket);
-    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changed);
+    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changed, everRestricted);
   }
 
   boolean hasOldTokens() {
@@ -141,7 +151,7 @@ public record UserTable(
             it.issuer != null
                 ? it
                 : new Token(it.user, it.sha256, it.created, it.readOnly, it.revoked, issuer));
-    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt);
+    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
   }
 
   /** Whether a caller who was admitted as an administrator is one by this table too. */

@@ -32,6 +32,10 @@ public record Tickets(Deployment deployment, BoundedThreadPool blocking) {
         .thenApply(ticket -> ApiResponse.object(json -> json.writeNumberField("ticket", ticket)));
   }
 
+  static boolean isIn(ApiRequest request) {
+    return request.parameter("ticket") != null;
+  }
+
   /** It blocks. */
   Places of(ApiRequest request) throws IOException {
     String given = request.parameter("ticket");
