@@ -1,5 +1,8 @@
 package coref.cluster.zookeeper;
 
+import org.apache.zookeeper.SessionPasswordSockets;
+import java.util.HexFormat;
+import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.tls.NodeTls;
@@ -7,8 +10,6 @@ import java.io.IOException;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import org.apache.zookeeper.ClientCnxnSocketNIO;
-import org.apache.zookeeper.ClientCnxnSocketNetty;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
@@ -25,11 +26,16 @@ public final class ZooKeeperSecurity {
     set("client.secure", Boolean.toString(tls.isPresent()));
     set(
         "clientCnxnSocket",
-        (tls.isPresent() ? ClientCnxnSocketNetty.class : ClientCnxnSocketNIO.class).getName());
+        SessionPasswordSockets.install(sessionPassword(node.secret(), 0), tls.isPresent()));
     if (tls.isPresent()) {
       setFiles("ssl.", tls.get());
       set("ssl.sslProvider", NodeTls.hasNativeEngine() ? "OPENSSL" : "JDK");
     }
+  }
+
+  /** The 16 bytes that resume this session. Those of session 0 open a new one. */
+  public static byte[] sessionPassword(ClusterSecret secret, long session) {
+    return HexFormat.of().parseHex(secret.derive("session/" + session), 0, 32);
   }
 
   /** For its port for clients, its links to other voters, and its own clients. */

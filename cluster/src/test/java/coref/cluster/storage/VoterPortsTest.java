@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import coref.cluster.zookeeper.ZooKeeperSecurity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.config.NodePort;
@@ -47,9 +48,14 @@ class VoterPortsTest {
 
   @Test
   void aClientWithoutTheCertificateGetsNoSession() throws Exception {
-    byte[] newSession = connectRequest(0, new byte[16]);
+    byte[] newSession = connectRequest(0, ZooKeeperSecurity.sessionPassword(voters.node(1).secret(), 0));
     assertThat(replyTo(NodePort.VOTER_CLIENT, false, newSession, 1)).isEmpty();
     assertThat(replyTo(NodePort.VOTER_CLIENT, true, newSession, 1)).isNotEmpty();
+  }
+
+  @Test
+  void aClientWithoutTheSecretGetsNoSession() throws Exception {
+    assertThat(replyTo(NodePort.VOTER_CLIENT, true, connectRequest(0, new byte[16]), 1)).isEmpty();
   }
 
   @Test

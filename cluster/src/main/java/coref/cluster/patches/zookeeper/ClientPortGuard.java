@@ -1,5 +1,6 @@
 package coref.cluster.patches.zookeeper;
 
+import coref.cluster.zookeeper.ZooKeeperSecurity;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.rpc.LoginGuard;
 import io.netty.bootstrap.ServerBootstrap;
@@ -14,7 +15,6 @@ import io.netty.channel.ChannelPromise;
 import io.netty.util.AttributeKey;
 import java.lang.reflect.Field;
 import java.security.MessageDigest;
-import java.util.HexFormat;
 import java.util.Random;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
@@ -23,7 +23,7 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
 /**
  * Stands between a client and ZooKeeper until the client has logged in. The stock server makes room
  * for any message that is announced, and hands a session to whoever can count: its password is a
- * public function of its id. Clients now get a password that takes the secret.
+ * public function of its id. Clients now get a password that takes the secret, and need such a one for a new session too.
  */
 final class ClientPortGuard {
   private static final AttributeKey<ServerCnxn> CONNECTION =
@@ -66,7 +66,7 @@ final class ClientPortGuard {
   }
 
   private byte[] passwordOf(long session) {
-    return HexFormat.of().parseHex(secret.derive("session/" + session), 0, 2 * PASSWORD_BYTES);
+    return ZooKeeperSecurity.sessionPassword(secret, session);
   }
 
   /** As {@code ZooKeeperServer.generatePasswd}. */
@@ -99,7 +99,7 @@ final class ClientPortGuard {
       long session = request.getLong(SESSION_IN_REQUEST);
       byte[] offered = ByteBufUtil.getBytes(request, at, PASSWORD_BYTES);
       request.setBytes(at, stockPasswordOf(session));
-      return session == 0 || MessageDigest.isEqual(offered, passwordOf(session));
+      return MessageDigest.isEqual(offered, passwordOf(session));
     }
   }
 
