@@ -1,5 +1,8 @@
 package coref.cluster.spark;
 
+import coref.cluster.tls.NodeTls;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.config.NodeConfig;
@@ -18,6 +21,8 @@ import java.util.stream.Stream;
  * Puts Spark's web pages behind HTTP Basic authentication, as one of {@code spark.ui.filters}. A
  * master and a worker cannot be told to serve none. The nodes use the master's with a password of
  * their own. With {@code spark.ui.enabled}, an operator may log in too, with the admin token.
+ *
+ * <p>The pages are plain HTTP. So with TLS between nodes they ask for no password, and take none, from another machine: nodes use {@link SparkPages#relay}, and an operator a tunnel.
  */
 public final class SparkUiAuthFilter extends HttpFilter {
   private static final long serialVersionUID = 1L;
@@ -25,6 +30,8 @@ public final class SparkUiAuthFilter extends HttpFilter {
 
   /** Spark redacts a setting with this in its name. */
   private static final String ACCEPTED = "secrets";
+
+  private static final String LOCAL_ONLY = "localOnly";
 
   static boolean isOpenToOperators(NodeConfig node) {
     return node.setting("spark.ui.enabled").map(Boolean::parseBoolean).orElse(false);
@@ -41,7 +48,8 @@ public final class SparkUiAuthFilter extends HttpFilter {
       accepted += "," + authorization(node.secret().adminToken());
     }
     String name = SparkUiAuthFilter.class.getName();
-    return Map.of("spark.ui.filters", name, "spark." + name + ".param." + ACCEPTED, accepted);
+    String parameter = "spark." + name + ".param.";
+    return Map.of("spark.ui.filters", name, parameter + ACCEPTED, accepted, parameter + LOCAL_ONLY, String.valueOf(NodeTls.isOn(node)));
   }
 
   private static String authorization(String password) {
@@ -53,12 +61,19 @@ public final class SparkUiAuthFilter extends HttpFilter {
       HttpServletRequest request, HttpServletResponse response, FilterChain chain)
       throws IOException, ServletException {
     byte[] given = String.valueOf(request.getHeader("Authorization")).getBytes(UTF_8);
-    if (Stream.of(getInitParameter(ACCEPTED).split(","))
+    if (Boolean.parseBoolean(getInitParameter(LOCAL_ONLY)) && !isLocal(request.getRemoteAddr())) {
+      response.setStatus(HttpServletResponse.SC_FORBIDDEN);
+    } else if (Stream.of(getInitParameter(ACCEPTED).split(","))
         .anyMatch(accepted -> MessageDigest.isEqual(accepted.getBytes(UTF_8), given))) {
       chain.doFilter(request, response);
     } else {
       response.setHeader("WWW-Authenticate", "Basic realm=\"coref\"");
       response.setStatus(HttpServletResponse.SC_UNAUTHORIZED);
     }
+  }
+
+  private static boolean isLocal(String literal) throws IOException {
+    InetAddress peer = InetAddress.getByName(literal);
+    return peer.isLoopbackAddress() || NetworkInterface.getByInetAddress(peer) != null;
   }
 }
