@@ -1,5 +1,6 @@
 package coref.cli;
 
+import coref.cluster.tls.EarlierSecret;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -66,6 +67,20 @@ class NodeCertificatesTest {
         .isEqualTo(pem(nodes.get(1)))
         .isNotEqualTo(pem(newCluster(Map.of()).get(0)));
     assertThat(NodeTls.of(nodes.get(0)).orElseThrow().expires()).isAfter("9999-01-01T00:00:00Z");
+  }
+
+  @Test
+  void theOlderVersionsKeyTellsAtEachStartWhetherTheSecretIsStillTheSame() throws IOException {
+    NodeConfig node = newCluster(Map.of()).get(0);
+    Path file = Path.of(node.secretFile());
+    String secret = Files.readString(file);
+    NodeTls.renew(node);
+    Files.writeString(node.path("voters"), "");
+    for (String next : List.of("0123456789abcdef".repeat(4), secret, "9876543210fedcba".repeat(4))) {
+      Files.writeString(file, next);
+      NodeTls.renew(node);
+      assertThat(EarlierSecret.differs(node)).isEqualTo(!next.equals(secret));
+    }
   }
 
   @Test

@@ -34,21 +34,27 @@ import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
  */
 final class DerivedIdentity {
   static final X500Name NAME = new X500Name("CN=coref node");
+  static final String PURPOSE = "tls/key";
+  private static final ECNamedDomainParameters CURVE = ECNamedDomainParameters.lookup(SECObjectIdentifiers.secp256r1);
 
   /** Always valid, so that no clock decides anything. RFC 5280 has this date for "no expiry". */
   private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");
 
   private DerivedIdentity() {}
 
+  static boolean isOne(Identity identity) {
+    return identity.chain().size() == 1 && identity.toString().equals(NAME.toString());
+  }
+
+  static BigInteger scalar(String hex) {
+    return new BigInteger(hex, 16).mod(CURVE.getN().subtract(BigInteger.ONE)).add(BigInteger.ONE);
+  }
+
   static Identity of(ClusterSecret secret) throws IOException, GeneralSecurityException {
-    ECNamedDomainParameters curve = ECNamedDomainParameters.lookup(SECObjectIdentifiers.secp256r1);
-    BigInteger scalar =
-        new BigInteger(secret.derive("tls/key"), 16)
-            .mod(curve.getN().subtract(BigInteger.ONE))
-            .add(BigInteger.ONE);
-    ECPrivateKeyParameters key = new ECPrivateKeyParameters(scalar, curve);
+    BigInteger scalar = scalar(secret.derive(PURPOSE));
+    ECPrivateKeyParameters key = new ECPrivateKeyParameters(scalar, CURVE);
     ECPublicKeyParameters publicKey =
-        new ECPublicKeyParameters(curve.getG().multiply(scalar), curve);
+        new ECPublicKeyParameters(CURVE.getG().multiply(scalar), CURVE);
     try {
       X509CertificateHolder certificate =
           new BcX509v3CertificateBuilder(

@@ -47,13 +47,13 @@ public final class NodeTls {
     System.setProperty(HOST_NAME_CHECK_PROPERTY, "NONE");
   }
 
-  private final Path file;
+  private final NodeConfig node;
 
   /** Its chain ends with the trusted certificate, which is how Spark is told whom to trust. */
   private final Identity identity;
 
-  private NodeTls(Path file, Identity identity) {
-    this.file = file;
+  private NodeTls(NodeConfig node, Identity identity) {
+    this.node = node;
     this.identity = identity;
   }
 
@@ -65,7 +65,7 @@ public final class NodeTls {
     if (!Files.exists(file(node))) {
       renew(node);
     }
-    return Optional.of(new NodeTls(file(node), Identity.read(file(node), file(node))));
+    return Optional.of(new NodeTls(node, Identity.read(file(node), file(node))));
   }
 
   public static boolean isOn(NodeConfig node) {
@@ -101,7 +101,7 @@ public final class NodeTls {
           files.isEmpty()
               ? DerivedIdentity.of(node.secret())
               : operatorsIdentity(files.get(0), files.get(1), files.get(2));
-      return Optional.of(new NodeTls(file(node), identity));
+      return Optional.of(new NodeTls(node, identity));
     } catch (GeneralSecurityException e) {
       throw failure(e);
     }
@@ -146,8 +146,9 @@ public final class NodeTls {
 
   /** From now on {@link #of} gives this one, in every process of the node. */
   public void save() throws IOException {
+    EarlierSecret.keep(node, file(node));
     try {
-      DurableFiles.replace(file, identity.toPem().getBytes(US_ASCII));
+      DurableFiles.replace(file(node), identity.toPem().getBytes(US_ASCII));
     } catch (GeneralSecurityException e) {
       throw failure(e);
     }
@@ -155,13 +156,12 @@ public final class NodeTls {
 
   /** Whether the key follows from the secret, so that showing it proves the secret. */
   public boolean isDerived() {
-    return identity.chain().size() == 1
-        && identity.toString().equals(DerivedIdentity.NAME.toString());
+    return DerivedIdentity.isOne(identity);
   }
 
   /** A PEM file with the key and the chain. It serves as the list of trusted certificates too. */
   public String pemFile() {
-    return file.toString();
+    return file(node).toString();
   }
 
   /** What the operator should be told, once the certificate expires within a month. */

@@ -184,7 +184,7 @@ public final class Gateway implements AutoCloseable {
   public URI listen(EventLoop loop, ListenAddress listener, AccessTokens tokens)
       throws IOException {
     users.useSecret(
-        tokens.fingerprint(), () -> lastSeen().filter(it -> !it.needsUpgrade()).isPresent());
+        tokens, () -> lastSeen().filter(it -> !it.needsUpgrade()).isPresent());
     Router router =
         new Router(routes, new Authenticator(tokens, users), audit, connections, metrics);
     HttpServerOptions options = options(listener);

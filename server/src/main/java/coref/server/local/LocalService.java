@@ -66,8 +66,12 @@ public final class LocalService implements AutoCloseable {
   /** Returns once it serves, after recovering whatever the folder holds. */
   public LocalService(Path folder, ListenAddress listener, String adminToken, Settings settings)
       throws IOException {
+    this(folder, listener, new AccessTokens(adminToken), settings);
+  }
+
+  public LocalService(Path folder, ListenAddress listener, AccessTokens tokens, Settings settings) throws IOException {
     try {
-      url = start(folder, listener, new AccessTokens(adminToken), settings);
+      url = start(folder, listener, tokens, settings);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;

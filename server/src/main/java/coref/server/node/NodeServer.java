@@ -1,5 +1,6 @@
 package coref.server.node;
 
+import coref.cluster.tls.EarlierSecret;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -146,7 +147,7 @@ public final class NodeServer implements Deployment {
     // On a loop of its own, so that the gateway goes on if this node's disk stands still.
     new RpcServer(new EventLoop(), node, this::answer)
         .listen(node.address().socket(NodePort.SHARD_SERVER));
-    AccessTokens tokens = new AccessTokens(node.secret().adminToken());
+    AccessTokens tokens = new AccessTokens(node.secret().adminToken(), EarlierSecret.differs(node));
     URI url = gateway.listen(loop, listener(node), tokens);
     LOG.info("Serving at {}", url);
     ThreadPriority.SERVER_COMPILER.applyToCompiler();

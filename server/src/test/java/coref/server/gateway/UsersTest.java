@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import coref.server.local.LocalService;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -349,9 +350,8 @@ class UsersTest {
     assertThat(fixture.stored()).isEqualTo(2);
   }
 
-  @Test
-  void aNewSecretEndsPersonalTokensAlsoThoseOfAnOlderVersion() throws Exception {
-    String old = tokenOfNewUser("ana", "read");
+  /** Stops the service, and leaves its table of users as version 0.1 wrote it. */
+  private void stopAsOlderVersion() throws Exception {
     fixture.close();
     Path table = folder.resolve("access/users.json");
     ObjectNode json = (ObjectNode) new ObjectMapper().readTree(table.toFile());
@@ -359,6 +359,27 @@ class UsersTest {
     json.path("tokens").forEach(token -> ((ObjectNode) token).remove("issuer"));
     Files.writeString(table, json.toString());
     Files.delete(folder.resolve("access/users.json.checked"));
+  }
+
+  @Test
+  void aSecretThatChangedWithTheUpgradeEndsTheOlderVersionsTokensForGood() throws Exception {
+    String old = tokenOfNewUser("ana", "read");
+    stopAsOlderVersion();
+    for (boolean isFirstStart : List.of(true, false)) {
+      var tokens = new AccessTokens("another", isFirstStart);
+      try (var service = new LocalService(folder, ListenAddress.loopback(), tokens, LocalService.Settings.DEFAULT)) {
+        var client = new CorefClient(List.of(service.url()), old, Duration.ZERO);
+        assertThatThrownBy(() -> client.get("/v1/me")).hasMessageContaining("secret was changed");
+        GatewayFixture.await(() -> Files.readString(folder.resolve("access/users.json")).contains("issuer"));
+      }
+    }
+    start();
+  }
+
+  @Test
+  void aNewSecretEndsPersonalTokensAlsoThoseOfAnOlderVersion() throws Exception {
+    String old = tokenOfNewUser("ana", "read");
+    stopAsOlderVersion();
     start();
     assertThat(send(old, "GET", "/v1/me", "").status()).isEqualTo(200);
     GatewayFixture.await(() -> !trail(Map.of("action", "upgrade_tokens")).isEmpty());

@@ -142,7 +142,7 @@ public final class Authenticator {
           "The token %s of %s was revoked; ask the operator for a new one."
               .formatted(id, token.user()));
     }
-    if (token.isOfAnotherSecret(sharedTokens.fingerprint())) {
+    if (token.isOfAnotherSecret(sharedTokens)) {
       throw ProblemException.unauthorized(
           "The token %s of %s ended when the service's secret was changed; ask the operator for a new one."
               .formatted(id, token.user()));

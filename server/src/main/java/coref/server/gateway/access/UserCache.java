@@ -1,5 +1,6 @@
 package coref.server.gateway.access;
 
+import coref.server.gateway.http.AccessTokens;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -48,7 +49,7 @@ public final class UserCache implements AutoCloseable {
   private final ScheduledExecutorService reader =
       Executors.newSingleThreadScheduledExecutor(ThreadPools.background("user-cache"));
   private volatile Copy copy;
-  private volatile String fingerprint;
+  private volatile AccessTokens secret;
 
   /** A read that has not begun yet, or null. */
   private CompletableFuture<UserTable> nextRead;
@@ -64,15 +65,15 @@ public final class UserCache implements AutoCloseable {
   }
 
   /**
-   * Names the secret that tokens are bound to. Those of an older version are bound to it as soon as
+   * Names the secret that tokens are bound to. Those of an older version are bound as soon as
    * the service is upgraded. Until then that version must be able to read the table.
    */
-  public void useSecret(String fingerprint, BooleanSupplier isUpgraded) {
-    this.fingerprint = fingerprint;
+  public void useSecret(AccessTokens secret, BooleanSupplier isUpgraded) {
+    this.secret = secret;
     if (isUpgraded.getAsBoolean()) {
       bindOldTokens();
     } else {
-      var unused = reader.schedule(() -> useSecret(fingerprint, isUpgraded), 100, MILLISECONDS);
+      var unused = reader.schedule(() -> useSecret(secret, isUpgraded), 100, MILLISECONDS);
     }
   }
 
@@ -80,7 +81,7 @@ public final class UserCache implements AutoCloseable {
     Changer bind =
         table ->
             new Change(
-                table.withIssuerOfOldTokens(fingerprint),
+                table.withIssuerOfOldTokens(secret.issuerOfOldTokens()),
                 AuditTrail.entryOfService("upgrade_tokens", Map.of()),
                 true);
     var unused =
@@ -93,8 +94,8 @@ public final class UserCache implements AutoCloseable {
                 });
   }
 
-  public String fingerprint() {
-    return fingerprint;
+  public AccessTokens secret() {
+    return secret;
   }
 
   /** The table as it was last read, if it ever was. No request may be accepted by it alone. */

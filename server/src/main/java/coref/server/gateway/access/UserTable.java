@@ -58,8 +58,8 @@ public record UserTable(
       boolean revoked,
       String issuer) {
     /** Whether it was made before the service's secret was changed. */
-    public boolean isOfAnotherSecret(String fingerprint) {
-      return issuer != null && !issuer.equals(fingerprint);
+    public boolean isOfAnotherSecret(AccessTokens secret) {
+      return !secret.fingerprint().equals(issuer == null ? secret.issuerOfOldTokens() : issuer);
     }
   }
 
@@ -143,7 +143,7 @@ public record UserTable(
     return tokens.values().stream().anyMatch(token -> token.issuer == null);
   }
 
-  /** Binds the tokens of an older version to the present secret. */
+  /** Binds the tokens of an older version to a secret. */
   UserTable withIssuerOfOldTokens(String issuer) {
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
     changed.replaceAll(

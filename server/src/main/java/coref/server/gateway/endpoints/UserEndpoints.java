@@ -183,7 +183,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
         table.withToken(
             id,
             new UserTable.Token(
-                user, UserTable.sha256(token), now, readOnly, false, users.fingerprint())),
+                user, UserTable.sha256(token), now, readOnly, false, users.secret().fingerprint())),
         AuditTrail.entry(
             request, "create_token", Map.of("user", user, "token", id, "read_only", readOnly)),
         true);
@@ -282,7 +282,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   }
 
   private boolean hasEnded(UserTable.Token token) {
-    return token.revoked() || token.isOfAnotherSecret(users.fingerprint());
+    return token.revoked() || token.isOfAnotherSecret(users.secret());
   }
 
   private CompletableFuture<JsonNode> body(ApiRequest request) {

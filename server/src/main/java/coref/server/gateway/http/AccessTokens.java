@@ -18,8 +18,15 @@ import javax.crypto.spec.SecretKeySpec;
 public final class AccessTokens {
   private final Map<TokenRole, byte[]> tokens = new EnumMap<>(TokenRole.class);
   private final String fingerprint;
+  private final boolean changedWithUpgrade;
 
   public AccessTokens(String adminToken) {
+    this(adminToken, /* changedWithUpgrade= */ false);
+  }
+
+  /** @param changedWithUpgrade whether the folder shows that version 0.1 last ran under another admin token */
+  public AccessTokens(String adminToken, boolean changedWithUpgrade) {
+    this.changedWithUpgrade = changedWithUpgrade;
     byte[] admin = adminToken.getBytes(UTF_8);
     fingerprint = derive(admin, "key").substring(0, 20);
     for (TokenRole role : TokenRole.values()) {
@@ -47,6 +54,11 @@ public final class AccessTokens {
   /** Changes with the admin token, and so with a cluster's secret. It opens nothing. */
   public String fingerprint() {
     return fingerprint;
+  }
+
+  /** What stands for the fingerprint of the personal tokens of version 0.1, which have none. */
+  public String issuerOfOldTokens() {
+    return changedWithUpgrade ? "earlier" : fingerprint;
   }
 
   public String of(TokenRole role) {
