@@ -46,7 +46,7 @@
       <dependency>
         <groupId>com.fasterxml.jackson</groupId>
         <artifactId>jackson-bom</artifactId>
-        <version>2.21.6</version>
+        <version>2.21.9</version>
         <type>pom</type>
         <scope>import</scope>
       </dependency>
@@ -64,11 +64,16 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
-      <!-- Spark's own has advisories. -->
+      <!-- Spark's versions of these two have advisories. -->
+      <dependency>
+        <groupId>org.xerial.snappy</groupId>
+        <artifactId>snappy-java</artifactId>
+        <version>1.1.10.12</version>
+      </dependency>
       <dependency>
         <groupId>at.yawk.lz4</groupId>
         <artifactId>lz4-java</artifactId>
-        <version>1.11.2</version>
+        <version>1.11.4</version>
       </dependency>
       <dependency>
         <groupId>org.junit</groupId>

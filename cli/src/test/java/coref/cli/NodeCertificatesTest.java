@@ -1,12 +1,12 @@
 package coref.cli;
 
-import coref.cluster.tls.EarlierSecret;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.NodeSupervisor;
+import coref.cluster.tls.EarlierSecret;
 import coref.cluster.tls.NodeTls;
 import coref.model.mentions.BadInputException;
 import coref.server.gateway.http.ListenAddress;
@@ -76,7 +76,8 @@ class NodeCertificatesTest {
     String secret = Files.readString(file);
     NodeTls.renew(node);
     Files.writeString(node.path("voters"), "");
-    for (String next : List.of("0123456789abcdef".repeat(4), secret, "9876543210fedcba".repeat(4))) {
+    for (String next :
+        List.of("0123456789abcdef".repeat(4), secret, "9876543210fedcba".repeat(4))) {
       Files.writeString(file, next);
       NodeTls.renew(node);
       assertThat(EarlierSecret.differs(node)).isEqualTo(!next.equals(secret));

@@ -1,8 +1,6 @@
 package coref.cli.service;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
-import coref.server.gateway.http.AccessTokens;
-import coref.store.DurableFiles;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cli.options.ClientOptions;
@@ -12,10 +10,12 @@ import coref.cluster.config.NodeAddress;
 import coref.distributor.EpochLoop;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
+import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.server.local.LocalService.Settings;
+import coref.store.DurableFiles;
 import coref.store.local.LocalStorage;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -154,7 +154,8 @@ public final class ServeCommand implements Callable<Integer> {
    */
   static AccessTokens tokens(Optional<String> given, Path file) throws IOException {
     if (given.isPresent()) {
-      boolean changed = Files.exists(file) && !Files.readString(file, ISO_8859_1).strip().equals(given.get());
+      boolean changed =
+          Files.exists(file) && !Files.readString(file, ISO_8859_1).strip().equals(given.get());
       return new AccessTokens(given.get(), changed);
     }
     // An upgrade that is cut short finds the new file when it begins again.

@@ -1,17 +1,17 @@
 package coref.cluster.spark;
 
-import coref.cluster.tls.NodeTls;
-import java.net.InetAddress;
-import java.net.NetworkInterface;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cluster.config.NodeConfig;
+import coref.cluster.tls.NodeTls;
 import jakarta.servlet.FilterChain;
 import jakarta.servlet.ServletException;
 import jakarta.servlet.http.HttpFilter;
 import jakarta.servlet.http.HttpServletRequest;
 import jakarta.servlet.http.HttpServletResponse;
 import java.io.IOException;
+import java.net.InetAddress;
+import java.net.NetworkInterface;
 import java.security.MessageDigest;
 import java.util.Base64;
 import java.util.Map;
@@ -22,7 +22,8 @@ import java.util.stream.Stream;
  * master and a worker cannot be told to serve none. The nodes use the master's with a password of
  * their own. With {@code spark.ui.enabled}, an operator may log in too, with the admin token.
  *
- * <p>The pages are plain HTTP. So with TLS between nodes they ask for no password, and take none, from another machine: nodes use {@link SparkPages#relay}, and an operator a tunnel.
+ * <p>The pages are plain HTTP. So with TLS between nodes they ask for no password, and take none,
+ * from another machine: nodes use {@link SparkPages#relay}, and an operator a tunnel.
  */
 public final class SparkUiAuthFilter extends HttpFilter {
   private static final long serialVersionUID = 1L;
@@ -49,7 +50,13 @@ public final class SparkUiAuthFilter extends HttpFilter {
     }
     String name = SparkUiAuthFilter.class.getName();
     String parameter = "spark." + name + ".param.";
-    return Map.of("spark.ui.filters", name, parameter + ACCEPTED, accepted, parameter + LOCAL_ONLY, String.valueOf(NodeTls.isOn(node)));
+    return Map.of(
+        "spark.ui.filters",
+        name,
+        parameter + ACCEPTED,
+        accepted,
+        parameter + LOCAL_ONLY,
+        String.valueOf(NodeTls.isOn(node)));
   }
 
   private static String authorization(String password) {

@@ -35,7 +35,8 @@ import org.bouncycastle.operator.bc.BcECContentSignerBuilder;
 final class DerivedIdentity {
   static final X500Name NAME = new X500Name("CN=coref node");
   static final String PURPOSE = "tls/key";
-  private static final ECNamedDomainParameters CURVE = ECNamedDomainParameters.lookup(SECObjectIdentifiers.secp256r1);
+  private static final ECNamedDomainParameters CURVE =
+      ECNamedDomainParameters.lookup(SECObjectIdentifiers.secp256r1);
 
   /** Always valid, so that no clock decides anything. RFC 5280 has this date for "no expiry". */
   private static final Instant VALID_UNTIL = Instant.parse("9999-12-31T23:59:59Z");

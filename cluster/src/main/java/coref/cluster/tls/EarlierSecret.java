@@ -8,11 +8,11 @@ import coref.cluster.config.NodeIdentity;
 import coref.model.mentions.BadInputException;
 import coref.store.DurableFiles;
 import java.io.IOException;
-import java.util.Arrays;
 import java.math.BigInteger;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.security.interfaces.ECPrivateKey;
+import java.util.Arrays;
 
 /**
  * Tells whether the secret was changed along with the upgrade from version 0.1, whose personal
@@ -25,7 +25,9 @@ public final class EarlierSecret {
 
   /** Before the file with the node's key is replaced. */
   static void keep(NodeConfig node, Path pem) throws IOException {
-    if (!Files.exists(pem) || Files.exists(node.path(FILE)) || !NodeIdentity.isOfFirstVersion(node)) {
+    if (!Files.exists(pem)
+        || Files.exists(node.path(FILE))
+        || !NodeIdentity.isOfFirstVersion(node)) {
       return;
     }
     try {
@@ -41,9 +43,10 @@ public final class EarlierSecret {
   /** False also if the folder does not tell. */
   public static boolean differs(NodeConfig node) throws IOException {
     if (!Files.exists(node.path(FILE))) {
-return false;
-}
-    BigInteger key = DerivedIdentity.scalar(node.secret().deriveUnstretched(DerivedIdentity.PURPOSE));
+      return false;
+    }
+    BigInteger key =
+        DerivedIdentity.scalar(node.secret().deriveUnstretched(DerivedIdentity.PURPOSE));
     return !Arrays.equals(Files.readAllBytes(node.path(FILE)), digest(key));
   }
 

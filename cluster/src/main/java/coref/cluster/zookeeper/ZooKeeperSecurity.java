@@ -1,15 +1,15 @@
 package coref.cluster.zookeeper;
 
-import org.apache.zookeeper.SessionPasswordSockets;
-import java.util.HexFormat;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.tls.NodeTls;
 import java.io.IOException;
+import java.util.HexFormat;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import org.apache.zookeeper.SessionPasswordSockets;
 import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 

@@ -24,7 +24,9 @@ public final class SessionPasswordSockets {
   /** The request to connect has just been put first, and has not been serialized yet. */
   private static void addPassword(Deque<ClientCnxn.Packet> outgoing) {
     ClientCnxn.Packet first = outgoing.peekFirst();
-    if (first != null && first.request instanceof ConnectRequest connect && connect.getSessionId() == 0) {
+    if (first != null
+        && first.request instanceof ConnectRequest connect
+        && connect.getSessionId() == 0) {
       connect.setPasswd(password);
     }
   }

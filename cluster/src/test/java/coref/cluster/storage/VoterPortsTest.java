@@ -1,10 +1,10 @@
 package coref.cluster.storage;
 
-import coref.cluster.zookeeper.ZooKeeperSecurity;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.config.NodePort;
 import coref.cluster.tls.NodeTls;
+import coref.cluster.zookeeper.ZooKeeperSecurity;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
@@ -48,7 +48,8 @@ class VoterPortsTest {
 
   @Test
   void aClientWithoutTheCertificateGetsNoSession() throws Exception {
-    byte[] newSession = connectRequest(0, ZooKeeperSecurity.sessionPassword(voters.node(1).secret(), 0));
+    byte[] newSession =
+        connectRequest(0, ZooKeeperSecurity.sessionPassword(voters.node(1).secret(), 0));
     assertThat(replyTo(NodePort.VOTER_CLIENT, false, newSession, 1)).isEmpty();
     assertThat(replyTo(NodePort.VOTER_CLIENT, true, newSession, 1)).isNotEmpty();
   }

@@ -183,8 +183,7 @@ public final class Gateway implements AutoCloseable {
   /** Serves until the loop is closed, and returns the URL. */
   public URI listen(EventLoop loop, ListenAddress listener, AccessTokens tokens)
       throws IOException {
-    users.useSecret(
-        tokens, () -> lastSeen().filter(it -> !it.needsUpgrade()).isPresent());
+    users.useSecret(tokens, () -> lastSeen().filter(it -> !it.needsUpgrade()).isPresent());
     Router router =
         new Router(routes, new Authenticator(tokens, users), audit, connections, metrics);
     HttpServerOptions options = options(listener);

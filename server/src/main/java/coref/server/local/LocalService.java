@@ -69,7 +69,8 @@ public final class LocalService implements AutoCloseable {
     this(folder, listener, new AccessTokens(adminToken), settings);
   }
 
-  public LocalService(Path folder, ListenAddress listener, AccessTokens tokens, Settings settings) throws IOException {
+  public LocalService(Path folder, ListenAddress listener, AccessTokens tokens, Settings settings)
+      throws IOException {
     try {
       url = start(folder, listener, tokens, settings);
     } catch (IOException | RuntimeException e) {

@@ -1,6 +1,5 @@
 package coref.server.node;
 
-import coref.cluster.tls.EarlierSecret;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
@@ -14,6 +13,7 @@ import coref.cluster.rpc.EventLoop;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.rpc.RpcServer;
 import coref.cluster.storage.ClusterStorage;
+import coref.cluster.tls.EarlierSecret;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.distributor.EpochLoop;

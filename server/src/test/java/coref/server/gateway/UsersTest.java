@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import coref.server.local.LocalService;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -23,6 +22,7 @@ import coref.server.gateway.http.ListenAddress;
 import coref.server.gateway.http.Right;
 import coref.server.gateway.http.Route;
 import coref.server.gateway.http.TokenRole;
+import coref.server.local.LocalService;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.URI;
@@ -367,10 +367,13 @@ class UsersTest {
     stopAsOlderVersion();
     for (boolean isFirstStart : List.of(true, false)) {
       var tokens = new AccessTokens("another", isFirstStart);
-      try (var service = new LocalService(folder, ListenAddress.loopback(), tokens, LocalService.Settings.DEFAULT)) {
+      try (var service =
+          new LocalService(
+              folder, ListenAddress.loopback(), tokens, LocalService.Settings.DEFAULT)) {
         var client = new CorefClient(List.of(service.url()), old, Duration.ZERO);
         assertThatThrownBy(() -> client.get("/v1/me")).hasMessageContaining("secret was changed");
-        GatewayFixture.await(() -> Files.readString(folder.resolve("access/users.json")).contains("issuer"));
+        GatewayFixture.await(
+            () -> Files.readString(folder.resolve("access/users.json")).contains("issuer"));
       }
     }
     start();

@@ -1,8 +1,8 @@
 package coref.cluster.patches.zookeeper;
 
-import coref.cluster.zookeeper.ZooKeeperSecurity;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.rpc.LoginGuard;
+import coref.cluster.zookeeper.ZooKeeperSecurity;
 import io.netty.bootstrap.ServerBootstrap;
 import io.netty.buffer.ByteBuf;
 import io.netty.buffer.ByteBufUtil;
@@ -23,7 +23,8 @@ import org.apache.zookeeper.server.ServerCnxnFactory;
 /**
  * Stands between a client and ZooKeeper until the client has logged in. The stock server makes room
  * for any message that is announced, and hands a session to whoever can count: its password is a
- * public function of its id. Clients now get a password that takes the secret, and need such a one for a new session too.
+ * public function of its id. Clients now get a password that takes the secret, and need such a one
+ * for a new session too.
  */
 final class ClientPortGuard {
   private static final AttributeKey<ServerCnxn> CONNECTION =

@@ -1,12 +1,12 @@
 package coref.server.gateway.access;
 
-import coref.server.gateway.http.AccessTokens;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.http.AccessTokens;
 import coref.store.AccessStore;
 import coref.store.ThreadPools;
 import java.io.IOException;
@@ -65,8 +65,8 @@ public final class UserCache implements AutoCloseable {
   }
 
   /**
-   * Names the secret that tokens are bound to. Those of an older version are bound as soon as
-   * the service is upgraded. Until then that version must be able to read the table.
+   * Names the secret that tokens are bound to. Those of an older version are bound as soon as the
+   * service is upgraded. Until then that version must be able to read the table.
    */
   public void useSecret(AccessTokens secret, BooleanSupplier isUpgraded) {
     this.secret = secret;

@@ -32,7 +32,7 @@ public record UserTable(
     Set<String> revokedSharedTokens,
     boolean logSearches,
     Map<String, Long> changedAt,
- Set<String> everRestricted) {
+    Set<String> everRestricted) {
 
   /** No user has this name. */
   public static final String SETTINGS = "";
@@ -96,7 +96,8 @@ public record UserTable(
   public UserTable withRights(String user, Set<Right> rights) {
     Map<String, Set<Right>> changed = new TreeMap<>(users);
     changed.put(user, rights);
-    UserTable next = new UserTable(changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted);
+    UserTable next =
+        new UserTable(changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted);
     return rights.containsAll(rightsOf(user)) ? next : next.withRestricted(user);
   }
 
@@ -111,7 +112,8 @@ public record UserTable(
     List<String> revoked = tokens.keySet().stream().filter(it -> tokens.get(it).revoked).toList();
     revoked.subList(0, Math.max(0, revoked.size() - MAX_REVOKED_TOKENS)).forEach(changed::remove);
     changed.put(id, token);
-    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
+    return new UserTable(
+        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
   }
 
   public UserTable withRevoked(List<String> tokenIds) {
@@ -120,7 +122,8 @@ public record UserTable(
       Token old = tokens.get(id);
       changed.put(id, new Token(old.user, old.sha256, old.created, old.readOnly, true, old.issuer));
     }
-    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
+    return new UserTable(
+        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
   }
 
   public UserTable withRevoked(TokenRole sharedToken) {
@@ -151,7 +154,8 @@ public record UserTable(
             it.issuer != null
                 ? it
                 : new Token(it.user, it.sha256, it.created, it.readOnly, it.revoked, issuer));
-    return new UserTable(users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
+    return new UserTable(
+        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
   }
 
   /** Whether a caller who was admitted as an administrator is one by this table too. */

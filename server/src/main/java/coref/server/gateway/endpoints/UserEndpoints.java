@@ -101,12 +101,15 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
       requireRoom(table.users().size(), "users");
     }
     Set<Right> before = table.rightsOf(name);
-    if (!before.containsAll(rights) && table.everRestricted().contains(name) && !Tickets.isIn(request)) {
+    if (!before.containsAll(rights)
+        && table.everRestricted().contains(name)
+        && !Tickets.isIn(request)) {
       // A try from before that, which the network has held up, would be the same bytes.
       throw new ProblemException(
           409,
           ("%s has lost rights before, so a grant needs a ticket: POST /v1/tickets/users, and add"
-                  + " ?ticket=. `coref user set` does so. Nothing was changed.").formatted(name));
+                  + " ?ticket=. `coref user set` does so. Nothing was changed.")
+              .formatted(name));
     }
     return new Change(
         inOrder(request, name, table, table.withRights(name, rights)),
@@ -139,7 +142,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
               var details = Map.of("user", name, "before", table.rightsOf(name));
               // It yields to no ticket, or else the user could hold it off with changes of their
               // own.
-              UserTable removed = table.withRights(name, Set.of()).withRestricted(name).withRevoked(tokens);
+              UserTable removed =
+                  table.withRights(name, Set.of()).withRestricted(name).withRevoked(tokens);
               return new Change(
                   removed.withChangedAt(name, tickets.of(request).now()),
                   AuditTrail.entry(request, "remove_user", details),

@@ -24,7 +24,10 @@ public final class AccessTokens {
     this(adminToken, /* changedWithUpgrade= */ false);
   }
 
-  /** @param changedWithUpgrade whether the folder shows that version 0.1 last ran under another admin token */
+  /**
+   * @param changedWithUpgrade whether the folder shows that version 0.1 last ran under another
+   *     admin token
+   */
   public AccessTokens(String adminToken, boolean changedWithUpgrade) {
     this.changedWithUpgrade = changedWithUpgrade;
     byte[] admin = adminToken.getBytes(UTF_8);
