@@ -69,6 +69,12 @@ def _parser():
     run.add_argument(
         "--token-every", type=int, default=Load.token_every, help="seconds between changes of a token; 0 for no users"
     )
+    run.add_argument(
+        "--inspect-every",
+        type=int,
+        default=Load.inspect_every,
+        help="seconds between inspections of rights, notes, spellings and reconciliation; 0 for none",
+    )
     run.add_argument("--timeout", type=int, default=300, help='seconds after which "eventually" has failed')
     run.add_argument(
         "--stall", type=int, default=Load.stall, help="the longest wait for an epoch, in seconds; 0 judges no speed"

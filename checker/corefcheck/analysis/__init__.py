@@ -13,6 +13,7 @@ from . import (
     explanations_and_changes,
     forward,
     fresh,
+    inspections,
     quarantine,
     shown,
     successors,
@@ -40,6 +41,7 @@ CHECKS = [
         users,
         voters,
         quarantine,
+        inspections,
     )
     for check in module.CHECKS
 ]

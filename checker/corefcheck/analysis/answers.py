@@ -26,6 +26,8 @@ ALSO_ALLOWED = {
     "snapshot": {404, 410},
     "assignments": {404, 410, 429},
     "mentions": {404, 410, 429},
+    "superseded": {404, 410, 429},
+    "redirects": {404, 410, 429},
 }
 
 

@@ -12,6 +12,7 @@ from .analysts import Analysts
 from .api import status_of
 from .erasers import Erasers
 from .exports import export_and_verify
+from .inspectors import Inspectors
 from .readers import Readers
 from .voters import compare_trees
 from .writers import Writers
@@ -34,6 +35,7 @@ class Load:
     stream_every: int = 8
     export_every: int = 60
     token_every: int = 4
+    inspect_every: int = 0
     stall: int = 120
 
 
@@ -57,6 +59,7 @@ class Workload:
         self._timeout = timeout
         self._rng = random.Random(seed)
         self._stopped = threading.Event()
+        self._inspectors = Inspectors(api, self.writers, self.readers, self.urls, self.prefix, self._stopped)
         self._silent = False
         self._erasures_paused = False
         self._exporting = threading.Lock()
@@ -85,6 +88,9 @@ class Workload:
             administrators = self._administrators
             self._repeat("tokens", self._load.token_every, lambda rng: self._is_current and administrators.step(rng))
             self._repeat("audit", 20, lambda rng: self._is_current and administrators.read_audit_trail(rng))
+        if every := self._load.inspect_every:
+            for step in self._inspectors.steps():
+                self._repeat(step.__name__, every, lambda rng, step=step: self._may_inspect() and step(rng))
         self._repeat("streams", self._load.stream_every, self._stream)
         self._repeat("exports", self._load.export_every, self.export)
 
@@ -108,6 +114,8 @@ class Workload:
             )
         if self._load.token_every:
             self._repeat(f"sign in {url}", 0.5, lambda rng: self._administrators.use_token(rng, url), url)
+        if self._load.inspect_every:
+            self._repeat(f"ready {url}", 1, lambda rng: self._inspectors.readiness(rng, url), url)
 
         def ask(rng):
             # A thread for each question: a node that hangs gets no fewer of them, and hides no latency.
@@ -120,6 +128,9 @@ class Workload:
         self._is_current = True
         if self._load.erasures:
             self.erasing, self.readers.retiring_kinds = True, "merged,erased"
+
+    def _may_inspect(self):
+        return self._is_current and not self._silent
 
     def _may_erase(self):
         return self.erasing and not self._silent and not self._erasures_paused
