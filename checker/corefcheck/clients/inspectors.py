@@ -38,6 +38,8 @@ class Inspectors:
         self._author = None
         self._notes = collections.deque()
         self._feeds = {}
+        self._in_doubt = set()
+        """Tokens with an unanswered forbidden change. It may still arrive, so their user gets no further right."""
 
     def steps(self):
         return [self.rights, self.notes, self.spellings, self.reconcile, self.old_changes, self.other_streams]
@@ -56,6 +58,8 @@ class Inspectors:
             if "read" in rights:
                 self._at_every_node(self._has_only, read_only, ["read"])
             self._at_every_node(self._only_read_only_in_a_url, token, read_only, "read" in rights)
+            if self._in_doubt & {token, read_only}:
+                break
         # A removal yields to no ticket, so it is tried only once.
         removed = self._ask(rng.choice(self._urls), f"/v1/users/{user}", method="DELETE", timeout=30)
         if removed and removed.status == 200 and self._set_rights(rng, user, RIGHTS):
@@ -86,7 +90,9 @@ class Inspectors:
             allowed = set(needed) <= set(rights)
             if method == "GET" or not allowed:
                 statuses = [200, 404, 410, 429] if allowed else [403]
-                self._expect(url, "users", f"P64, P143: {method} with {rights}", statuses, path, token, body, method)
+                what = f"P64, P143: {method} with {rights}"
+                if not self._expect(url, "users", what, statuses, path, token, body, method) and method != "GET":
+                    self._in_doubt.add(token)
 
     def _only_read_only_in_a_url(self, url, token, read_only, may_read):
         self._expect(url, "users", "P68: a full token in a URL", [401, 403], f"/v1/reconcile?token={token}", "")
@@ -221,6 +227,7 @@ class Inspectors:
         if answer := self._ask(url, path, token, body, method):
             shown = url + path.partition("?")[0]
             self._probe(promise, answer.status in statuses, f"{what}: {shown} gives {statuses}: {answer.status}")
+        return answer
 
     def _ask(self, url, path, token=None, body=None, method=None, timeout=TIMEOUT):
         """None for a 503 or no answer. With no token the admin's is sent, and with an empty one none."""
