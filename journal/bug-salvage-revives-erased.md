@@ -11,6 +11,11 @@ With a ledger of the log lost, an acknowledged erasure and a revocation vanished
 The repair of the record erases those ids again (`ErasureRepair`) and enters the decision events again, before anything is counted. After a loss in the log they are appended again.
 An upgrade and a restore copy those that they find. An erasure that has only its entry in the trail is repeated if a body has come back that no entity's row lists, and else listed as `maybe-erased`.
 If part of the trail is lost as well, every body that no entity lists is erased. 
+The tester of the operator's tools found that an upgrade copied only what the old *snapshot* had, so revocations that waited in the old log were undone by a later salvage (`salvage-after-an-upgrade`). It now copies from its first epoch, just before that is published (`UpgradeTest.anErasureThatWaitsInTheOldLogIsKeptForASalvage`).
+
+**Open:** an order that is in the log, but whose gateway died before the copy and the 200, is published and has no copy (the checker's seed 3106). Copying first would let a salvage carry out a request that the log then refused.
+What is left to try is that each epoch copies the orders that it applies. `SalvageTest.anErasureThatWasNeverAnsweredIsOnlyListedOnceItsSegmentIsLost` shows it.
+
 **Open** (`salvage-without-the-trail`): with the entities lost too, the list only has a line `orders`. Why no fix is possible:
 
 1. Take two services that differ only in which mention was erased. Once the later segments and the trail are lost, their disks say the same of both mentions.

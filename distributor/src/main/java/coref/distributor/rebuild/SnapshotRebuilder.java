@@ -106,6 +106,16 @@ public final class SnapshotRebuilder {
     }
   }
 
+  /**
+   * An older version kept no orders, neither for its snapshot nor for what waited in its log. The
+   * first epoch after it has both, whether an upgrade or a salvage has made that.
+   */
+  public void keepOrdersOfOlderVersion(Manifest published, Manifest next) throws IOException {
+    if (!published.provenance().format().equals(next.provenance().format())) {
+      keepOrders(next, Orders.OWN);
+    }
+  }
+
   /** Has the snapshot's erasures and decisions outlast a salvage. */
   private void keepOrders(Manifest snapshot, long salt) throws IOException {
     AccessStore access = environment.storage().access();
@@ -123,9 +133,7 @@ public final class SnapshotRebuilder {
         published.resolution().mentions(),
         published.provenance().format().label(),
         FormatVersions.CURRENT.label());
-    Manifest upgraded = rebuild(published, blob -> false);
-    keepOrders(upgraded, Orders.OWN); // An older version kept none.
-    return upgraded;
+    return rebuild(published, blob -> false);
   }
 
   private Manifest restore(Manifest empty, List<RestoreSubmission> slices) throws IOException {

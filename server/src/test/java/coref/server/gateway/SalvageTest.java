@@ -16,6 +16,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
 import coref.model.codec.ByteReader;
+import coref.model.mentions.Mention;
 import coref.server.client.IngestClient;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
@@ -23,6 +24,8 @@ import coref.server.gateway.http.ListenAddress;
 import coref.store.BlobStore;
 import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
 import coref.store.lsm.LayerStack;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
@@ -383,6 +386,30 @@ class SalvageTest {
     assertThat(lost().at("/last_salvage/mentions").asLong()).isZero();
     assertThat(lost().at("/last_salvage/decisions").asLong()).isZero();
     assertThat(assignment()).hasSize(before.size() - 1);
+  }
+
+  /** A known issue, which is expected to fail: its gateway died before it kept the order. */
+  @Test
+  void anErasureThatWasNeverAnsweredIsOnlyListedOnceItsSegmentIsLost() throws Exception {
+    String erased = idsOnShard(1).get(0);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    String entry = "{\"action\":\"erase\",\"details\":{\"mention\":\"%s\"}}\n".formatted(erased);
+    fixture.files.access().appendAudit(entry.getBytes(UTF_8));
+    try (IngestLog.Appender log = fixture.files.log().appender()) {
+      log.append(LogEntry.of(List.of(Mention.tombstone(erased))).get(0)).join();
+    }
+    fixture.resolve(people("m", 1, 3));
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+    fixture.close();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      newest = files.pointer().latest();
+    }
+
+    lose(1, segment -> segment.family() == TableFamily.RECORD);
+    assertThat(salvage()).contains(List.of("maybe-erased", erased));
+
+    int status = fixture.get("/v1/mentions/" + erased).status();
+    assertThatThrownBy(() -> assertThat(status).isEqualTo(410)).isInstanceOf(AssertionError.class);
   }
 
   @Test

@@ -6,6 +6,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.Decision;
+import coref.model.mentions.Mention;
 import coref.server.client.CorefClient;
 import coref.server.client.ExportClient;
 import coref.server.client.RestoreClient;
@@ -15,6 +16,10 @@ import coref.store.Orders;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;
+import coref.store.local.LocalStorage;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -94,6 +99,19 @@ class UpgradeTest {
     assertThat(restored.path("epoch").asLong()).isEqualTo(old.epoch() + 1);
     assertHolds(old, ExportContents.from(gateway.client(), folder));
     assertGoesOn();
+  }
+
+  @Test
+  void anErasureThatWaitsInTheOldLogIsKeptForASalvage() throws Exception {
+    unpack(FIRST);
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS);
+        IngestLog.Appender log = files.log().appender()) {
+      log.append(LogEntry.of(List.of(Mention.tombstone("late"))).get(0)).join();
+    }
+    gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 410);
+
+    assertThat(Orders.read(gateway.files.access(), Provenance.NEW).erasures()).contains("late");
   }
 
   @Test
