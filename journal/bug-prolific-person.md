@@ -11,3 +11,8 @@ Guessing the first partition by such a value, as we tried first, was not enough:
 **Test.** `AbsurdResolutionsTest.aPersonWhoFilesOftenIsNotTakenForManyNamesakes`. By hand also with 5,000 filings, and with 30 such people.
 
 **Cost.** `Model.FORMAT` is 29, so an upgrade fits a new model. B-cubed F1 on aminer_authors went from .890 to .889, and fell on no other set that we ran.
+
+## Beside a few others in her layout
+
+Found while trying variants of `person-stops-growing`: 12,000 filings with one name and address were 12,000 entities, since 15 strangers with her layout made up a source's 16 names.
+Names are now counted by their perplexity, unless there are 500. The test is `AbsurdResolutionsTest.norIfAFewOthersFileInHerLayout`.

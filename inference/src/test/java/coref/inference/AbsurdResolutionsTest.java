@@ -49,6 +49,24 @@ final class AbsurdResolutionsTest {
   }
 
   @ParameterizedTest
+  @ValueSource(ints = {20, 600})
+  void norIfAFewOthersFileInHerLayout(int others) {
+    List<Mention> corpus = new ArrayList<>(new TestPopulation(1).mentions("m", 3000, 700));
+    corpus.addAll(some(others, i -> filing("o" + i, word() + " " + word(), word())));
+    List<Mention> filings = some(20_000, i -> filing("f" + i, "Quorra Zyxwell", "Vantrex"));
+    corpus.addAll(filings);
+    assertThat(entitiesOf(filings, corpus, null)).isOne();
+  }
+
+  private Mention filing(String id, String name, String street) {
+    String associate = word() + " " + word();
+    return person(
+        id,
+        name,
+        Map.of("address", "11 " + street + " Road", "associates", associate, "role", "notary"));
+  }
+
+  @ParameterizedTest
   @ValueSource(strings = {"-", "???", "N/A", "Unknown", "not available"})
   void aMissingNameIsNoEvidence(String name) {
     List<Mention> filings =

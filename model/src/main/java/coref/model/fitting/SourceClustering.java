@@ -49,6 +49,9 @@ public final class SourceClustering {
    */
   private static final int MIN_NAMES = 16;
 
+  /** So many names can be fitted alone, even if one of them has nearly all of the mentions. */
+  private static final int ENOUGH_NAMES = 500;
+
   private final SourceProfile whole;
 
   /** For each name of several of the whole's mentions, their layouts. */
@@ -134,12 +137,19 @@ public final class SourceClustering {
     return best;
   }
 
+  /** By their perplexity, so that a few strangers beside one prolific person do not count. */
   private boolean hasManyNames(SourceProfile side) {
-    return names.stream()
-            .filter(name -> name.longStream().anyMatch(side.layouts()::containsKey))
-            .limit(MIN_NAMES)
-            .count()
-        == MIN_NAMES;
+    long[] counts =
+        names.stream()
+            .mapToLong(name -> name.longStream().filter(side.layouts()::containsKey).count())
+            .filter(count -> count > 0)
+            .toArray();
+    double entropy = 0;
+    for (long count : counts) {
+      double share = (double) count / side.mentions();
+      entropy -= share * StrictMath.log(share);
+    }
+    return counts.length >= ENOUGH_NAMES || Math.round(StrictMath.exp(entropy)) >= MIN_NAMES;
   }
 
   /** Each bit, and the layouts that are most in excess of what one source would have. */
