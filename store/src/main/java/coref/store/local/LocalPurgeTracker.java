@@ -27,7 +27,7 @@ final class LocalPurgeTracker implements PurgeTracker {
     this.counters = DurableFiles.createFolder(service.resolve("epochs").resolve("erasures"));
     // A killed process leaves the segments that it was writing, and no purge would find them.
     for (String name : DurableFiles.names(cache(), ".*\\.tmp")) {
-      Files.delete(cache().resolve(name));
+      Files.deleteIfExists(cache().resolve(name));
     }
   }
 
