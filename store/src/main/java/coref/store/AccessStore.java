@@ -3,6 +3,7 @@ package coref.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
 
@@ -15,6 +16,11 @@ public interface AccessStore {
   /** The table of users. Each change raises the version by one. */
   record Versioned(int version, byte[] bytes) {
     public static final Versioned NONE = new Versioned(-1, new byte[0]);
+
+    /** A change that is lost before it is durable leaves its version to another. */
+    public boolean isSameAs(Versioned other) {
+      return version == other.version && Arrays.equals(bytes, other.bytes);
+    }
   }
 
   /** One append to the audit trail. A later append has a higher number. */
@@ -37,9 +43,9 @@ public interface AccessStore {
   /**
    * Replaces the table and appends to the trail. The table never changes without that record.
    *
-   * @return false, with nothing stored, if the table no longer has the expected version
+   * @return false, with nothing stored, if the table is no longer the expected one
    */
-  boolean replaceUsers(int expectedVersion, byte[] users, byte[] auditRecord) throws IOException;
+  boolean replaceUsers(Versioned expected, byte[] users, byte[] auditRecord) throws IOException;
 
   /**
    * Returns once all that can be read is durable. A write that has failed may be in force without

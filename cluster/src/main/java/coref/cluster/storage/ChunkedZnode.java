@@ -13,6 +13,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
@@ -23,12 +24,16 @@ import org.apache.zookeeper.ZooKeeper;
  * One version of a document in ZooKeeper that is large, and changes a little at a time. A voter
  * keeps its last transactions in memory, so a change must not write all of it.
  *
- * <p>A small document is the znode's data. A large one is cut where its content says so, as in
- * rsync or FastCDC, so that an insertion changes only the chunks around it. Each chunk is a child
- * that is named by its hash, and the znode lists them.
+ * <p>The document is cut where its content says so, as in rsync or FastCDC, so that an insertion
+ * changes only the chunks around it. Each chunk is a child that is named by its hash, and the znode
+ * lists them. An older version of coref stored it as the znode's data.
+ *
+ * <p>A write that is lost with two disks leaves its version number to the next. So each version has
+ * a <em>stamp</em>: an empty chunk with a random name, which only it has.
  */
 record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks) {
   private static final String LIST = "chunks\n";
+  private static final String STAMP = "stamp-";
   private static final int MIN_CHUNK_BYTES = 2 << 10;
   private static final int MAX_CHUNK_BYTES = 32 << 10;
 
@@ -44,10 +49,23 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
     return new ChunkedZnode(path, Versioned.NONE, Map.of());
   }
 
+  boolean exists() {
+    return document.version() >= 0;
+  }
+
+  /** If this version {@link #exists}, the check passes only while it is the present one. */
+  Op check() {
+    return chunks.keySet().stream()
+        .filter(name -> name.startsWith(STAMP))
+        .findAny()
+        .map(stamp -> Op.check(path + "/" + stamp, -1))
+        .orElse(Op.check(path, Math.max(0, document.version())));
+  }
+
   /** The transaction fails unless this version is the present one. */
   Replacement replaceBy(byte[] bytes) {
     Map<String, byte[]> next = new HashMap<>();
-    byte[] data = bytes.length <= MAX_CHUNK_BYTES ? bytes : cutInto(next, bytes);
+    byte[] data = cutInto(next, bytes);
     List<Op> ops = new ArrayList<>();
     int version = document.version();
     ops.add(version < 0 ? EpochPointerReader.create(path, data) : Op.setData(path, data, version));
@@ -62,7 +80,9 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
 
   /** Returns the list. */
   private static byte[] cutInto(Map<String, byte[]> chunks, byte[] bytes) {
-    StringBuilder list = new StringBuilder(LIST);
+    String stamp = STAMP + UUID.randomUUID();
+    chunks.put(stamp, new byte[0]);
+    StringBuilder list = new StringBuilder(LIST).append(stamp).append('\n');
     long hash = 0;
     for (int start = 0, end = 1; end <= bytes.length; end++) {
       hash = (hash << 1) + GEAR[Byte.toUnsignedInt(bytes[end - 1])];
@@ -80,7 +100,17 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
 
   /** The version that the session's voter has. Only the chunks that this one lacks are fetched. */
   CompletableFuture<ChunkedZnode> fetch(ZooKeeper session) {
-    return get(session, path).thenCompose(znode -> assemble(session, znode));
+    return get(session, path)
+        .handle(
+            (znode, failure) -> {
+              if (failure instanceof KeeperException.NoNodeException) {
+                return completedFuture(absent(path));
+              }
+              return failure == null
+                  ? assemble(session, znode)
+                  : CompletableFuture.<ChunkedZnode>failedFuture(failure);
+            })
+        .thenCompose(fetched -> fetched);
   }
 
   private CompletableFuture<ChunkedZnode> assemble(ZooKeeper session, Versioned znode) {
@@ -109,7 +139,7 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
                 get(session, path)
                     .thenCompose(
                         now ->
-                            now.version() == znode.version()
+                            now.isSameAs(znode)
                                 ? failedFuture(failure)
                                 : withFetched(names, parts).assemble(session, now)));
   }

@@ -96,26 +96,24 @@ final class ClusterAccessStore implements AccessStore {
    * neither is a read that follows it. The table is fetched only if it has changed.
    */
   private static CompletableFuture<ChunkedZnode> readUsers(ZooKeeper session, ChunkedZnode known) {
-    int version = known.document().version();
-    return HedgedSessions.commit(session, Op.check(USERS, Math.max(0, version)))
+    return HedgedSessions.commit(session, known.check())
         .thenCompose(
             code ->
                 switch (code) {
-                  case NONODE -> completedFuture(ChunkedZnode.absent(USERS));
-                  case OK -> version >= 0 ? completedFuture(known) : known.fetch(session);
-                  case BADVERSION -> known.fetch(session);
+                  case OK -> known.exists() ? completedFuture(known) : known.fetch(session);
+                  case NONODE, BADVERSION -> known.fetch(session);
                   default -> failedFuture(KeeperException.create(code));
                 });
   }
 
   @Override
-  public boolean replaceUsers(int expectedVersion, byte[] users, byte[] auditRecord)
+  public boolean replaceUsers(Versioned expected, byte[] users, byte[] auditRecord)
       throws IOException {
     ChunkedZnode base = lastRead;
-    if (base.document().version() != expectedVersion) {
+    if (!base.document().isSameAs(expected)) {
       base = readNewest();
     }
-    if (base.document().version() != expectedVersion) {
+    if (!base.document().isSameAs(expected)) {
       return false;
     }
     ChunkedZnode.Replacement replacement = base.replaceBy(users);

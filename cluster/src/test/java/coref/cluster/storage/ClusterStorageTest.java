@@ -173,18 +173,36 @@ class ClusterStorageTest extends StorageContract {
   void aChangeOfUsersIsStoredWithItsAuditRecordOrNotAtAll() throws Exception {
     AccessStore here = fixture.storage(0).access();
     AccessStore there = fixture.storage(1).access();
+    assertThatALostTableIsNotTakenForTheNextOfItsVersion(here, there);
     long end = auditTrail(here).size();
     assertThat(StorageTestCluster.retry(there::readUsers).version()).isEqualTo(-1);
     for (int version = -1; version < 3; version++) {
       byte[] table = {(byte) version};
-      assertThat(here.replaceUsers(version, table, table)).isTrue();
-      assertThat(there.replaceUsers(version, new byte[9], new byte[9])).isFalse();
+      AccessStore.Versioned base = here.readUsers();
+      assertThat(here.replaceUsers(base, table, table)).isTrue();
+      assertThat(there.replaceUsers(base, new byte[9], new byte[9])).isFalse();
       assertThat(there.readUsers().bytes()).isEqualTo(table);
       assertThat(there.readUsers().version()).isEqualTo(version + 1);
     }
     assertThat(auditTrail(there).stream().skip(end))
         .containsExactly(new byte[] {-1}, new byte[] {0}, new byte[] {1}, new byte[] {2});
     assertThatAChangeToALargeTableWritesLittle(here, there);
+  }
+
+  private static void assertThatALostTableIsNotTakenForTheNextOfItsVersion(
+      AccessStore here, AccessStore there) throws Exception {
+    for (byte change = 0; change < 3; change++) {
+      byte[] table = {change};
+      assertThat(here.replaceUsers(StorageTestCluster.retry(here::readUsers), table, table))
+          .isTrue();
+      if (change == 2) {
+        assertThat(there.replaceUsers(new AccessStore.Versioned(0, new byte[] {1}), table, table))
+            .isFalse();
+      }
+      assertThat(StorageTestCluster.retry(there::readUsers).bytes()).isEqualTo(table);
+      curator.transaction().forOperations(curator.transactionOp().check().forPath("/coref"));
+      curator.delete().deletingChildrenIfNeeded().forPath("/coref/users");
+    }
   }
 
   private static void assertThatAChangeToALargeTableWritesLittle(
@@ -197,12 +215,14 @@ class ClusterStorageTest extends StorageContract {
     long[] written = new long[tables.size()];
     for (int i = 0; i < tables.size(); i++) {
       AccessStore writer = i % 2 == 0 ? here : there;
-      assertThat(writer.replaceUsers(3 + i, tables.get(i), new byte[1])).isTrue();
+      assertThat(writer.replaceUsers(writer.readUsers(), tables.get(i), new byte[1])).isTrue();
       assertThat((i % 2 == 0 ? there : here).readUsers().bytes()).isEqualTo(tables.get(i));
       written[i] = bytesOfLastChange("/coref/users");
     }
     assertThat(written[1]).isLessThan(150_000);
-    assertThat(curator.getChildren().forPath("/coref/users")).isEmpty();
+    assertThat(curator.getChildren().forPath("/coref/users"))
+        .as("a stamp, and one chunk")
+        .hasSize(2);
   }
 
   private static long bytesOfLastChange(String path) throws Exception {

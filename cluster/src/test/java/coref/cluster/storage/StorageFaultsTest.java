@@ -142,7 +142,8 @@ class StorageFaultsTest {
           "the change of users",
           () -> {
             if (access.readUsers().version() < 0) {
-              assertThatIOException().isThrownBy(() -> access.replaceUsers(-1, users, users));
+              assertThatIOException()
+                  .isThrownBy(() -> access.replaceUsers(AccessStore.Versioned.NONE, users, users));
             }
             return Arrays.equals(access.readUsers().bytes(), users);
           });
@@ -221,7 +222,8 @@ class StorageFaultsTest {
       StorageTestCluster.signal("STOP", voter);
       var append = appender.append(batch("undone"));
       FutureTask<Boolean> change =
-          new FutureTask<>(() -> access.replaceUsers(-1, new byte[1], new byte[1]));
+          new FutureTask<>(
+              () -> access.replaceUsers(AccessStore.Versioned.NONE, new byte[1], new byte[1]));
       new Thread(change).start();
       boolean undone = false;
       while (!change.isDone() && !undone) {

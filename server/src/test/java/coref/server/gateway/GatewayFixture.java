@@ -305,8 +305,8 @@ final class GatewayFixture implements Deployment, AutoCloseable {
       }
 
       @Override
-      public boolean replaceUsers(int version, byte[] users, byte[] entry) throws IOException {
-        return reachable().replaceUsers(version, users, entry);
+      public boolean replaceUsers(Versioned base, byte[] users, byte[] entry) throws IOException {
+        return reachable().replaceUsers(base, users, entry);
       }
 
       @Override

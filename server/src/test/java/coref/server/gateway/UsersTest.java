@@ -252,6 +252,8 @@ class UsersTest {
       assertThat(first.json().path("acknowledged").asInt()).isEqualTo(5000);
       assertThat(send(token, "GET", "/v1/me", "").status()).isEqualTo(200);
 
+      assertThat(send(token, "POST", "/v1/mentions", "").status()).isEqualTo(200);
+
       cutOff.set(true);
       // No time has passed, which is what the gateway's clocks say after a hidden pause.
       problem(send(token, "GET", "/v1/me", ""), 503);

@@ -52,14 +52,14 @@ final class LocalAccessStore implements AccessStore {
   }
 
   @Override
-  public synchronized boolean replaceUsers(int expectedVersion, byte[] bytes, byte[] auditRecord)
+  public synchronized boolean replaceUsers(Versioned expected, byte[] bytes, byte[] auditRecord)
       throws IOException {
-    if (users.version() != expectedVersion) {
+    if (!users.isSameAs(expected)) {
       return false;
     }
     appendAudit(auditRecord);
     MirroredFile.write(folder.resolve(USERS), new String(bytes, UTF_8));
-    users = new Versioned(expectedVersion + 1, bytes);
+    users = new Versioned(expected.version() + 1, bytes);
     return true;
   }
 

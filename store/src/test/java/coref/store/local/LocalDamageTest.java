@@ -48,7 +48,7 @@ class LocalDamageTest {
   @Test
   void usersAndCountersOutlastDamageToAnyOneFile() throws Exception {
     try (LocalStorage storage = LocalStorage.open(folder, 1)) {
-      storage.access().replaceUsers(storage.access().readUsers().version(), USERS, USERS);
+      storage.access().replaceUsers(storage.access().readUsers(), USERS, USERS);
       storage.pointer().nextTicket();
       storage.pointer().purges().requestPurge();
       storage.pointer().purges().countErasureRequest();
@@ -83,7 +83,7 @@ class LocalDamageTest {
   void whatAnOlderVersionWroteAfterAnUpgradeWasGivenUpCounts() throws Exception {
     try (LocalStorage storage = LocalStorage.open(folder, 1)) {
       publish(storage, Cut.EMPTY, new FormatVersions(4, 4, 1, 0));
-      storage.access().replaceUsers(storage.access().readUsers().version(), new byte[1], USERS);
+      storage.access().replaceUsers(storage.access().readUsers(), new byte[1], USERS);
       storage.pointer().nextTicket();
       storage.pointer().purges().requestPurge();
     }

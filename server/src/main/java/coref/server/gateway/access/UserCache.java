@@ -37,7 +37,7 @@ public final class UserCache implements AutoCloseable {
    */
   public record Change(UserTable table, byte[] auditRecord, boolean onlyGrants) {}
 
-  private record Copy(UserTable table, int version) {}
+  private record Copy(UserTable table, AccessStore.Versioned stored) {}
 
   /** Makes a change to a table. It may block, and it refuses by throwing. */
   public interface Changer {
@@ -162,11 +162,10 @@ public final class UserCache implements AutoCloseable {
   private Copy read() throws IOException {
     AccessStore.Versioned stored = store.readUsers();
     Copy known = copy;
-    if (known == null || known.version != stored.version()) {
-      known = new Copy(UserTable.fromBytes(stored.bytes()), stored.version());
-      copy = known;
-    }
-    return known;
+    boolean same = known != null && known.stored.isSameAs(stored);
+    Copy now = new Copy(same ? known.table : UserTable.fromBytes(stored.bytes()), stored);
+    copy = now;
+    return now;
   }
 
   /**
@@ -187,13 +186,14 @@ public final class UserCache implements AutoCloseable {
         store.awaitDurable();
       }
       if (next.table.equals(base.table)) {
-        if (read().version < base.version) {
-          continue; // It was lost before it became durable.
+        if (!read().stored.isSameAs(base.stored)) {
+          continue; // It may have been lost before it became durable.
         }
         return base.table;
       }
-      if (store.replaceUsers(base.version, next.table.toBytes(), next.auditRecord)) {
-        copy = new Copy(next.table, base.version + 1);
+      byte[] bytes = next.table.toBytes();
+      if (store.replaceUsers(base.stored, bytes, next.auditRecord)) {
+        copy = new Copy(next.table, new AccessStore.Versioned(base.stored.version() + 1, bytes));
         return next.table;
       }
     }

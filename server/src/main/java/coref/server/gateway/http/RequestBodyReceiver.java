@@ -80,6 +80,10 @@ public final class RequestBodyReceiver {
       throw new ProblemException(415, "The body is encoded; send it as it is. Nothing was stored.");
     }
     arriving.add(upload);
+    if (request.isEnded()) { // An empty body comes with the head, before the caller is known.
+      upload.complete();
+      return upload.received.future();
+    }
     request.handler(upload::add);
     request.endHandler(end -> upload.complete());
     request.exceptionHandler(
