@@ -4,4 +4,4 @@
 - **Cause:** a gateway read the table again only if its copy would refuse the request.
 - **Fix:** there are no leases any more: each request has the table confirmed by the voters.
 - **Test:** `UsersTest.amongSeveralGatewaysAGrantHoldsAtOnceAndARevocationWhenItIsAnswered`.
-- **Cost:** that of `hidden-suspension`.
+- **Cost:** that of [a hidden pause](bug-suspended-machine.md).

@@ -4,4 +4,4 @@
 - **Cause:** the repeat took nothing away, so it did not wait for the other gateways' leases.
 - **Fix:** there are no leases any more: each request has the table confirmed by the voters.
 - **Test:** `UsersTest.amongSeveralGatewaysAGrantHoldsAtOnceAndARevocationWhenItIsAnswered`.
-- **Cost:** that of `hidden-suspension`.
+- **Cost:** that of [a hidden pause](bug-suspended-machine.md).
