@@ -289,6 +289,22 @@ class RestoreTest {
     fixture.files.log().appender().append(LogEntry.of(List.of(late)).get(0)).join();
   }
 
+  @Test
+  void noErasureIsAcknowledgedThatTheRestoredEpochMayLack() throws Exception {
+    fixture.epochsHeld = true;
+    FutureTask<JsonNode> waiting = new FutureTask<>(() -> client().restore(slices, verifier, 0));
+    new Thread(waiting).start();
+    GatewayFixture.await(() -> fixture.hasBuiltAnEpoch);
+    waiting.cancel(true);
+    appendAsIfAcknowledgedJustBefore();
+
+    String admin = GatewayFixture.TOKENS.of(TokenRole.ADMIN);
+    var answer = GatewayFixture.send(fixture.request("/v1/mentions/meanwhile", admin).DELETE());
+
+    assertThat(answer.status()).isEqualTo(503);
+    assertThat(answer.response().body()).contains("being restored");
+  }
+
   /** Otherwise one that keeps failing would hold those mentions back for ever. */
   @Test
   void aRestoreCanBeAbortedWhileAcknowledgedMentionsWaitForIt() throws Exception {

@@ -120,12 +120,14 @@ public final class IngestEndpoint implements AutoCloseable {
             body ->
                 allowance(body.weight())
                     .thenCompose(most -> admit(body, most, deployment.mentionCapacity())))
-        .thenCompose(
-            stored ->
-                epochs.lastSeen().isEmpty()
-                    ? parsers.call(() -> requireNoRestore(stored, "These may be stored."))
-                    : completedFuture(stored))
+        .thenCompose(this::requireNoRestoreAfterAppend)
         .thenApply(this::acknowledgement);
+  }
+
+  private <T> CompletableFuture<T> requireNoRestoreAfterAppend(T result) {
+    return epochs.lastSeen().isEmpty()
+        ? parsers.call(() -> requireNoRestore(result, "It may be stored."))
+        : completedFuture(result);
   }
 
   /**
@@ -135,7 +137,7 @@ public final class IngestEndpoint implements AutoCloseable {
   private <T> T requireNoRestore(T result, String outcome) throws IOException {
     if (epochs.lastSeen().isEmpty() && staging.state().isComplete()) {
       throw ProblemException.unavailable(
-          "An export is being restored; send these again once it is published. " + outcome);
+          "An export is being restored; send this again once it is published. " + outcome);
     }
     return result;
   }
@@ -174,6 +176,7 @@ public final class IngestEndpoint implements AutoCloseable {
     long room = deployment.mentionCapacity() + DiskReserve.MENTIONS_FOR_ORDERS;
     return admit(ValidatedMentions.of(batch), backlogLimit() + DECISION_HEADROOM, room)
         .thenCompose(stored -> keepAsOrder(batch))
+        .thenCompose(this::requireNoRestoreAfterAppend)
         .thenApply(kept -> reply.withHeader(GATEWAY, gateway));
   }
 
