@@ -1,6 +1,7 @@
 package coref.cluster.spark;
 
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.tls.NodeTls;
@@ -23,8 +24,11 @@ final class SparkSettings {
   /** Set it, and the nodes start no master and no worker. */
   static final String MASTER = "spark.master";
 
-  /** Where executors look for their node's folder, unless their worker's environment says. */
-  static final String NODE_FOLDER = "spark.coref.nodeFolder";
+  /**
+   * Where executors look for their node's folder, unless their worker's environment says. Version
+   * 0.1 has another name for it, so its executors do not start, even on an operator's Spark.
+   */
+  static final String NODE_FOLDER = "spark.coref.node.folder";
 
   private static final String AUTHENTICATE = "spark.authenticate";
   private static final String SECRET = "spark.authenticate.secret";
@@ -100,7 +104,8 @@ final class SparkSettings {
     file.stringPropertyNames().forEach(name -> settings.put(name, file.getProperty(name)));
     // An operator's Spark has its own secret and its own choice of encryption.
     if (externalMaster(node).isEmpty()) {
-      settings.put(SECRET, node.secret().derive("spark"));
+      // With the cluster's id, which neither another cluster nor version 0.1 has.
+      settings.put(SECRET, node.secret().derive("spark/login/" + NodeIdentity.clusterOf(node)));
       settings.putAll(encryption(node));
     }
     return settings;

@@ -1,5 +1,6 @@
 package coref.cluster.rpc;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.config.NodeConfig;
@@ -58,6 +59,20 @@ class StatusClientTest {
     }
     try (StatusServer unused = new StatusServer(node, NodePort.SUPERVISOR, () -> "restarted")) {
       assertThat(askUntilAnswered()).isEqualTo("restarted");
+    }
+  }
+
+  /** It has the same secret, and would be heard as a member whose status lacks the cluster. */
+  @Test
+  void aPeerOfTheOlderVersionIsHungUpOn(@TempDir Path folder) throws Exception {
+    LocalCluster cluster = new LocalCluster(folder);
+    cluster.plan(
+        new LocalCluster.Settings(3, Optional.empty(), 2, 1, 1024, 600, Map.of("node-tls", "off")));
+    node = cluster.nodes().get(0);
+    try (StatusServer unused = new StatusServer(node, NodePort.SUPERVISOR, () -> "well");
+        Socket old = new Socket(node.address().host(), node.address().port(NodePort.SUPERVISOR))) {
+      old.getOutputStream().write(("coref/1 " + "0".repeat(32)).getBytes(UTF_8));
+      assertThat(old.getInputStream().read()).isEqualTo(-1);
     }
   }
 
