@@ -382,6 +382,33 @@ final class DecisionsTest {
   }
 
   @Test
+  void aChainCountsNoDecisionThatAnErasureHasDeleted() {
+    add("m", 10_005, "Maria Okafor", MARIA);
+    advance(false);
+    make(SAME, "m0", "m1");
+    for (int i = 4; i < 10_004; i++) {
+      make(DIFFERENT, "m0", "m" + i);
+      make(DIFFERENT, "m1", "m" + i);
+    }
+    advance(false);
+    make(SAME, "m1", "m2");
+    advance(false);
+    assertThat(List.of("m0", "m1", "m2")).allMatch(this::isChainFull);
+
+    erase("m4");
+    advance(false);
+    assertThat(List.of("m0", "m1", "m2")).allMatch(this::isChainFull);
+    erase("m5");
+    advance(false);
+    assertThat(List.of("m0", "m1", "m2")).noneMatch(this::isChainFull);
+  }
+
+  private boolean isChainFull(String mention) {
+    RowReader store = resolver.shardFor(DecisionStore.FIRST_KEY).rows();
+    return ChainSize.isOverLimit(new Decision(SAME, mention, "m3"), store);
+  }
+
+  @Test
   void everyDecisionStandsHoweverLongItsChainAndHoweverManyComeAtOnce() {
     add("m", 30_010, "Maria Okafor", MARIA);
     advance(false);

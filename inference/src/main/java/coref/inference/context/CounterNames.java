@@ -13,7 +13,7 @@ public final class CounterNames {
   /** Ids that are erased for the first time. */
   public static final String ERASED = "erased";
 
-  /** Ids that were erased earlier, and for which a body was sent again. */
+  /** Ids that were erased earlier, and for which a body or a decision came since. */
   public static final String RESENT_ERASED = "resent_erased";
 
   public static final String CONFLICTS = "conflicts";

@@ -9,11 +9,14 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.stages.decisions.DecisionEvent;
+import coref.model.Decision;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
 import coref.store.export.ExportFile;
+import coref.store.log.LogEntry;
 import java.nio.file.Path;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
@@ -163,6 +166,19 @@ final class ErasureTest {
 
     assertThat(service.get("/v1/mentions/x").status()).isEqualTo(200);
     assertThat(service.client().get("/v1/status").path("erasures_pending").asLong()).isEqualTo(1);
+  }
+
+  /** As from a gateway that was paused after it had found the mention. */
+  @Test
+  void aNoteThatReachesTheLogAfterItsMentionsErasureIsOneMorePendingErasure() throws Exception {
+    eraseAndWait("x");
+    Decision late = new Decision(Decision.Kind.SAME, "x", "kept");
+    var note = new DecisionEvent.Attribution(1, 0, "", "Secret");
+    service.files.log().appender().append(LogEntry.of(new DecisionEvent(late, false, note))).join();
+
+    service.resolve(mention("next", "Wilhelmina Latecomer"));
+
+    assertThat(service.client().get("/v1/status").path("erasures_pending").asLong()).isEqualTo(2);
   }
 
   private void eraseAndWait(String id) throws Exception {

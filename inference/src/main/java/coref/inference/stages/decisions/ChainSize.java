@@ -31,13 +31,34 @@ public record ChainSize(long chain, long ends) {
     return (joins ? one.ends + other.ends : Math.max(one.ends, other.ends)) > 2 * MAX_DECISIONS;
   }
 
+  /** A mention's row names its chain. Only the row under that name has the count. */
   private static ChainSize of(String mention, RowReader store) {
-    byte[] row = store.get(InferenceTables.CHAIN_SIZES, DecisionStore.keyOf(mention));
+    long chain = at(DecisionStore.keyOf(mention), store).chain;
+    return new ChainSize(chain, at(chain, store).ends);
+  }
+
+  private static ChainSize at(long key, RowReader store) {
+    byte[] row = store.get(InferenceTables.CHAIN_SIZES, key);
     if (row == null) {
-      return new ChainSize(DecisionStore.keyOf(mention), 0);
+      return new ChainSize(key, 0);
     }
     ByteReader in = new ByteReader(row);
     return new ChainSize(in.fixed64(), in.varint());
+  }
+
+  private byte[] toRow() {
+    return new ByteWriter().fixed64(chain).varint(ends).toBytes();
+  }
+
+  /** For a decision on this mention that is deleted, though its chain is not rechecked. */
+  static void removeEnd(String mention, Shard shard) {
+    ChainSize size = of(mention, shard);
+    if (size.ends > 0) {
+      shard.put(
+          InferenceTables.CHAIN_SIZES,
+          size.chain,
+          new ChainSize(size.chain, size.ends - 1).toRow());
+    }
   }
 
   /** Takes the mentions of whole chains, and all decisions that stand on them. */
@@ -60,7 +81,7 @@ public record ChainSize(long chain, long ends) {
     for (int i = 0; i < mentions.size(); i++) {
       long key = DecisionStore.keyOf(mentions.get(i));
       long chain = DecisionStore.keyOf(mentions.get(chains.find(i)));
-      byte[] row = new ByteWriter().fixed64(chain).varint(ends[chains.find(i)]).toBytes();
+      byte[] row = new ChainSize(chain, ends[i]).toRow();
       if (!Arrays.equals(row, shard.get(InferenceTables.CHAIN_SIZES, key))) {
         shard.put(InferenceTables.CHAIN_SIZES, key, row);
       }

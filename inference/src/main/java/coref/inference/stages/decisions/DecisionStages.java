@@ -54,8 +54,9 @@ public final class DecisionStages {
    * {@link RegroupRequest}s. It counts {@link #STALE} and {@link #UNFINISHED}.
    */
   public static Counters resolveConstraints(Workers workers, RoundContext context) {
-    workers.run(new LocateMentionsStage(context.generation()));
-    return workers.run(new ResolveConstraintsStage(context.settings().movableBytes()));
+    Counters counters = workers.run(new LocateMentionsStage(context.generation()));
+    counters.add(workers.run(new ResolveConstraintsStage(context.settings().movableBytes())));
+    return counters;
   }
 
   /** Counts {@link #STALE} on one shard. */

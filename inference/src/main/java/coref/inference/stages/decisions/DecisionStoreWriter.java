@@ -81,10 +81,11 @@ final class DecisionStoreWriter {
         .forEach(
             (key, state) -> {
               delete(key, state);
-              for (String id : state.decision().mentions()) {
-                shard.delete(InferenceTables.CHAIN_SIZES, DecisionStore.keyOf(id));
+              if (state.isActive()) {
+                ChainSize.removeEnd(state.decision().other(mention), shard);
               }
             });
+    shard.delete(InferenceTables.CHAIN_SIZES, DecisionStore.keyOf(mention));
     finish();
     lists.clear();
   }

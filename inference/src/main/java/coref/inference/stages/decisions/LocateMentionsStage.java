@@ -1,5 +1,6 @@
 package coref.inference.stages.decisions;
 
+import coref.inference.context.CounterNames;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -57,7 +58,7 @@ record LocateMentionsStage(int generation) implements Stage {
     ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
     exchange.forEach(
         MessageChannels.MENTIONS_TO_LOCATE,
-        (key, in) -> locate(in.string(), in.count(), lookup, shard, exchange));
+        (key, in) -> locate(in.string(), in.count(), lookup, shard, exchange, counters));
   }
 
   private static ByteWriter reply(String id, Assignment assignment, int role, Exchange exchange) {
@@ -69,7 +70,7 @@ record LocateMentionsStage(int generation) implements Stage {
   }
 
   private static void locate(
-      String id, int role, ShardLookup lookup, Shard shard, Exchange exchange) {
+      String id, int role, ShardLookup lookup, Shard shard, Exchange exchange, Counters counters) {
     long handle = lookup.handleOf(id);
     Assignment assignment = lookup.assignment(handle);
     if (role == BYSTANDER) {
@@ -77,6 +78,10 @@ record LocateMentionsStage(int generation) implements Stage {
         reply(id, assignment, role, exchange);
       }
     } else if (lookup.isErased(handle)) {
+      if (shard.get(InferenceTables.ERASING, handle) == null) {
+        // The decision came after the erasure, perhaps after its purge, and its note is in the log.
+        counters.add(CounterNames.RESENT_ERASED, 1);
+      }
       exchange.send(MessageChannels.ERASED_MENTIONS, DecisionStore.FIRST_KEY).string(id);
     } else if (lookup.isQuarantined(handle)) {
       // It stays alone. The row of constraints has its decisions judged again when it is released.
