@@ -21,6 +21,7 @@ import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.model.mentions.Mention;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.BlobStore;
@@ -29,6 +30,7 @@ import coref.store.Storage.UnreadableData;
 import coref.store.StorageContract;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
 import coref.store.log.NamePartitioner;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -96,6 +98,25 @@ class ClusterStorageTest extends StorageContract {
   @AfterAll
   static void stopCluster() throws Exception {
     fixture.close();
+  }
+
+  /** As for a gateway that was paused during the one epoch whose cut had all of the stream. */
+  @Test
+  void aTrimmedStreamLeavesTheBacklogThoughTheFeedNeverPauses() throws Exception {
+    IngestLog log = fixture.storage(0).log();
+    LogEntry batch = LogEntry.of(List.of(Mention.tombstone("any"))).get(0);
+    try (IngestLog.Appender appender = log.appender()) {
+      appender.append(batch).get();
+      log.seal(log.streams());
+      appender.append(batch).get();
+      log.trim(log.cut(Cut.EMPTY));
+      StorageTestCluster.await(
+          "an empty backlog",
+          () -> {
+            appender.append(batch).get();
+            return appender.backlog(log.cut(Cut.EMPTY)) == 0;
+          });
+    }
   }
 
   /** One message of ZooKeeper's takes 16 MB. Random fields keep these from being compressed. */
