@@ -36,7 +36,7 @@ public final class DiskBudget {
   /** A refit that has had no space for so long is given up, which frees its tables. */
   public static final Duration REFIT_SPACE_TIMEOUT = Duration.ofMinutes(3);
 
-  /** So is one whose slice has failed so often, for whatever reason. */
+  /** So is one whose fit or slice has failed so often, for whatever reason. */
   private static final int MAX_FAILED_SLICES = 5;
 
   /**
@@ -168,7 +168,9 @@ public final class DiskBudget {
 
   /** The attempt from this snapshot has failed. */
   public void failed(Manifest base) {
-    if (failures++ == 0 && refitFits && isUnderWay(base.resolution().refit())) {
+    RefitProgress refit = base.resolution().refit();
+    boolean fitting = refit != null && refit.phase() == RefitPhase.FITTING;
+    if (failures++ == 0 && refitFits && (fitting || isUnderWay(refit))) {
       failedSlices++;
     }
   }

@@ -9,6 +9,7 @@ import coref.inference.context.RecoveryPass;
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.WorkerFailure;
 import coref.inference.dataflow.Workers;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -31,6 +32,7 @@ import coref.model.TrainingSampleBySource;
 import coref.model.mentions.Mention;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BiFunction;
 
 /**
  * Keeps the model fit for the corpus, without stopping the epochs.
@@ -77,6 +79,7 @@ public final class RefitController {
 
   private final ModelStore models;
   private final InferenceSettings settings;
+  private final BiFunction<Model, TrainingSampleBySource, RefitTrial> fitter;
 
   /** Lost with the distributor, whose successor fits again. */
   private CompletableFuture<RefitTrial> fitting;
@@ -130,8 +133,16 @@ public final class RefitController {
   }
 
   public RefitController(ModelStore models, InferenceSettings settings) {
+    this(models, settings, RefitTrial::of);
+  }
+
+  RefitController(
+      ModelStore models,
+      InferenceSettings settings,
+      BiFunction<Model, TrainingSampleBySource, RefitTrial> fitter) {
     this.models = models;
     this.settings = settings;
+    this.fitter = fitter;
   }
 
   public ModelRef save(Model model, CorpusSize size) {
@@ -261,10 +272,16 @@ public final class RefitController {
       return giveUp(workers, state, "the disks had no room for it, or its epochs kept failing");
     }
     boolean advancing = room == RefitDiskSpace.ENOUGH;
-    if (state.is(RefitPhase.TRYING) && hasFitted(workers, state, size, added)) {
+    boolean fitted =
+        (state.is(RefitPhase.TRYING) || (advancing && state.is(RefitPhase.FITTING)))
+            && hasFitted(workers, state, size, added);
+    if (fitted && ranOutOfMemory()) {
+      return giveUp(workers, asTried(state, size), "its fit needed more memory than the heap has");
+    }
+    if (fitted && state.is(RefitPhase.TRYING)) {
       state = applyTrial(state);
     }
-    if (advancing && state.is(RefitPhase.FITTING) && hasFitted(workers, state, size, added)) {
+    if (fitted && advancing && state.is(RefitPhase.FITTING)) {
       int least =
           state.isForPurge()
               ? (int) Math.min(PURGE_SLICES, size.mentions / (2 * TINY_CORPUS_MENTIONS))
@@ -304,21 +321,23 @@ public final class RefitController {
   public ModelState duringRecovery(
       Workers workers, ModelState state, CorpusSize size, long epoch, RecoveryPass recovery) {
     if (recovery.action() == RecoveryPass.RecoveryAction.ABANDON_REFIT) {
-      // The model counts as tried on this corpus, or the same refit would be due again at once.
-      ModelRef old = state.model;
-      ModelRef tried =
-          new ModelRef(
-              old.version(),
-              old.address(),
-              size.mentions,
-              size.companies,
-              Math.min(old.madeFor(), size.mentions));
       return giveUp(
-          workers,
-          new ModelState(tried, state.generation, state.score, state.refit),
-          "its epoch failed, or needed more memory than a task has");
+          workers, asTried(state, size), "its epoch failed, or needed more memory than a task has");
     }
     return standStill(workers, state, epoch);
+  }
+
+  /** The model counts as tried on this corpus, or the same refit would be due again at once. */
+  private static ModelState asTried(ModelState state, CorpusSize size) {
+    ModelRef old = state.model;
+    ModelRef tried =
+        new ModelRef(
+            old.version(),
+            old.address(),
+            size.mentions,
+            size.companies,
+            Math.min(old.madeFor(), size.mentions));
+    return new ModelState(tried, state.generation, state.score, state.refit);
   }
 
   /** Takes the place of {@link #afterSearch}: no refit begins or advances. */
@@ -392,7 +411,7 @@ public final class RefitController {
       TrainingSampleBySource sample = ModelFitter.collectSample(workers, survey);
       sampledCorpus = size;
       sampledBytes = survey.get(CollectTrainingSampleStage.BYTES);
-      fitting = CompletableFuture.supplyAsync(() -> RefitTrial.of(old, sample));
+      fitting = CompletableFuture.supplyAsync(() -> fitter.apply(old, sample));
       fittingForPurge = state.isForPurge();
     }
     if (state.isForPurge() && added <= 0) {
@@ -403,6 +422,13 @@ public final class RefitController {
       return fitting.isDone();
     }
     return added <= 0 || fitting.isDone();
+  }
+
+  /** Waits for the fit. Another would need as much, and each may take the process down. */
+  private boolean ranOutOfMemory() {
+    return fitting
+        .handle((trial, failure) -> failure != null && WorkerFailure.ranOutOfMemory(failure))
+        .join();
   }
 
   /** Forgets the fit even if it has failed, so that the next attempt makes another. */
