@@ -4,6 +4,7 @@ import json
 import os
 import subprocess
 import threading
+from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
@@ -29,6 +30,38 @@ def test_a_later_file_of_the_same_name_displaces_no_row(service: Service, tmp_pa
     assert "--source" in service.run("ingest", table, *options, expect=2).stderr
     service.run("ingest", table, *options, "--source", "tomorrow", "--wait")
     assert service.status_of("/v1/mentions/tomorrow:2") == 200
+
+
+def test_a_row_has_its_true_line_after_long_values_that_span_lines(service: Service, tmp_path: Path) -> None:
+    table, options = tmp_path / "spans.csv", ("--type", "person", "--number-rows")
+    value = "x" + "\r\n" * 3000 + "xx" + "\r\n" * 3000 + "x"
+    table.write_bytes(f'name,context\r\nIlse Varrow,"x{value}"\r\nTam Orrin,"{value}"\r\nUna Pell,\r\n'.encode())
+    coref("resolve", table, *options, "--out", tmp_path / "out.tsv")
+    ids = {line.split("\t")[0] for line in (tmp_path / "out.tsv").read_text().splitlines()}
+    assert ids == {"spans.csv:2", "spans.csv:6003", "spans.csv:12004"}
+    assert "--no-check" in service.run("ingest", table, *options, "--no-check", expect=2).stderr
+    service.run("ingest", table, *options, "--wait")
+    assert service.status_of("/v1/mentions/spans.csv:12004") == 200
+
+
+def test_a_revision_does_not_let_another_row_take_a_number(service: Service, tmp_path: Path) -> None:
+    table, options = tmp_path / "revised.csv", ("--type", "person", "--number-rows")
+    table.write_text("name,city,revision\nOdalys Verrane,York,1\n")
+    service.run("ingest", table, *options)
+    table.write_text("name,city,revision\nOdalys Verrane,Hull,2\n")
+    service.run("ingest", table, *options)
+    table.write_text("name,city,revision\nBrannoch Tilvey,Hull,3\n")
+    assert "--source" in service.run("ingest", table, *options, expect=2).stderr
+
+
+def test_rare_values_are_the_same_text_as_from_a_frame(service: Service, client: Client, tmp_path: Path) -> None:
+    tags = pa.array([[("k", "v"), ("k", "w")]], pa.map_(pa.string(), pa.string()))
+    row = {"id": ["rare"], "type": ["person"], "name": ["Ysolde Brack"], "huge": [2e23], "tiny": [Decimal("1E-10")]}
+    pq.write_table(pa.table(row | {"tags": tags}), tmp_path / "rare.parquet")
+    service.run("ingest", tmp_path / "rare.parquet", "--wait")
+    [mention] = frames.mentions(pd.read_parquet(tmp_path / "rare.parquet"))
+    assert client.mention("rare").mention.attrs == mention.attrs
+    assert mention.attrs == {"huge": "2" + "0" * 23, "tiny": "0.0000000001", "k": "v; w"}
 
 
 def test_an_earlier_file_is_found_though_it_began_with_a_gap(service: Service, tmp_path: Path) -> None:

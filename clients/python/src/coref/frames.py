@@ -119,7 +119,7 @@ def _mention(
             if isinstance(cell, Mapping) and key not in whole:
                 nested += [(key, str(name), text) for name, value in cell.items() if (text := _text(value))]
             elif _is_pairs(cell):
-                nested += [(key, _text(name), _text(value)) for name, value in cell]
+                nested += [(key, name, text) for name, text in _entries(cell).items()]
             else:
                 parts.append(_text(cell).strip(_SPACES))
         joined[key] = " ".join(filter(None, parts))
@@ -144,6 +144,14 @@ def _is_pairs(cell: Any) -> bool:
     return isinstance(cell, list) and all(isinstance(item, tuple) and len(item) == 2 for item in cell)
 
 
+def _entries(pairs: list[tuple[Any, Any]]) -> dict[str, str]:
+    """The values of a repeated key make a list."""
+    values: dict[str, list[str]] = {}
+    for name, value in pairs:
+        values.setdefault(_text(name), []).append(_text(value))
+    return {name: "; ".join(texts) for name, texts in values.items()}
+
+
 def _text(value: Any) -> str:
     """As the commands read Parquet: pandas keeps 1971 as 1971.0 once a value is missing, and a date as its midnight."""
     if isinstance(value, Mapping):
@@ -158,6 +166,8 @@ def _text(value: Any) -> str:
         return str(value).lower()
     if pd.api.types.is_float(value) and math.isfinite(value):
         return format(Decimal(str(value)), "f").removesuffix(".0") if value else "0"
+    if isinstance(value, Decimal):
+        return format(value, "f")
     if isinstance(value, datetime):
         return _instant(value)
     if isinstance(value, time):

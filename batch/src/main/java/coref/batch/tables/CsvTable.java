@@ -41,6 +41,8 @@ final class CsvTable implements InputTable {
   private final CsvParser parser;
   private final List<String> columns;
   private long number = 1;
+  private long nextNumber = 1;
+  private boolean miscounted;
 
   CsvTable(InputStream in, Charset encoding, CsvQuotes quotes) throws IOException {
     this.encoding = encoding;
@@ -98,8 +100,10 @@ final class CsvTable implements InputTable {
   public InputRow next() throws IOException {
     try {
       while (parser.nextToken() == JsonToken.START_ARRAY) {
-        number = parser.currentLocation().getLineNr();
+        number = nextNumber;
+        miscounted = number != parser.currentLocation().getLineNr();
         List<String> cells = cells();
+        nextNumber += 1 + cells.stream().mapToLong(CsvTable::lineBreaks).sum();
         if (quotes == CsvQuotes.AUTO
             && CsvQuotes.swallowsRows(
                 cells, (columns == null ? cells : columns).size(), separator)) {
@@ -114,6 +118,16 @@ final class CsvTable implements InputTable {
     } catch (IOException e) {
       throw explained(e);
     }
+  }
+
+  /** The parser counts a CR LF twice if one of its buffers ends between the two. */
+  private static long lineBreaks(String cell) {
+    long breaks = 0;
+    for (int i = 0; i < cell.length(); i++) {
+      char c = cell.charAt(i);
+      breaks += c == '\n' || (c == '\r' && !cell.startsWith("\n", i + 1)) ? 1 : 0;
+    }
+    return breaks;
   }
 
   private List<String> cells() throws IOException {
@@ -148,6 +162,11 @@ final class CsvTable implements InputTable {
   @Override
   public long number() {
     return number;
+  }
+
+  @Override
+  public boolean hadAnotherNumber() {
+    return miscounted;
   }
 
   @Override

@@ -32,4 +32,9 @@ interface InputTable extends Closeable {
 
   /** Where the row last read begins: its line in CSV, and its count from 1 in Parquet. */
   long number();
+
+  /** Whether version 0.1, reading the table as this process does, miscounted that row's line. */
+  default boolean hadAnotherNumber() {
+    return false;
+  }
 }

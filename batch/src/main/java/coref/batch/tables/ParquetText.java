@@ -3,6 +3,7 @@ package coref.batch.tables;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.core.io.NumberOutput;
 import coref.model.mentions.BadInputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -114,8 +115,9 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
     return switch (type.getPrimitiveTypeName()) {
       case BOOLEAN -> String.valueOf(parent.getBoolean(field, i));
-      case FLOAT -> real(Float.toString(parent.getFloat(field, i)));
-      case DOUBLE -> real(Double.toString(parent.getDouble(field, i)));
+      // Jackson's own way gives the fewest digits, as Python does. Java 17's does not, for 2e23.
+      case FLOAT -> real(NumberOutput.toString(parent.getFloat(field, i), !asEarlier));
+      case DOUBLE -> real(NumberOutput.toString(parent.getDouble(field, i), !asEarlier));
       case INT32 -> integer(parent.getInteger(field, i), 0xFFFF_FFFFL, meaning, zone(type));
       case INT64 -> integer(parent.getLong(field, i), -1L, meaning, zone(type));
       case INT96 -> legacyTimestamp(parent.getInt96(field, i), zone(type));

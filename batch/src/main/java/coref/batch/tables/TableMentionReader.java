@@ -19,6 +19,7 @@ public final class TableMentionReader implements Closeable {
   private final InputFile file;
   private final InputTable table;
   private final ColumnLayout layout;
+  private final boolean numbered;
   private final boolean lenient;
   private final Consumer<String> notes;
   private InputTable.InputRow current;
@@ -34,6 +35,7 @@ public final class TableMentionReader implements Closeable {
       throws IOException {
     this.file = file;
     this.table = table;
+    this.numbered = mapping.numbered();
     this.lenient = lenient;
     this.notes = notes;
     try {
@@ -153,6 +155,11 @@ public final class TableMentionReader implements Closeable {
   /** The current row's line in CSV, or its count from 1 in Parquet. */
   public long number() {
     return table.number();
+  }
+
+  /** Whether version 0.1 would have given the current row another id. */
+  public boolean hadAnotherId() {
+    return numbered && table.hadAnotherNumber();
   }
 
   @Override

@@ -24,7 +24,7 @@ public final class AttributeTerms {
 
   static final int BYTES = 7;
 
-  /** A longer value has to match as it is written: transliteration is slow on long texts. */
+  /** A longer value has to match in its own script: transliteration is slow on long texts. */
   private static final int MAX_FOLDED = 500;
 
   private static final int YEAR_DIGITS = 4;
@@ -87,7 +87,10 @@ public final class AttributeTerms {
 
   /** Spaces and punctuation do not count, so that "LS1 4AP" is "ls14ap". */
   private static String folded(String value) {
-    String letters = value.length() > MAX_FOLDED ? "" : SearchTokenizer.joined(value);
+    String letters =
+        value.length() > MAX_FOLDED
+            ? SearchTokenizer.joinedInOwnScript(value)
+            : SearchTokenizer.joined(value);
     return letters.isEmpty() ? value.strip() : letters;
   }
 

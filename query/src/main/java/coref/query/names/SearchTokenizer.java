@@ -89,6 +89,19 @@ public final class SearchTokenizer {
     return new String(letters, 0, length);
   }
 
+  /** The same without transliteration, in time that is linear in the length. */
+  public static String joinedInOwnScript(String text) {
+    StringBuilder letters = new StringBuilder();
+    for (int c : text.codePoints().toArray()) {
+      String parts = Normalizer2.getNFDInstance().getDecomposition(c);
+      (parts == null ? Character.toString(c) : parts)
+          .codePoints()
+          .filter(part -> UCharacter.isLetterOrDigit(part) && !isSilent(part))
+          .forEach(part -> letters.appendCodePoint(UCharacter.foldCase(part, true)));
+    }
+    return letters.toString();
+  }
+
   /**
    * Runs of letters and digits, in lower case. An apostrophe or an invisible character does not end
    * one.

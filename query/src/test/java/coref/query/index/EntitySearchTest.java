@@ -549,6 +549,14 @@ class EntitySearchTest {
   }
 
   @Test
+  void caseAccentsAndPunctuationDoNotCountInALongValueEither() {
+    long term = AttributeTerms.of("purpose", "Cafés, Bars. ".repeat(45));
+    assertThat(AttributeTerms.of("purpose", "CAFES - BARS ".repeat(45))).isEqualTo(term);
+    assertThat(AttributeTerms.of("purpose", "cafes bars ".repeat(45))).isEqualTo(term);
+    assertThat(AttributeTerms.of("purpose", "Cafés, Cars. ".repeat(45))).isNotEqualTo(term);
+  }
+
+  @Test
   void noEntityPassesForAValueThatItLacks() {
     add(
         1,

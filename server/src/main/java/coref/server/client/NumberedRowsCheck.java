@@ -93,9 +93,7 @@ public final class NumberedRowsCheck {
     if (answer.isPresent()) {
       Mention held = parse(JSON.writeValueAsBytes(answer.get().path("mention")));
       EarlierReading read = EarlierReading.in(row).orElse(new EarlierReading(row, row));
-      if (held.revision() == row.revision()
-          && !held.equals(read.present())
-          && !held.equals(read.earlier())) {
+      if (!isVersionOf(held, read.present()) && !isVersionOf(held, read.earlier())) {
         throw new BadInputException(
             ("%s: the service has a different row as \"%s\", from an earlier file of this name. Pass"
                     + " --source with a new name, such as today's date, to keep both; or --shared-ids"
@@ -104,6 +102,13 @@ public final class NumberedRowsCheck {
       }
       known.incrementAndGet();
     }
+  }
+
+  /** A table's own revisions do not show that its rows have kept their lines, but the names do. */
+  private static boolean isVersionOf(Mention held, Mention row) {
+    return held.revision() == row.revision()
+        ? held.equals(row)
+        : row.revision() == 0 || held.name().equals(row.name());
   }
 
   private static Mention parse(byte[] line) {

@@ -4,6 +4,7 @@ import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_16BE;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -16,6 +17,7 @@ import coref.server.client.AuditClient;
 import coref.server.client.CorefClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.access.Authenticator;
+import coref.server.gateway.access.UserTable;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
@@ -36,6 +38,7 @@ import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
@@ -82,6 +85,23 @@ class UsersTest {
         }
       }
     }
+  }
+
+  @Test
+  void aRemovedUserMakesRoomForAnother() throws Exception {
+    Map<String, Set<Right>> many = new TreeMap<>();
+    for (int i = 0; i < 10_000; i++) {
+      many.put("user" + i, Set.of(Right.READ));
+    }
+    byte[] full = new UserTable(many, Map.of(), Set.of(), false, Map.of(), Set.of()).toBytes();
+    fixture.access().replaceUsers(fixture.access().readUsers(), full, "{}".getBytes(UTF_8));
+    String rights = "{\"rights\":[\"read\"]}";
+    problem(send(ADMIN, "PUT", "/v1/users/ana", rights), 409);
+
+    fixture.client().delete("/v1/users/user7");
+
+    assertThat(send(ADMIN, "PUT", "/v1/users/ana", rights).status()).isEqualTo(200);
+    problem(send(ADMIN, "PUT", "/v1/users/bob", rights), 409);
   }
 
   @Test

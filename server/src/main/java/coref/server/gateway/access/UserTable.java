@@ -107,6 +107,14 @@ public record UserTable(
     return new UserTable(users, tokens, revokedSharedTokens, logSearches, changedAt, changed);
   }
 
+  /** The ticket of the name's last change stays, so that no late request brings it back. */
+  public UserTable without(String user) {
+    Map<String, Set<Right>> changed = new TreeMap<>(users);
+    changed.remove(user);
+    return new UserTable(
+        changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted);
+  }
+
   public UserTable withToken(String id, Token token) {
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
     List<String> revoked = tokens.keySet().stream().filter(it -> tokens.get(it).revoked).toList();

@@ -1,7 +1,9 @@
 package coref.server.gateway.endpoints;
 
 import static java.time.temporal.ChronoUnit.SECONDS;
+import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.stream.Collectors.toSet;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -97,9 +99,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
 
   private Change setRights(ApiRequest request, UserTable table, String name, Set<Right> rights)
       throws IOException {
-    if (!table.users().containsKey(name)) {
-      requireRoom(table.users().size(), "users");
-    }
+    UserTable roomy = table.users().containsKey(name) ? table : withRoomForUser(table);
     Set<Right> before = table.rightsOf(name);
     if (!before.containsAll(rights)
         && table.everRestricted().contains(name)
@@ -112,10 +112,27 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
               .formatted(name));
     }
     return new Change(
-        inOrder(request, name, table, table.withRights(name, rights)),
+        inOrder(request, name, table, roomy.withRights(name, rights)),
         AuditTrail.entry(
             request, "set_rights", Map.of("user", name, "rights", rights, "before", before)),
         rights.containsAll(before));
+  }
+
+  /** A full table forgets the name that has been without rights and tokens for longest. */
+  private UserTable withRoomForUser(UserTable table) {
+    if (table.users().size() < MAX_ROWS) {
+      return table;
+    }
+    Set<String> withTokens =
+        table.tokens().values().stream()
+            .filter(token -> !hasEnded(token))
+            .map(UserTable.Token::user)
+            .collect(toSet());
+    return table.users().keySet().stream()
+        .filter(name -> table.rightsOf(name).isEmpty() && !withTokens.contains(name))
+        .min(comparingLong(name -> table.changedAt().getOrDefault(name, 0L)))
+        .map(table::without)
+        .orElseThrow(() -> limitReached(table.users().size(), "users"));
   }
 
   private static Set<Right> rightsIn(JsonNode body) {
@@ -180,7 +197,10 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     String user = body.path("user").textValue();
     boolean readOnly = body.has("read_only") && flag(body, "read_only");
     requireUser(table, user);
-    requireRoom(table.tokens().values().stream().filter(it -> !hasEnded(it)).count(), "tokens");
+    long valid = table.tokens().values().stream().filter(it -> !hasEnded(it)).count();
+    if (valid >= MAX_ROWS) {
+      throw limitReached(valid, "tokens");
+    }
     String id = Authenticator.idOf(token);
     String now = Instant.now().truncatedTo(SECONDS).toString();
     return new Change(
@@ -309,10 +329,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     }
   }
 
-  private static void requireRoom(long rows, String what) {
-    if (rows >= MAX_ROWS) {
-      throw new ProblemException(
-          409, "There are %d %s, which is the limit. Nothing was changed.".formatted(rows, what));
-    }
+  private static ProblemException limitReached(long rows, String what) {
+    return new ProblemException(
+        409, "There are %d %s, which is the limit. Nothing was changed.".formatted(rows, what));
   }
 }
