@@ -13,8 +13,7 @@ An upgrade and a restore copy those that they find. An erasure that has only its
 If part of the trail is lost as well, every body that no entity lists is erased. 
 The tester of the operator's tools found that an upgrade copied only what the old *snapshot* had, so revocations that waited in the old log were undone by a later salvage (`salvage-after-an-upgrade`). It now copies from its first epoch, just before that is published (`UpgradeTest.anErasureThatWaitsInTheOldLogIsKeptForASalvage`).
 
-**Open:** an order that is in the log, but whose gateway died before the copy and the 200, is published and has no copy (the checker's seed 3106). Copying first would let a salvage carry out a request that the log then refused.
-What is left to try is that each epoch copies the orders that it applies. `SalvageTest.anErasureThatWasNeverAnsweredIsOnlyListedOnceItsSegmentIsLost` shows it.
+The distributor now [copies all that it publishes](bug-salvage-forgets-unanswered-erasure.md).
 
 **Open** (`salvage-without-the-trail`): with the entities lost too, the list only has a line `orders`. Why no fix is possible:
 

@@ -3,6 +3,7 @@ package coref.distributor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
+import coref.distributor.rebuild.OrderKeeper;
 import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.FreeSpaceMeasuringWorkers;
@@ -156,6 +157,12 @@ final class EpochBuilder {
 
   SnapshotRebuilder rebuilder() {
     return new SnapshotRebuilder(environment, factory, search);
+  }
+
+  /** Has to precede the publishing of what {@link #build} has made. */
+  void keepOrders(Manifest published, Manifest next) throws IOException {
+    new OrderKeeper(environment.storage().access(), factory, search)
+        .keep(published, next, LogMentionInput.between(published.cut(), next.cut()));
   }
 
   /** Whether there is work although no mention waits. */

@@ -279,7 +279,7 @@ public final class EpochLoop implements AutoCloseable {
                           rebuild.isEmpty() ? state.purge() : null,
                           state.purgeFailures() + (purgeFailed ? 1 : 0))));
     }
-    rebuilder.keepOrdersOfOlderVersion(published, next);
+    builder.keepOrders(published, next);
     loadAndPublish(withErasuresCounted(next, requests));
     debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();

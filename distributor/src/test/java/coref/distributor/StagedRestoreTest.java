@@ -99,7 +99,8 @@ final class StagedRestoreTest {
 
   @Test
   void itsOrdersAreKeptBeforeItIsPublishedAndCountOnlyIfItIs() throws IOException {
-    Manifest restored = builder.rebuilder().jobFor(empty, true).orElseThrow().run();
+    Manifest restored = firstEpoch();
+    builder.keepOrders(empty, restored);
 
     assertThat(Orders.read(local.storage.access(), restored.provenance()).erasures())
         .containsExactly("erased");

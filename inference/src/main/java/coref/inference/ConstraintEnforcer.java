@@ -1,12 +1,12 @@
 package coref.inference;
 
+import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.ExtractConstrainedStage;
 import coref.inference.stages.decisions.RegroupConstrainedStage;
-import coref.inference.stages.erasure.RemoveErasedMentionsStage;
 import coref.inference.stages.rounds.Rounds;
 import java.util.ArrayList;
 import java.util.List;
@@ -29,7 +29,7 @@ final class ConstraintEnforcer {
     long pending =
         totals.get(DecisionStages.DECISION_EVENTS)
             + totals.get(DecisionStages.RELEASED)
-            + totals.get(RemoveErasedMentionsStage.REMOVED);
+            + totals.get(CounterNames.ERASED);
     if (pending > 0) {
       totals.add(DecisionStages.storeDecisions(workers));
     }

@@ -22,12 +22,14 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
- * The erasures, decisions and revocations that were acknowledged, so that they outlast the loss of
- * the log or the record. A gateway copies each to the audit trail's store, after the log has it and
- * before it answers. An entry of the trail would not do: that is written first, also for a request
- * that is then refused. An upgrade and a restore copy those that they find in the record, before
- * they are published. A restore may then be aborted, so its copies bear its salt. Like the trail,
- * an order has ids and no text.
+ * The erasures, decisions and revocations that were acknowledged or published, so that they outlast
+ * the loss of the log or the record. A gateway copies each to the audit trail's store, after the log
+ * has it and before it answers, and the distributor before it publishes. An entry of the trail would
+ * not do: that is written first, also for a request that is then refused. Like the trail, an order
+ * has ids and no text.
+ *
+ * <p>A restore or a salvage may never be published, so its copies bear its salt. Those of a salvage
+ * replace the decisions from before it began, since it deletes some.
  *
  * @param erasures the ids of mentions
  * @param requestedErasures those that the trail's entries name, whatever became of the request
@@ -44,30 +46,51 @@ public record Orders(
   private static final ObjectMapper JSON = new ObjectMapper();
   private static final int RECORD_BYTES = 16 << 10;
 
-  /** In place of a restore's salt, for orders that count whatever was restored. */
+  /** In place of a salt, for orders that count whatever was restored or salvaged. */
   public static final long OWN = 0;
 
   /** The record for an entry of the log that holds one tombstone, or one decision event. */
   public static byte[] recordOf(LogEntry entry) {
-    return recordsOf(List.of(entry), OWN).get(0);
+    return recordsOf(partsOf(List.of(entry)), OWN).get(0);
   }
 
-  /**
-   * The records for any number of such entries, which count only after the restore with this salt.
-   */
-  public static List<byte[]> recordsOf(List<LogEntry> entries, long salt) {
-    List<byte[]> records = new ArrayList<>();
+  /** Any number of such entries, in pieces for {@link #recordsOf}. */
+  public static List<byte[]> partsOf(List<LogEntry> entries) {
+    List<byte[]> parts = new ArrayList<>();
     for (Iterator<LogEntry> left = entries.iterator(); left.hasNext(); ) {
-      ByteWriter out = new ByteWriter().varint(0).varint(salt);
+      ByteWriter out = new ByteWriter();
       while (left.hasNext() && out.size() < RECORD_BYTES) {
         LogEntry entry = left.next();
         entry.forEach(
             tombstone -> out.bytes(entry.bytes()),
             event -> out.bytes(LogEntry.of(event.withoutText()).bytes()));
       }
+      parts.add(out.toBytes());
+    }
+    return parts;
+  }
+
+  /** Records that count only after the restore or salvage with this salt. */
+  public static List<byte[]> recordsOf(List<byte[]> parts, long salt) {
+    List<byte[]> records = new ArrayList<>();
+    for (Iterator<byte[]> left = parts.iterator(); left.hasNext(); ) {
+      ByteWriter out = header(salt);
+      while (left.hasNext() && out.size() < RECORD_BYTES) {
+        byte[] part = left.next();
+        out.raw(part, 0, part.length);
+      }
       records.add(out.toBytes());
     }
     return records;
+  }
+
+  /** The record with which a salvage begins, before it reads the orders. */
+  public static byte[] startOfSalvage(long salt) {
+    return header(salt).toBytes();
+  }
+
+  private static ByteWriter header(long salt) {
+    return new ByteWriter().varint(0).varint(salt);
   }
 
   /** Such a record is no part of the trail that users see. No line of JSON begins as it does. */
@@ -80,11 +103,12 @@ public record Orders(
     Orders orders =
         new Orders(
             new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
-    long salt = snapshot.restore() == null ? OWN : snapshot.restore().salt();
+    long restored = snapshot.restore() == null ? OWN : snapshot.restore().salt();
+    long salvaged = snapshot.salvage() == null ? OWN : snapshot.salvage().salt();
     for (List<AuditRecord> some = store.readAudit(0);
         !some.isEmpty();
         some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
-      some.forEach(record -> orders.add(record, salt));
+      some.forEach(record -> orders.add(record, restored, salvaged));
     }
     orders.decisions.forEach(event -> orders.requestedDecisions.remove(event.decision().id()));
     // An erasure has deleted those.
@@ -99,12 +123,16 @@ public record Orders(
     return orders;
   }
 
-  private void add(AuditRecord record, long restored) {
+  private void add(AuditRecord record, long restored, long salvaged) {
     if (isOrder(record)) {
       ByteReader in = new ByteReader(record.bytes());
       var unusedZero = in.varint();
       long salt = in.varint();
-      while (in.hasMore() && (salt == OWN || salt == restored)) {
+      if (!in.hasMore() && salt == salvaged) {
+        decisions.clear();
+        requestedDecisions.clear();
+      }
+      while (in.hasMore() && (salt == OWN || salt == restored || salt == salvaged)) {
         new LogEntry(1, in.bytes())
             .forEach(tombstone -> erasures.add(tombstone.id()), decisions::add);
       }

@@ -2,6 +2,7 @@ package coref.distributor.rebuild;
 
 import static java.util.stream.Collectors.toSet;
 
+import java.security.SecureRandom;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.schema.LossList;
@@ -94,6 +95,8 @@ public final class Salvager {
       return rebuildDerived(published, lostBlobs);
     }
     Counters parts = new Counters();
+    long salt = new SecureRandom().nextLong();
+    environment.storage().access().appendAudit(Orders.startOfSalvage(salt));
     Orders orders = Orders.read(environment.storage().access(), published.provenance());
     // After the orders, each of which is therefore in this cut or in the snapshot.
     Cut cut = environment.storage().log().cut(published.cut());
@@ -141,7 +144,7 @@ public final class Salvager {
             store(list.payloads(), published.epoch() + 1),
             unpublished,
             before.mentions() - resolution.mentions(),
-            Math.max(0, before.decisions() - resolution.decisions()));
+            Math.max(0, before.decisions() - resolution.decisions()), salt);
     return new Manifest(
         base.epoch(),
         base.publishedAt(),

@@ -7,8 +7,6 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
 import coref.query.index.QueryIndex;
-import coref.store.AccessStore;
-import coref.store.Orders;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -106,26 +104,6 @@ public final class SnapshotRebuilder {
     }
   }
 
-  /**
-   * An older version kept no orders, neither for its snapshot nor for what waited in its log. The
-   * first epoch after it has both, whether an upgrade or a salvage has made that.
-   */
-  public void keepOrdersOfOlderVersion(Manifest published, Manifest next) throws IOException {
-    if (!published.provenance().format().equals(next.provenance().format())) {
-      keepOrders(next, Orders.OWN);
-    }
-  }
-
-  /** Has the snapshot's erasures and decisions outlast a salvage. */
-  private void keepOrders(Manifest snapshot, long salt) throws IOException {
-    AccessStore access = environment.storage().access();
-    try (EpochWorkers running = workers.begin(snapshot, settings.sliceMentions())) {
-      for (byte[] record : running.run(new ListOrdersStage(salt)).payloads()) {
-        access.appendAudit(record);
-      }
-    }
-  }
-
   private Manifest upgrade(Manifest published) throws IOException {
     LOG.info(
         "epoch {}: upgrading {} mentions from format {} to {}",
@@ -138,9 +116,7 @@ public final class SnapshotRebuilder {
 
   private Manifest restore(Manifest empty, List<RestoreSubmission> slices) throws IOException {
     try {
-      Manifest restored = new Restorer(environment, workers, settings, empty, slices).run();
-      keepOrders(restored, restored.provenance().restore().salt());
-      return restored;
+      return new Restorer(environment, workers, settings, empty, slices).run();
     } catch (Restorer.InconsistentExportException e) {
       staging.refuse(e.getMessage());
       throw e;

@@ -9,6 +9,7 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.inference.stages.decisions.DecisionEvent;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
@@ -388,28 +389,78 @@ class SalvageTest {
     assertThat(assignment()).hasSize(before.size() - 1);
   }
 
-  /** A known issue, which is expected to fail: its gateway died before it kept the order. */
+  /** Their gateway died between the log and its own copy. */
   @Test
-  void anErasureThatWasNeverAnsweredIsOnlyListedOnceItsSegmentIsLost() throws Exception {
-    String erased = idsOnShard(1).get(0);
+  void ordersThatWerePublishedButNeverAnsweredOutlastTheirSegment() throws Exception {
+    String erased = idsOnShard(0).get(0);
+    List<String> kept = idsOnShard(1);
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
-    String entry = "{\"action\":\"erase\",\"details\":{\"mention\":\"%s\"}}\n".formatted(erased);
-    fixture.files.access().appendAudit(entry.getBytes(UTF_8));
+    Decision made = new Decision(Decision.Kind.DIFFERENT, kept.get(0), kept.get(10));
+    String revoked = decide("same", kept.get(20), kept.get(30));
+    appendUnanswered(LogEntry.of(List.of(Mention.tombstone(erased))).get(0));
+    appendUnanswered(event(made, false, 1000));
+    appendUnanswered(event(Decision.withId(revoked).orElseThrow(), true, 1001));
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+
+    loseTheRecordOf(0);
+    salvage();
+
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+    assertThat(statusOf(made.id())).isEqualTo("held");
+    assertThat(statusOf(revoked)).isEqualTo("revoked");
+  }
+
+  @Test
+  void aSecondSalvageKeepsWhatTheFirstLeftOfTheDecisions() throws Exception {
+    List<String> lost = idsOnShard(1);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    String deleted = decide("same", lost.get(0), lost.get(10));
+    String revoked = decide("same", lost.get(20), lost.get(30));
+    String erased = decide("same", lost.get(40), lost.get(50));
+    fixture.client().delete("/v1/decisions/" + revoked);
+    fixture.client().delete("/v1/decisions/" + erased);
+    loseTheRecordOf(1);
+    assertThat(lines(salvage(), "decision")).anyMatch(line -> line.contains(lost.get(0)));
+    assertThat(statusOf(revoked)).isEqualTo("revoked");
+    assertItCanBeRestored();
+    appendUnanswered(LogEntry.of(List.of(Mention.tombstone(lost.get(40)))).get(0));
+    assertThat(fixture.get("/v1/decisions/" + erased).status()).isEqualTo(404);
+    fixture.resolve(everything());
+    String since = decide("different", lost.get(0), lost.get(10));
+    String withItsMention = decide("same", lost.get(60), lost.get(70));
+    fixture.client().erase(lost.get(60));
+
+    loseTheRecordOf(0);
+    List<List<String>> list = salvage();
+
+    assertThat(fixture.get("/v1/decisions/" + deleted).status()).isEqualTo(404);
+    assertThat(fixture.get("/v1/decisions/" + withItsMention).status()).isEqualTo(404);
+    assertThat(statusOf(revoked)).isEqualTo("revoked");
+    assertThat(statusOf(since)).isEqualTo("held");
+    assertThat(lines(list, "maybe-undone")).isEmpty();
+    assertThat(lines(list, "decision")).noneMatch(line -> line.contains(lost.get(60)));
+  }
+
+  private static LogEntry event(Decision decision, boolean revokes, long ticket) {
+    return LogEntry.of(
+        new DecisionEvent(decision, revokes, new DecisionEvent.Attribution(ticket, 0, "", "")));
+  }
+
+  private void appendUnanswered(LogEntry order) throws Exception {
     try (IngestLog.Appender log = fixture.files.log().appender()) {
-      log.append(LogEntry.of(List.of(Mention.tombstone(erased))).get(0)).join();
+      log.append(order).join();
     }
     fixture.resolve(people("m", 1, 3));
-    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+  }
+
+  /** Of a service that is running, once it has published all. */
+  private void loseTheRecordOf(int shard) throws Exception {
+    fixture.resolve(people("m", 1, 3));
     fixture.close();
     try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
       newest = files.pointer().latest();
     }
-
-    lose(1, segment -> segment.family() == TableFamily.RECORD);
-    assertThat(salvage()).contains(List.of("maybe-erased", erased));
-
-    int status = fixture.get("/v1/mentions/" + erased).status();
-    assertThatThrownBy(() -> assertThat(status).isEqualTo(410)).isInstanceOf(AssertionError.class);
+    lose(shard, segment -> segment.family() == TableFamily.RECORD);
   }
 
   @Test

@@ -36,9 +36,10 @@ public record Provenance(
    *     yet
    * @param mentions how many fewer than the snapshot before it has, new ones apart
    * @param decisions the same for decisions that stand
+   * @param salt random, to tell its {@link coref.store.Orders} from those of other attempts
    */
   public record SalvageInfo(
-      long epoch, long listBlob, long unpublishedMentions, long mentions, long decisions) {}
+      long epoch, long listBlob, long unpublishedMentions, long mentions, long decisions, long salt) {}
 
   /** A manifest of an older version has no erasures. */
   public Provenance {

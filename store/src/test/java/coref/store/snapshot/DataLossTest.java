@@ -27,7 +27,7 @@ class DataLossTest {
         new Manifest(8, 0, empty.cut(), empty.resolution(), empty.segments(), empty.report());
     assertThat(lossOf(Kind.RECORD).ifCurrentAt(next).needsSalvage()).isTrue();
     assertThat(lossOf(Kind.LOG).ifCurrentAt(next).needsSalvage()).isFalse();
-    var salvage = new Provenance.SalvageInfo(8, 0, 0, 0, 0);
+    var salvage = new Provenance.SalvageInfo(8, 0, 0, 0, 0, 0);
     assertThat(lossOf(Kind.RECORD).ifCurrentAt(next.with(next.provenance().after(salvage))))
         .isEqualTo(DataLoss.NONE);
   }

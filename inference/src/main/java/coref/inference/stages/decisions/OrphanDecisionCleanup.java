@@ -10,14 +10,17 @@ import coref.inference.schema.LossList;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
-import coref.model.codec.ByteReader;
 
 /**
- * The three stages that delete each decision on a mention that was lost, and find the others that
- * the loss may have made {@linkplain InferenceTables#STALE_DECISIONS stale}. A rebuild must follow.
+ * The three stages that delete each decision that stands on a mention that was lost, and find the
+ * others that the loss may have made {@linkplain InferenceTables#STALE_DECISIONS stale}. A revoked
+ * one stays unless the mention is erased, or a late retry could make it again. A rebuild must follow.
  */
 final class OrphanDecisionCleanup {
   private OrphanDecisionCleanup() {}
+
+  /** A mention's entity, which is none if it is lost or erased. */
+  private record Whereabouts(long entity, boolean erased) {}
 
   record AskForMentionsStage() implements Stage {
     @Override
@@ -47,7 +50,8 @@ final class OrphanDecisionCleanup {
             boolean lost = shard.get(InferenceTables.MENTIONS, handle) == null;
             exchange
                 .send(MessageChannels.LOCATED_MENTIONS, in.fixed64())
-                .fixed64(lost ? EntityIds.NONE : lookup.assignment(handle).entity());
+                .fixed64(lost ? EntityIds.NONE : lookup.assignment(handle).entity())
+                .varint(lost && lookup.isErased(handle) ? 1 : 0);
           });
     }
   }
@@ -58,16 +62,17 @@ final class OrphanDecisionCleanup {
       LossList lost = new LossList();
       exchange.forEachKey(
           MessageChannels.LOCATED_MENTIONS,
-          ByteReader::fixed64,
-          (key, entities) -> {
+          in -> new Whereabouts(in.fixed64(), in.varint() == 1),
+          (key, ends) -> {
             DecisionState state = new DecisionStore(shard).state(key);
             Decision decision = state.decision();
-            if (entities.contains(EntityIds.NONE)) {
-              if (state.isActive()) {
-                lost.add("decision", decision.kind().label(), decision.first(), decision.second());
-              }
+            if (ends.stream().anyMatch(Whereabouts::erased)) {
               shard.delete(InferenceTables.DECISION_STATES, key);
-            } else if (isStale(state, entities.get(0).equals(entities.get(1)))) {
+            } else if (state.isActive()
+                && ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
+              lost.add("decision", decision.kind().label(), decision.first(), decision.second());
+              shard.delete(InferenceTables.DECISION_STATES, key);
+            } else if (isStale(state, ends.get(0).entity == ends.get(1).entity)) {
               shard.put(InferenceTables.STALE_DECISIONS, key, new byte[0]);
             }
           });

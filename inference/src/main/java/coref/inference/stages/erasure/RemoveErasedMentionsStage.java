@@ -41,6 +41,8 @@ public record RemoveErasedMentionsStage(RoundContext context, long retryRequests
             deleteRows(handle, lookup, shard, counters);
             counters.add(CounterNames.CONFLICTS, -bodies.countConflicts(handle));
             bodies.delete(handle);
+          } else {
+            MentionConstraints.replace(shard, handle, new long[0]); // Its revoked decisions go too.
           }
           return true;
         });

@@ -1,0 +1,98 @@
+package coref.distributor.rebuild;
+
+import coref.inference.context.CounterNames;
+import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.decisions.DecisionState;
+import coref.model.codec.ByteReader;
+import coref.model.mentions.Mention;
+import coref.store.AccessStore;
+import coref.store.Orders;
+import coref.store.log.LogEntry;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
+import coref.store.worker.EpochWorkers;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+
+/**
+ * No snapshot is published before each of its erasures, decisions and revocations is among the
+ * {@link Orders}. So they outlast a salvage, whether or not a gateway lived to answer for them.
+ */
+public record OrderKeeper(
+    AccessStore access, EpochWorkers.Factory workers, InferenceSettings settings) {
+  /**
+   * Copies those that the next snapshot adds. After a salvage, a restore or an upgrade that is all
+   * of its record's.
+   *
+   * @param log what lies between the two snapshots' cuts
+   */
+  public void keep(Manifest published, Manifest next, MentionInput log) throws IOException {
+    Provenance source = next.provenance();
+    Map<String, Long> totals = next.report().totals();
+    if (source.salvage() != null && source.salvage().epoch() == next.epoch()) {
+      copy(next, new ListRecordStage(), source.salvage().salt());
+    } else if (source.restore() != null && source.restore().epoch() == next.epoch()) {
+      copy(next, new ListRecordStage(), source.restore().salt());
+    } else if (!source.format().equals(published.provenance().format())) {
+      copy(next, new ListRecordStage(), Orders.OWN);
+    } else if (totals.getOrDefault(CounterNames.ERASED, 0L) > 0
+        || totals.getOrDefault(DecisionStages.DECISION_EVENTS, 0L) > 0) {
+      copy(next, new ListLogStage(log), Orders.OWN);
+    }
+  }
+
+  private void copy(Manifest next, Stage listing, long salt) throws IOException {
+    try (EpochWorkers running = workers.begin(next, settings.sliceMentions())) {
+      for (byte[] record : Orders.recordsOf(running.run(listing).payloads(), salt)) {
+        access.appendAudit(record);
+      }
+    }
+  }
+
+  private static List<LogEntry> erasureOf(String id) {
+    return LogEntry.of(List.of(Mention.tombstone(id)));
+  }
+
+  private record ListRecordStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      List<LogEntry> entries = new ArrayList<>();
+      shard.scan(
+          InferenceTables.ERASED,
+          (handle, id) -> entries.addAll(erasureOf(new ByteReader(id).string())));
+      shard.scan(
+          InferenceTables.DECISION_STATES,
+          (key, row) -> {
+            DecisionState.fromRow(row).events().forEach(event -> entries.add(LogEntry.of(event)));
+            return true;
+          });
+      Orders.partsOf(entries).forEach(counters::addPayload);
+    }
+  }
+
+  private record ListLogStage(MentionInput log) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      List<LogEntry> entries = new ArrayList<>();
+      log.read(
+          shard.index(),
+          shard.sharding().shards(),
+          mention -> {
+            if (mention.isTombstone()) {
+              entries.addAll(erasureOf(mention.id()));
+            }
+          },
+          event -> entries.add(LogEntry.of(event.withoutText())));
+      Orders.partsOf(entries).forEach(counters::addPayload);
+    }
+  }
+}
