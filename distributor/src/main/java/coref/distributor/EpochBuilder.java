@@ -3,10 +3,10 @@ package coref.distributor;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
-import coref.distributor.rebuild.OrderKeeper;
 import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.FreeSpaceMeasuringWorkers;
+import coref.distributor.rebuild.OrderKeeper;
 import coref.distributor.rebuild.Purger;
 import coref.distributor.rebuild.Salvager;
 import coref.distributor.rebuild.SnapshotRebuilder;

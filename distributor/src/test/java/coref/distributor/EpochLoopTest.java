@@ -485,6 +485,26 @@ final class EpochLoopTest {
         .isNotEqualTo(blobsOf(third, fourth, pending));
   }
 
+  @Test
+  void newDistributorsGoOnCountingTheRetention() throws Exception {
+    Manifest first = publish("a");
+    Manifest second = publish("b");
+    for (int term = 1; term <= 3; term++) {
+      AtomicLong clock = new AtomicLong(term * (term % 2 == 0 ? -1000L : 1000L));
+      GarbageCollector collector =
+          new GarbageCollector(local.storage, Duration.ofNanos(100), clock::get);
+      collector.onPublished(second);
+      clock.addAndGet(33);
+      collector.collect();
+      assertThat(pointer().at(first.epoch())).isPresent();
+      if (term == 3) {
+        clock.addAndGet(1);
+        collector.collect();
+      }
+    }
+    assertThat(pointer().oldest()).isEqualTo(second.epoch());
+  }
+
   /** Publishes a snapshot whose two files replace all before, and claim to have this size. */
   private Manifest publishFiles(long bytes) throws Exception {
     long epoch = pointer().latest().epoch() + 1;

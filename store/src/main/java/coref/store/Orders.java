@@ -23,10 +23,10 @@ import java.util.TreeSet;
 
 /**
  * The erasures, decisions and revocations that were acknowledged or published, so that they outlast
- * the loss of the log or the record. A gateway copies each to the audit trail's store, after the log
- * has it and before it answers, and the distributor before it publishes. An entry of the trail would
- * not do: that is written first, also for a request that is then refused. Like the trail, an order
- * has ids and no text.
+ * the loss of the log or the record. A gateway copies each to the audit trail's store, after the
+ * log has it and before it answers, and the distributor before it publishes. An entry of the trail
+ * would not do: that is written first, also for a request that is then refused. Like the trail, an
+ * order has ids and no text.
  *
  * <p>A restore or a salvage may never be published, so its copies bear its salt. Those of a salvage
  * replace the decisions from before it began, since it deletes some.

@@ -48,11 +48,14 @@ final class ClusterDrainCommand implements Callable<Integer> {
     return 0;
   }
 
-  private void await(NodeDrain drain, String node) throws InterruptedException {
+  private void await(NodeDrain drain, String node) throws IOException, InterruptedException {
     PrintWriter progress = spec.commandLine().getErr();
     while (true) {
       try {
         List<String> duties = drain.remainingWork();
+        if (drain.isCancelled()) {
+          break;
+        }
         if (duties.isEmpty()) {
           return;
         }
@@ -64,5 +67,9 @@ final class ClusterDrainCommand implements Callable<Integer> {
       progress.flush();
       Thread.sleep(POLL_MILLIS);
     }
+    throw new IOException(
+        node
+            + " is back in service, and must not be stopped: the drain was undone, or the node was"
+            + " away for longer than --lost-after. To drain it, run this command again.");
   }
 }

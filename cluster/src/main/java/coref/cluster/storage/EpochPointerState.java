@@ -15,6 +15,7 @@ record EpochPointerState(long epoch, long oldest, long staged, long stagedAfter)
   static final String MANIFESTS = "/coref/manifests";
   static final String OUTLINES = "/coref/outlines";
   static final String ATTEMPTS = "/coref/attempts";
+  static final String AGES = "/coref/epoch-ages";
   static final String IDLE_SEARCH = "/coref/idle-search";
   static final String RETRIES = "/coref/retries";
   static final String DAMAGE = "/coref/damage";

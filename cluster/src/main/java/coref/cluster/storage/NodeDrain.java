@@ -38,21 +38,22 @@ public final class NodeDrain implements AutoCloseable {
   }
 
   public void begin() throws IOException {
-    List<String> ids = membership.get().all().stream().map(ClusterMember::id).toList();
-    address =
-        membership
-            .get()
-            .get(id)
-            .orElseThrow(
-                () ->
-                    new BadInputException("No node is called %s; there are %s.".formatted(id, ids)))
-            .address();
+    address = member().address();
     if (id.equals(via.id()) && !address.equals(via.address())) {
       throw new BadInputException(
           "The member called %s is at %s. The node in %s is another, and no member. Nothing was changed."
               .formatted(id, address, via.dir()));
     }
     membership.drainIf(id, this::requireEnoughOthers);
+  }
+
+  private ClusterMember member() {
+    List<String> ids = membership.get().all().stream().map(ClusterMember::id).toList();
+    return membership
+        .get()
+        .get(id)
+        .orElseThrow(
+            () -> new BadInputException("No node is called %s; there are %s.".formatted(id, ids)));
   }
 
   private void requireEnoughOthers(List<String> draining) {
@@ -68,7 +69,12 @@ public final class NodeDrain implements AutoCloseable {
   }
 
   public void undo() throws IOException {
-    membership.setDraining(id, false);
+    membership.setDraining(id.equals(via.id()) ? id : member().id(), false);
+  }
+
+  /** Whether the drain was undone, or the node has been lost and has joined again as a new one. */
+  public boolean isCancelled() throws IOException {
+    return membership.isInService(id);
   }
 
   /** What the cluster still needs the node for, in words. Once it is empty the node may go. */

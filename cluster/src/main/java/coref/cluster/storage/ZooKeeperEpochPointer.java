@@ -1,11 +1,14 @@
 package coref.cluster.storage;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.BlobStore;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochAges;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.IdleSearchProgress;
@@ -237,6 +240,18 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   @Override
   public void record(IdleSearchProgress progress) throws IOException, DeposedException {
     writeAsLeader(EpochPointerState.IDLE_SEARCH, progress.toBytes());
+  }
+
+  @Override
+  public EpochAges ages() throws IOException {
+    return read(EpochPointerState.AGES)
+        .map(bytes -> EpochAges.fromText(new String(bytes, UTF_8)))
+        .orElse(EpochAges.NONE);
+  }
+
+  @Override
+  public void record(EpochAges ages) throws IOException, DeposedException {
+    writeAsLeader(EpochPointerState.AGES, ages.toText().getBytes(UTF_8));
   }
 
   @Override

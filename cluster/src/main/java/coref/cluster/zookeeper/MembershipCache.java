@@ -121,6 +121,16 @@ public final class MembershipCache implements AutoCloseable {
     }
   }
 
+  /** Whether it is a member and does not drain, by ZooKeeper's word and not by this cache's. */
+  public boolean isInService(String id) throws IOException {
+    // In this order, since a member that is removed loses its flag last.
+    return ZooKeeperClients.call(
+        () ->
+            curator.checkExists().forPath(DRAINING + "/" + id) == null
+                && curator.getChildren().forPath(MEMBERS).stream()
+                    .anyMatch(znode -> znode.startsWith(id + "@")));
+  }
+
   /** Forgets a node that is down. It joins again, as a new one, if it ever returns. */
   public void remove(ClusterMember member) throws IOException {
     String znode = MEMBERS + "/" + member.znode();

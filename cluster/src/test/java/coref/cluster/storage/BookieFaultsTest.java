@@ -328,6 +328,23 @@ class BookieFaultsTest {
     awaitFullMargin();
   }
 
+  @Test
+  void aDrainSeesThatItsNodeHasJoinedAgainAndAnUnknownOneIsNotUndone() throws Exception {
+    String id = fixture.node(2).id();
+    try (MembershipCache members = new MembershipCache(fixture.curator(0))) {
+      await("the members", () -> members.get().available().size() == 4);
+      try (NodeDrain drain = new NodeDrain(fixture.node(0), id);
+          NodeDrain mistyped = new NodeDrain(fixture.node(0), "nobody")) {
+        assertThatThrownBy(mistyped::undo).hasMessageContaining("No node is called nobody");
+        members.setDraining(id, true);
+        await("the drain", () -> !drain.isCancelled());
+        members.remove(members.get().get(id).orElseThrow());
+        await("its return", drain::isCancelled);
+      }
+    }
+    awaitFullMargin();
+  }
+
   private interface Fault {
     void strike() throws Exception;
   }

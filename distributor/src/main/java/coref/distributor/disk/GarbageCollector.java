@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochAges;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.Manifest;
@@ -13,7 +14,9 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -54,6 +57,9 @@ public final class GarbageCollector implements AutoCloseable {
   /** Lets the queries finish that began before a purge was published. */
   private static final Duration PURGE_GRACE = Duration.ofSeconds(2);
 
+  /** The ages are recorded to within this fraction of the retention. */
+  private static final int AGE_STEPS = 256;
+
   private final Storage storage;
   private final long retentionNanos;
   private final long purgeRetentionNanos;
@@ -61,10 +67,13 @@ public final class GarbageCollector implements AutoCloseable {
   private final Thread thread = new Thread(this::repeat, "collector");
 
   /**
-   * When each epoch was first seen to be published. That is never before it was, so a new
-   * distributor keeps the snapshots that it finds longer than it must, and never less long.
+   * When each epoch was first seen to be published, or as much earlier as the distributors before
+   * this one have counted. That is never before it was, so no snapshot is retired too early.
    */
   private final NavigableMap<Long, Long> seenAt = new TreeMap<>();
+
+  private final long startedAt;
+  private boolean agesInherited;
 
   private volatile Manifest newest;
   private volatile boolean closed;
@@ -108,6 +117,7 @@ public final class GarbageCollector implements AutoCloseable {
     this.storage = storage;
     this.retentionNanos = retention.toNanos();
     this.clock = clock;
+    this.startedAt = clock.getAsLong();
   }
 
   public void start() {
@@ -148,6 +158,7 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   public void collect() throws IOException, DeposedException {
+    shareAges();
     long expired = publishedFor(retentionNanos);
     long dated = publishedFor(FULL_RETENTION.toNanos());
     Manifest latest = newest;
@@ -229,6 +240,49 @@ public final class GarbageCollector implements AutoCloseable {
     List<Long> ids = listed.stream().filter(garbage).map(BlobStore.ListedBlob::id).toList();
     storage.blobs().deleteAll(ids);
     return ids;
+  }
+
+  /** Or else a distributor that changed often would never retire anything. */
+  private void shareAges() throws DeposedException {
+    try {
+      if (!agesInherited && newest != null) {
+        inherit(storage.pointer().ages());
+      }
+      if (agesInherited && retired < newest.epoch() && newest.epoch() > 0) {
+        storage.pointer().record(ages());
+      }
+    } catch (IOException e) {
+      LOG.debug("The epochs' ages are not shared for now: {}", e.toString());
+    }
+  }
+
+  private synchronized void inherit(EpochAges ages) {
+    long found = seenAt.firstKey();
+    ages.nanos()
+        .forEach(
+            (epoch, nanos) -> {
+              if (epoch <= found) {
+                seenAt.put(epoch, startedAt - nanos);
+              }
+            });
+    agesInherited = true;
+  }
+
+  /** Of the newest epoch in each step. */
+  private synchronized EpochAges ages() {
+    long now = clock.getAsLong();
+    long step = Math.max(1, retentionNanos / AGE_STEPS);
+    Set<Long> steps = new HashSet<>();
+    Map<Long, Long> nanos = new TreeMap<>();
+    seenAt
+        .descendingMap()
+        .forEach(
+            (epoch, seen) -> {
+              if (steps.add(Math.min(now - seen, retentionNanos) / step)) {
+                nanos.put(epoch, now - seen);
+              }
+            });
+    return new EpochAges(nanos);
   }
 
   /** The newest epoch that has been published for so long, or 0. */

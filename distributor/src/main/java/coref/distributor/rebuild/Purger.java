@@ -249,7 +249,12 @@ public final class Purger {
     long copy = blobs().write(list, epoch);
     return provenance.after(
         new Provenance.SalvageInfo(
-            last.epoch(), copy, last.unpublishedMentions(), last.mentions(), last.decisions(), last.salt()));
+            last.epoch(),
+            copy,
+            last.unpublishedMentions(),
+            last.mentions(),
+            last.decisions(),
+            last.salt()));
   }
 
   private RebuildPassExecutor executor(Manifest base) {

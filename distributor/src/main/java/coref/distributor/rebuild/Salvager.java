@@ -2,7 +2,6 @@ package coref.distributor.rebuild;
 
 import static java.util.stream.Collectors.toSet;
 
-import java.security.SecureRandom;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.schema.LossList;
@@ -36,6 +35,7 @@ import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -144,7 +144,8 @@ public final class Salvager {
             store(list.payloads(), published.epoch() + 1),
             unpublished,
             before.mentions() - resolution.mentions(),
-            Math.max(0, before.decisions() - resolution.decisions()), salt);
+            Math.max(0, before.decisions() - resolution.decisions()),
+            salt);
     return new Manifest(
         base.epoch(),
         base.publishedAt(),

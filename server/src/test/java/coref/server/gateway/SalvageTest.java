@@ -9,12 +9,12 @@ import static java.util.stream.Collectors.toSet;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.inference.stages.decisions.DecisionEvent;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;

@@ -2,6 +2,7 @@ package coref.store.local;
 
 import coref.store.DurableFiles;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochAges;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.IdleSearchProgress;
@@ -168,6 +169,16 @@ final class LocalEpochPointer implements EpochPointer {
   }
 
   @Override
+  public EpochAges ages() throws IOException {
+    return DurableFiles.readChecked(agesFile()).map(EpochAges::fromText).orElse(EpochAges.NONE);
+  }
+
+  @Override
+  public void record(EpochAges ages) throws IOException {
+    DurableFiles.replaceChecked(agesFile(), ages.toText());
+  }
+
+  @Override
   public DataLoss dataLoss() {
     return dataLoss;
   }
@@ -246,6 +257,10 @@ final class LocalEpochPointer implements EpochPointer {
 
   private Path retryFile() {
     return folder.resolve("retry-requests");
+  }
+
+  private Path agesFile() {
+    return folder.resolve("ages");
   }
 
   private Path idleFile() {

@@ -72,6 +72,16 @@ public interface EpochPointer {
    */
   void record(IdleSearchProgress progress) throws IOException, DeposedException;
 
+  /** What a distributor last recorded. It may lag. */
+  EpochAges ages() throws IOException;
+
+  /**
+   * Replaces the record of ages.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(EpochAges ages) throws IOException, DeposedException;
+
   /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
   DataLoss dataLoss() throws IOException;
 

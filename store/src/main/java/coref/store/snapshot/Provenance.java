@@ -39,7 +39,12 @@ public record Provenance(
    * @param salt random, to tell its {@link coref.store.Orders} from those of other attempts
    */
   public record SalvageInfo(
-      long epoch, long listBlob, long unpublishedMentions, long mentions, long decisions, long salt) {}
+      long epoch,
+      long listBlob,
+      long unpublishedMentions,
+      long mentions,
+      long decisions,
+      long salt) {}
 
   /** A manifest of an older version has no erasures. */
   public Provenance {
