@@ -109,6 +109,12 @@ def test_a_dead_link_in_a_folder_is_refused(tmp_path: Path) -> None:
         assert "b.csv" in coref("resolve", *how, "--out", tmp_path / "out.tsv", expect=2).stderr
 
 
+def test_a_glob_is_hadoop_s(tmp_path: Path) -> None:
+    (tmp_path / "2025/12").mkdir(parents=True)
+    (tmp_path / "2025/12/a.csv").write_text("id,type,name\n1,person,Ann Lee\n")
+    coref("resolve", f"{tmp_path}/{{2025/12,2026/01}}/*.csv", "--out", tmp_path / "out.tsv", "--spark", "local[1]")
+
+
 def test_a_date_keeps_its_day_in_a_zone_that_java_takes_for_another(
     service: Service, client: Client, tmp_path: Path
 ) -> None:

@@ -6,11 +6,11 @@ import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.store.DurableFiles;
 import java.io.BufferedOutputStream;
+import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.Serializable;
-import java.nio.file.DirectoryStream;
 import java.nio.file.Files;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -18,6 +18,7 @@ import java.util.List;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
+import org.apache.hadoop.fs.GlobFilter;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
@@ -103,7 +104,7 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     target(pattern);
     Path path = new Path(qualified(pattern));
     if (system instanceof RawLocalFileSystem local) {
-      requireNoDeadLinks(local.pathToFile(path).toPath());
+      requireNoDeadLinks(local, path);
     }
     FileStatus[] matches =
         system.exists(path)
@@ -115,6 +116,9 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     List<InputFile> files = new ArrayList<>();
     for (FileStatus match : matches) {
       if (match.isDirectory()) {
+        if (system instanceof RawLocalFileSystem local) {
+          LocalFile.list(local.pathToFile(match.getPath()).toPath()); // It refuses a dead link.
+        }
         files.addAll(listFolder(match.getPath().toString()));
       } else {
         files.add(file(match, match.getPath().getName(), false));
@@ -123,27 +127,23 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     return files;
   }
 
-  /** Hadoop passes over them in silence. */
-  private static void requireNoDeadLinks(java.nio.file.Path pattern) throws IOException {
-    if (Files.exists(pattern)) {
-      LocalFile.list(pattern);
+  /** Hadoop's globs pass over them in silence. */
+  private static void requireNoDeadLinks(RawLocalFileSystem local, Path pattern)
+      throws IOException {
+    String name = pattern.getName();
+    // Braces that span several names cannot be followed one name at a time.
+    if (local.exists(pattern) || name.replace("{", "").length() != name.replace("}", "").length()) {
       return;
     }
-    java.nio.file.Path root = pattern.getParent();
-    while (!Files.isDirectory(root)) {
-      root = root.getParent();
-    }
-    java.nio.file.Path rest = root.relativize(pattern);
-    try (DirectoryStream<java.nio.file.Path> matches =
-        Files.newDirectoryStream(root, rest.getName(0).toString())) {
-      for (java.nio.file.Path match : matches) {
-        if (InputFile.isHidden(match.getFileName().toString())) {
-          continue;
-        }
-        if (rest.getNameCount() == 1 || Files.notExists(match)) {
-          LocalFile.list(match);
-        } else if (Files.isDirectory(match)) {
-          requireNoDeadLinks(match.resolve(rest.subpath(1, rest.getNameCount())));
+    requireNoDeadLinks(local, pattern.getParent());
+    GlobFilter wanted = new GlobFilter(name);
+    for (FileStatus parent : globWithoutHidden(local, pattern.getParent())) {
+      File[] all = local.pathToFile(parent.getPath()).listFiles();
+      for (File file : all == null ? new File[0] : all) {
+        if (!file.exists()
+            && !InputFile.isHidden(file.getName())
+            && wanted.accept(new Path("file", null, file.getPath()))) {
+          LocalFile.of(file.toPath());
         }
       }
     }

@@ -191,6 +191,11 @@ public final class MentionJson {
         extra);
   }
 
+  /** A whole number stays as it is usually written, and so ranks as it did in version 0.1. */
+  private static String shortest(BigDecimal number) {
+    return number.scale() < 0 && number.scale() > -100 ? number.toPlainString() : number.toString();
+  }
+
   private static String withoutLayout(JsonParser json) throws IOException {
     List<String> items = new ArrayList<>();
     if (json.isExpectedStartObjectToken()) {
@@ -210,7 +215,7 @@ public final class MentionJson {
     }
     try {
       return json.currentToken().isNumeric()
-          ? new BigDecimal(json.getText()).stripTrailingZeros().toString()
+          ? shortest(new BigDecimal(json.getText()).stripTrailingZeros())
           : copy(json);
     } catch (NumberFormatException | ArithmeticException e) {
       return json.getText(); // Its exponent has over 31 bits.

@@ -4,6 +4,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.MethodSource;
 
@@ -27,5 +28,13 @@ final class MentionJsonTest {
     byte[] written = MentionJson.toBytes(mention);
     assertThat(written.length).isLessThanOrEqualTo(line.length);
     assertThat(MentionJson.parse(written, 0, written.length)).isEqualTo(mention);
+  }
+
+  @Test
+  void aWholeNumberKeepsItsDigitsWithoutALayout() {
+    byte[] line = "{\"id\":\"c\",\"type\":\"company\",\"name\":\"A\",\"n\":1e2}".getBytes(UTF_8);
+
+    assertThat(MentionJson.withoutLayout(MentionJson.parse(line, 0, line.length)).extra())
+        .containsEntry("n", "100");
   }
 }

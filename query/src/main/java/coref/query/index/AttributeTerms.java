@@ -28,6 +28,7 @@ public final class AttributeTerms {
   private static final int MAX_FOLDED = 500;
 
   private static final int YEAR_DIGITS = 4;
+  private static final Pattern LETTERS = Pattern.compile("\\p{L}+");
   private static final Pattern TIME_OF_DAY = Pattern.compile("[T ]\\d\\d?:\\d\\d.*");
 
   private AttributeTerms() {}
@@ -54,7 +55,9 @@ public final class AttributeTerms {
                 terms.add(hash(key, date.substring(0, end)));
               }
             }
-            if (!part.isBlank() && !(withPartialDates && isWhole(date, part))) {
+            if (date != null && !withPartialDates && namesDate(sent)) {
+              terms.add(hash(key, date));
+            } else if (!part.isBlank() && !(withPartialDates && isOnlyDate(key, part))) {
               terms.add(of(sent, part));
             }
           }
@@ -65,15 +68,27 @@ public final class AttributeTerms {
   /** The term of one value. */
   static long of(String sent, String value) {
     String key = AttributeKeys.identity(sent);
-    String date = AttributeValues.date(key, value);
-    return hash(key, isWhole(date, value) ? date : folded(value));
+    return hash(key, isOnlyDate(key, value) ? AttributeValues.date(key, value) : folded(value));
   }
 
-  /** A reference such as "MD-2019-0042" has a year in it, but further digits too. */
-  private static boolean isWhole(String date, String value) {
-    return date != null
-        && significantDigits(TIME_OF_DAY.matcher(value).replaceFirst(""))
-            <= significantDigits(date);
+  /**
+   * "mandate" has the letters too. A value under such a key is a date only if it is nothing else.
+   */
+  private static boolean namesDate(String sent) {
+    return ("_" + AttributeKeys.canonical(sent) + "_").contains("_date_");
+  }
+
+  /** A reference such as "MD-2019-0042" has a year in it, but further digits or letters too. */
+  private static boolean isOnlyDate(String key, String value) {
+    String date = AttributeValues.date(key, value);
+    if (date == null) {
+      return false;
+    }
+    String day = TIME_OF_DAY.matcher(value).replaceFirst("");
+    String withoutLetters = LETTERS.matcher(day).replaceAll(" ");
+    boolean hasIdleLetters =
+        !withoutLetters.equals(day) && date.equals(AttributeValues.date(key, withoutLetters));
+    return !hasIdleLetters && significantDigits(day) <= significantDigits(date);
   }
 
   private static long significantDigits(String text) {

@@ -21,7 +21,10 @@ import java.util.concurrent.ConcurrentHashMap;
 public final class SearchTokenizer {
   private static final int END_OF_LATIN = 0x250;
   private static final String APOSTROPHES = "'`‘’‛′ʹʺʻʼʽʾʿ";
-  private static final int ZERO_WIDTH_SPACE = 0x200B;
+
+  /** Persian writes the second, a half-space, where others type a space. */
+  private static final String INVISIBLE_SPACES = "\u200b\u200c";
+
   private static final int CACHED_WORDS = 1 << 15;
   private static final int MAX_CACHED = 32;
   private static final Map<String, String> LATIN = new ConcurrentHashMap<>();
@@ -49,8 +52,10 @@ public final class SearchTokenizer {
       return split(text);
     }
     List<String> words = normalWords(text);
-    if (words.stream().allMatch(SearchTokenizer::isHan) && String.join("", words).length() == 3) {
-      // A Chinese name, however it is spaced. The surname is the shorter part.
+    if (words.size() == 2
+        && words.stream().allMatch(SearchTokenizer::isHan)
+        && String.join("", words).length() == 3) {
+      // A Chinese name with its surname, the shorter part, set apart.
       words.sort(Comparator.comparingInt(String::length));
       words = List.of(String.join("", words));
     }
@@ -129,7 +134,7 @@ public final class SearchTokenizer {
 
   private static boolean isSilent(int c) {
     return APOSTROPHES.indexOf(c) >= 0
-        || (c != ZERO_WIDTH_SPACE && UCharacter.getType(c) == UCharacterCategory.FORMAT);
+        || (INVISIBLE_SPACES.indexOf(c) < 0 && UCharacter.getType(c) == UCharacterCategory.FORMAT);
   }
 
   private static boolean isHan(String word) {

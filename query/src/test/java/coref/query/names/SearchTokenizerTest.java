@@ -29,7 +29,8 @@ final class SearchTokenizerTest {
         "Серге\u0301й Алексе\u0301ев|Sergey Alekseyev",
         "王 小明|王小明",
         "小明，王|Wang Xiaoming",
-        "王 小 明|王小明"
+        "王 小 明|Xiao Ming Wang",
+        "حسن\u200cزاده|حسن زاده"
       })
   void marksAndPunctuationDoNotCount(String one, String other) {
     assertThat(SearchTokenizer.of(one))

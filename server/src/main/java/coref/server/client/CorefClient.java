@@ -11,6 +11,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionJson;
+import coref.server.gateway.backend.SnapshotSelector;
 import java.io.IOException;
 import java.net.ConnectException;
 import java.net.URI;
@@ -115,7 +116,7 @@ public final class CorefClient {
 
   /** The answer to a path with its query, such as {@code /v1/snapshots/latest}. */
   public JsonNode get(String path) throws IOException, InterruptedException {
-    return JSON.readTree(send(path, HttpRequest.newBuilder(), ResponseReceiver.IN_MEMORY).body());
+    return call(path, HttpRequest.newBuilder());
   }
 
   /** The same, or empty for a 404. */
@@ -193,13 +194,13 @@ public final class CorefClient {
 
   JsonNode post(String path, byte[] body) throws IOException, InterruptedException {
     HttpRequest.Builder request = HttpRequest.newBuilder().POST(BodyPublishers.ofByteArray(body));
-    return change(path, request);
+    return call(path, request);
   }
 
   public JsonNode put(String path, Map<String, ?> body) throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder().PUT(BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));
-    return change(path, request);
+    return call(path, request);
   }
 
   /** A change of users or settings that undoes no later one, however late a try of it arrives. */
@@ -209,18 +210,23 @@ public final class CorefClient {
   }
 
   public JsonNode delete(String path) throws IOException, InterruptedException {
-    return change(path, HttpRequest.newBuilder().DELETE());
+    return call(path, HttpRequest.newBuilder().DELETE());
   }
 
   /** A success that is not JSON, such as a proxy's maintenance page, confirms nothing. */
-  private JsonNode change(String path, HttpRequest.Builder request)
+  private JsonNode call(String path, HttpRequest.Builder request)
       throws IOException, InterruptedException {
     HttpResponse<byte[]> response = send(path, request, ResponseReceiver.IN_MEMORY);
     JsonNode answer = parse(response.body());
     if (!answer.isObject()) {
-      throw new ErrorResponseException(response.uri().resolve("/"), response.statusCode(), answer);
+      throw notOurs(response);
     }
     return answer;
+  }
+
+  private static ErrorResponseException notOurs(HttpResponse<?> response) {
+    return new ErrorResponseException(
+        response.uri().resolve("/"), response.statusCode(), MissingNode.getInstance());
   }
 
   /** Saves an answer in a file. A stream that breaks is fetched again from its start. */
@@ -232,7 +238,15 @@ public final class CorefClient {
                     BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING),
                     f -> new byte[0])
                 : BodySubscribers.ofByteArray();
-    send(path, HttpRequest.newBuilder(), new ResponseReceiver(toFile, file.toFile()::length));
+    HttpResponse<byte[]> response =
+        send(path, HttpRequest.newBuilder(), new ResponseReceiver(toFile, file.toFile()::length));
+    boolean ours =
+        path.startsWith("/v1/snapshots/")
+            ? response.headers().firstValue(SnapshotSelector.HEADER).isPresent()
+            : !response.headers().firstValue("Content-Type").orElse("").startsWith("text/html");
+    if (!ours) {
+      throw notOurs(response);
+    }
   }
 
   private HttpResponse<byte[]> send(
