@@ -147,42 +147,60 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 One file for each bug that was mended after the review of `3a1c9726`: how it showed, its cause, the fix, its test, and what it cost. They are in the order of
 [their cases](../cases/README.md)' names. Those that are still open are [known issues](../README.md#known-issues).
 
+- [A restore was published after its abort was confirmed](bug-aborted-restore-is-published.md)
 - [`restore --above` was ignored on a second run](bug-above-is-ignored.md)
+- [`--out /dev/stdout >> FILE` destroyed the file](bug-appended-output.md)
+- [Of two `--attr` with one key, the first was dropped](bug-attr-given-twice.md)
 - [One import made the audit trail unreadable for good](bug-audit-import-blocks-trail.md)
 - [A reader could open an entity without `audit --about` showing it](bug-audit-misses-entity.md)
+- [Parquet compressed with Brotli was refused](bug-brotli-parquet.md)
 - [No epoch was published during a bulk load](bug-bulk-load-holds-epochs.md)
 - [Bundled libraries had known advisories](bug-bundled-libraries.md)
 - [Thousands of one company's filings in one epoch stayed apart](bug-busy-company.md)
+- [A chain counted decisions that an erasure had deleted](bug-chain-counts-erased-decisions.md)
+- [A long chain of "same" held up the epochs](bug-chain-outgrows-heap.md)
 - [A follower of the changes was not told of a restore](bug-changes-after-a-restore.md)
 - [`cluster down` through a link stopped nothing](bug-cluster-down-by-a-link.md)
 - [A cluster failed in a folder with an accent, and wrote outside one with a comma](bug-cluster-folder-names.md)
 - [In a vast corpus a placeholder identifier merged strangers](bug-common-values-at-size.md)
+- [Compare did not show a colleague's decision on the very pair](bug-compare-hides-a-decision.md)
 - [The page called different values equal](bug-compare-says-equal.md)
 - [A copy of a cluster's folder ran on the original's data](bug-copied-cluster.md)
 - [Copies waited up to a quarter of an hour to move to a new zone](bug-copies-wait-for-a-zone.md)
 - [The right `read` alone got a body that a revision had replaced](bug-corrected-body-in-conflicts.md)
 - [A search for a crowded name missed its largest entities, and a bearer of the value](bug-crowded-name-search.md)
+- [The Python client took an answer that broke off in its head for an empty one](bug-cut-in-the-head.md)
 - [`verify` passed an export whose trail was cut short](bug-damaged-audit-file.md)
 - [One damaged file of derived data stopped the epochs of `serve`](bug-damaged-derived-file.md)
 - [A damaged entry log was never freed, and no purge ended on its node](bug-damaged-entry-log.md)
 - [Mentions and the audit trail were readable by every local account](bug-data-readable-by-all.md)
+- [Birth dates in Oslo's or Amsterdam's zone moved back a day](bug-dates-in-merged-zones.md)
 - [A date from Parquet moved back a day](bug-dates-with-a-zone.md)
+- [`resolve FOLDER` passed over a link that led nowhere](bug-dead-link-in-a-folder.md)
 - [Similar names were missed within the documented bounds](bug-dead-names-hide-live.md)
 - [Revoking and deciding again were applied out of order](bug-decided-again-under-load.md)
 - [A decision that was made again was listed last](bug-decided-again.md)
 - [A bookie deleted on the word of any ZooKeeper, and of its own index](bug-deleting-on-doubt.md)
 - [One stray disk, or one node with wrong seeds, destroyed a cluster](bug-disk-of-an-earlier-cluster.md)
+- [A drain waited for ever for a node that was back in service](bug-drain-waits-for-ever.md)
+- [Two drains at once left two nodes in service](bug-drains-at-once.md)
 - [A master that woke from a pause could still register a driver twice](bug-driver-registered-twice.md)
 - [A drain never ended if the node lost its files meanwhile](bug-emptied-while-draining.md)
+- [An empty body got a 500 on a cluster](bug-empty-body-at-a-cluster.md)
 - [Erased text could stay in error messages and in temporary files](bug-erased-text-left-over.md)
 - [Entities went on showing the text of erased and corrected mentions](bug-erased-value-shown.md)
 - [A waiting mention could not be erased, and a mistyped id got no 404](bug-erasing-a-waiting-mention.md)
 - [Erasing an id with many bodies stopped all epochs](bug-erasing-many-conflicts.md)
+- [An erasure among many revisions left other decisions unchecked](bug-erasure-among-many-revisions.md)
 - [Erasing a mention with far-reaching decisions stopped all epochs](bug-erasure-stops-epochs.md)
 - [A feed's terminal escapes were printed raw](bug-escapes-in-a-bad-line.md)
 - [Epochs stopped for good after a fault had healed, and the status said that all was well](bug-executor-never-removed.md)
+- [An export never ended while searches were logged](bug-export-chases-the-trail.md)
 - [`export` deleted a user's own files](bug-export-deletes-files.md)
 - [Two overlapping exports destroyed the backup](bug-exports-at-once.md)
+- [A new file's numbered rows vanished under the ids of erased ones](bug-file-after-its-erasure.md)
+- [A fit that outgrew the heap was repeated for ever](bug-fit-outgrows-heap.md)
+- [A machine that flapped got innocent mentions quarantined](bug-flapping-machine-quarantines.md)
 - [A stranger's flood of new connections shut the others out](bug-flood-of-connections.md)
 - [A copy that no reader could get counted as whole](bug-forgetful-bookie-index.md)
 - [Data was offered for salvage while a running node had all of it](bug-former-bookie.md)
@@ -191,6 +209,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A distributor with a full disk kept its post for a quarter of an hour](bug-full-disk-keeps-post.md)
 - [An entity that grew by revisions stopped all epochs](bug-grown-by-revisions.md)
 - [A damaged gzip file passed for a shorter one](bug-gzip-in-parts.md)
+- [`--ignore` left out only one of two columns of one name](bug-ignored-column-twice.md)
 - [One bit in a bookie's index, and it deleted its intact segments](bug-index-deletes-segments.md)
 - ["SMITH, J. R." was not "J. R. Smith"](bug-initials-in-any-order.md)
 - [A stopped export left no export, and none was synced](bug-interrupted-export.md)
@@ -201,22 +220,31 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A day did not part a false merge](bug-late-evidence.md)
 - [A request that its client gave up undid a later revocation](bug-late-request-undoes.md)
 - [Answered reads had no audit entry after a crash](bug-logged-reads-and-a-crash.md)
+- [A key of over 50,000 bytes made its entity unreadable](bug-long-key-hides-entity.md)
 - [Rows of over 8 KB got a model that was fitted to nothing](bug-long-rows.md)
 - [A lost archive of the audit trail was never reported](bug-lost-audit-archive.md)
 - [A lost file put a day of sound mentions in quarantine](bug-lost-file-quarantines.md)
 - [`lost-voters` stayed in force, and could not help with two of four gone](bug-lost-voters.md)
+- [A proxy's maintenance page counted as an erasure or a revocation](bug-maintenance-page.md)
+- [`attr.mandate=MD-2019-0052` found every reference of 2019](bug-mandate-is-no-date.md)
 - [A client without a token could end a node's server](bug-many-headers.md)
 - [Many attribute keys exhausted the heap in the fit](bug-many-keys.md)
 - [From about a billion mentions, no bookie survived its start](bug-many-ledgers-restart.md)
 - [The status, or a scrape of the metrics, ended a large cluster's gateway](bug-many-ledgers-status.md)
 - [Users within the documented limit ran the voters out of memory](bug-many-tokens.md)
+- [`resolve` lost the first line of a file with a byte order mark](bug-mark-at-a-cut.md)
 - [A merge in steps left a false merge behind, and large entities kept the epochs going](bug-merge-in-steps.md)
 - [Some actions left no audit entry](bug-missing-audit-entries.md)
 - [A locale that is not installed garbled names](bug-missing-locale.md)
 - ["-" was the rarest of names](bug-nameless.md)
+- [A search missed names with other apostrophes, vowel points, or a space after a Chinese surname](bug-names-with-other-marks.md)
 - [A narrowed search returned an entity that lacks the value](bug-narrowing-by-a-strangers-value.md)
 - [A column of dicts or a struct lost its attributes](bug-nested-columns.md)
 - [New columns merged people with different names](bug-new-columns.md)
+- [Just after a grant, other nodes answered by the old rights](bug-new-right-not-yet-seen.md)
+- [Personal tokens outlasted a secret that was changed with the upgrade](bug-new-secret-with-upgrade.md)
+- [A node that had missed the upgrade stopped the epochs](bug-node-of-the-old-version.md)
+- [A late decision's note could lie on the disks uncounted](bug-note-after-its-purge.md)
 - [Acknowledged notes of decisions were not stored](bug-notes-of-decisions.md)
 - [`resolve --out` wrote over its input](bug-out-is-an-input.md)
 - [A result that could not be written gave exit 0](bug-output-on-a-full-disk.md)
@@ -225,6 +253,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A paused gateway's late append left erased bytes](bug-paused-append.md)
 - [A ledger could name one bookie twice](bug-paused-rebuild.md)
 - [One hung supervisor stopped the epochs for good](bug-paused-supervisor.md)
+- [A person without an identifier stopped growing](bug-person-stops-growing.md)
 - [A person who files often fell apart](bug-prolific-person.md)
 - [Once an old salvage's list was lost, no purge could succeed](bug-purge-after-lost-list.md)
 - [A wrong wall clock started a purge, and a purge's back-off was forgotten](bug-purge-by-the-wall-clock.md)
@@ -240,12 +269,21 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Without TLS, a stranger could pass a handshake on and make its own calls](bug-relayed-handshake.md)
 - [A removed administrator could let themselves in again](bug-removed-admin-returns.md)
 - [A repeat with its nested keys in another order was a conflict](bug-repeat-in-another-layout.md)
+- [A conflict's winner depended on the layout in which it came first](bug-repeat-of-a-replaced-conflict.md)
 - [With the seeds replaced, one damaged list of voters kept the cluster down](bug-replaced-seeds.md)
 - [A replaced voter and two empty disks made a quorum of the past](bug-replaced-voter-returns.md)
+- [A restore revived shared tokens if the secret had changed after the export](bug-restore-after-a-new-secret.md)
 - [A restore that could not fit was repeated for ever](bug-restore-into-a-smaller-heap.md)
+- [A kill just after a restore lost the copy of its erasures](bug-restore-loses-its-orders.md)
 - [A restore of over 3 TB was impossible](bug-restore-of-many-chunks.md)
 - [A restore made revoked shared tokens valid again](bug-restore-revives-shared-tokens.md)
+- [An erasure that was acknowledged during a restore missed the restored epoch](bug-restore-skips-erasure.md)
 - [Mentions that were acknowledged during a restore missed their epoch](bug-restore-skips-fresh.md)
+- [Each new distributor began the retention again](bug-retention-starts-again.md)
+- [Too high a revision passed the check of `ingest`](bug-revision-passes-the-check.md)
+- [Short revisions of long mentions needed more disk than was set aside](bug-revisions-outgrow-their-room.md)
+- [A confirmed revocation did not hold at one node, which then undid it everywhere](bug-revocation-after-a-lost-one.md)
+- [A repeated `user set` returned while other nodes still accepted the right](bug-right-taken-twice.md)
 - [A decision got a 200, and was then revoked for the limit of 10,000](bug-room-after-revoking.md)
 - [One flipped bit kept a voter out for a whole term](bug-rotten-accepted-epoch.md)
 - [A bookie was called whole, and then collected its live copies](bug-rotten-entry-log.md)
@@ -255,34 +293,52 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [One flipped bit in a voter's log made it lead with a tree of the past](bug-rotten-voter-log.md)
 - [One flipped bit in a voter's snapshot outvoted the right voter](bug-rotten-voter-snapshot.md)
 - [A salvage gave up what could still be read](bug-salvage-drops-readable-rows.md)
+- [A salvage forgot an erasure that was published but never answered](bug-salvage-forgets-unanswered-erasure.md)
 - [A salvage put mentions back into entities that they had left, and did not say so](bug-salvage-moves-survivors.md)
 - [A salvage gave up the data of a node that only restarted](bug-salvage-outruns-consent.md)
 - [After a salvage or a restore, ids that had been served named other people](bug-salvage-reuses-ids.md)
 - [A salvage undid erasures and revocations](bug-salvage-revives-erased.md)
 - [A salvage undid decisions and revisions, and reported no loss](bug-salvage-undoes-corrections.md)
+- [A salvage gave up a whole segment for its last bytes](bug-salvage-without-a-footer.md)
+- [A page said "Nothing was saved" of a decision that stood](bug-saved-after-all.md)
+- [`coref search` mixed two epochs under the heading of one](bug-search-over-epochs.md)
 - [`cluster up` on an existing folder ignored its settings](bug-settings-are-ignored.md)
 - [`settled` was said while probes were carried over, and a refit was given up without a word](bug-settled-too-early.md)
 - [A flipped length could make a running follower forget an acknowledged write](bug-short-log-of-a-follower.md)
 - [A hung shard server was never given up](bug-silent-servers.md)
 - [Slices of two epochs all exited 0, and restored nothing](bug-slices-of-two-epochs.md)
+- [Line numbers that drifted, and other slips of tables and limits](bug-slips-of-tables-and-limits.md)
 - [An upload over a slow link never finished](bug-slow-uplink.md)
 - [The loss of one small file took `serve` back in time](bug-small-files-of-serve.md)
 - [Smaller slips of the commands](bug-small-slips-of-the-commands.md)
 - [The smaller part of a split kept the id](bug-smaller-part-keeps-id.md)
+- [`resolve --spark` exited 0 with yesterday's output](bug-spark-in-cluster-mode.md)
+- [Spark's pages asked for the admin token over plain HTTP](bug-spark-pages-in-clear.md)
 - [`--spark` replaced a link or a pipe](bug-spark-replaces-a-link.md)
+- [On Spark, `link/../file` meant another file](bug-spark-steps-out-of-a-link.md)
 - [Bad mentions spoiled an identifier for good](bug-spoiled-identifier.md)
 - [A steady feed ran `serve` out of open files](bug-steady-feed-open-files.md)
 - [92 bytes from a stranger ended a voter](bug-stranger-ends-voters.md)
 - [The limits on connections made users pay for a flood](bug-stranger-evicts-users.md)
 - [A stranger could use up Spark's network memory](bug-stranger-fills-spark.md)
 - [A stranger could take over ZooKeeper's sessions](bug-stranger-keeps-session.md)
+- [A stranger could open ZooKeeper sessions](bug-stranger-opens-session.md)
 - [A suspended machine kept its leases on the epoch and the tokens](bug-suspended-machine.md)
 - [Nodes that started on each other's disks erased the cluster](bug-swapped-disks.md)
+- [A table that the older version had sent gave conflicts when it was sent again](bug-tables-sent-again.md)
+- [After an upgrade that was given up, the next one ignored revocations](bug-tickets-after-going-back.md)
 - [Changing the secret did not end personal tokens](bug-tokens-after-new-secret.md)
+- [An earlier file of the same name was overlooked while it waited at another node](bug-tomorrows-file-elsewhere.md)
 - [Tomorrow's file displaced today's rows](bug-tomorrows-file.md)
+- [In Python, a second numbered frame displaced the first](bug-tomorrows-frame.md)
+- [A gateway counted a trimmed stream as waiting](bug-trimmed-stream-in-the-backlog.md)
+- [`evaluate` took Müller and Möller for one entity](bug-truth-in-another-encoding.md)
 - [A second node with another's id stored data that no drain or purge knew of](bug-two-nodes-one-id.md)
 - [With three voters, writes were on two disks](bug-two-of-three-disks.md)
+- [With two silent nodes, a command gave up before it had tried the others](bug-two-silent-urls.md)
 - [Two unloadable bookies of four, or one of three, never started again](bug-unloadable-bookies.md)
+- [After an upgrade that was given up, the next one reported a loss and never began](bug-upgrade-after-going-back.md)
 - [`ingest --wait` exited 0 after a salvage had given up its mentions](bug-wait-outlives-salvage.md)
 - [A weak secret could be guessed offline, at one HMAC a guess](bug-weak-secret.md)
+- [A write that was lost before its third disk was confirmed](bug-write-lost-before-its-third-disk.md)
 - [Replacing the seeds' machines founded a second cluster](bug-zone-of-the-seeds.md)
