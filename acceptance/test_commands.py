@@ -289,6 +289,23 @@ def test_a_table_that_an_older_version_sent_first_is_a_repeat(service: Service, 
     )
 
 
+def test_so_is_one_whose_ids_are_now_read_differently(service: Service, client: Client, tmp_path: Path) -> None:
+    days = pd.date_range("1971-04-09", periods=100, tz="Europe/Berlin")
+    frame = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": days})
+    frame.to_parquet(tmp_path / "days.parquet")
+    flags = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": [True, False]})
+    # As version 0.1 stored them, but for the last row of each.
+    ids = [*days[:-1].tz_convert("UTC").strftime("%Y-%m-%dT%H:%M:%SZ"), "flag True"]
+    client.ingest([Mention(id, "person", "Ottoline Marsh") for id in ids], wait=True)
+    before = client.snapshot().mentions
+
+    service.run("ingest", tmp_path / "days.parquet", "--wait")
+    client.ingest(frames.mentions(flags, id_prefix="flag "), wait=True)
+
+    assert client.snapshot().mentions == before + 2
+    assert all(client.mention(id).mention.id == id for id in (str(days[-1].date()), "flag false"))
+
+
 def test_parquet_is_read_in_each_of_its_compressions(service: Service, client: Client, tmp_path: Path) -> None:
     codecs, context = ["none", "snappy", "gzip", "brotli", "lz4", "zstd"], "the information of the government " * 999
     for codec in codecs:

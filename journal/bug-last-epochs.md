@@ -14,3 +14,6 @@ A restore takes any export that an epoch can follow. `--above` may use half of t
 
 **The way out.** A restore kept the number, so a service at the end could only be read (`cases/no-epochs-left`, found by the developer of the fix above). `coref restore --renumber` now begins at epoch 1, with all entity ids.
 It is the operator's choice, since clients see numbers again. Wider numbers lost: besides a ledger's id, the keys of the feed of changes and its cursors hold an epoch, in 29 to 32 bits.
+
+**A revision above 2⁶²** could not be corrected after that, since the limit follows the epoch's number (found by the author of `--renumber`). A restore now notes the highest revision that it brings, and the limit counts from there.
+The test is `IngestEndpointTest.soCanOneThatARestoreBringsFromAServiceWithMoreEpochs`. It costs a restore one more scan of the mentions.

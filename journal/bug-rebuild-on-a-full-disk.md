@@ -5,14 +5,16 @@
 **Causes.** A rebuild wrote its tables beside the old ones. And a failed attempt's blobs were deleted, but not their links in `segments/`, which kept the room for another minute.
 So each attempt took the room from the next, in any epoch that failed for lack of it.
 
-**Fix.** The copies of discarded blobs go at once (`SegmentCache.dropCopies`). When a rebuild in `serve` fails for lack of room, the old derived tables are deleted before it is tried again.
+**Fix.** The copies of discarded blobs go at once (`SegmentCache.dropCopies`). When a rebuild or an upgrade in `serve` fails for lack of room, the old derived tables are deleted before it is tried again.
 
-**Test.** The case, `FullDiskTest.derivedTablesThatAreLost...`, and `EpochLoopTest.failedAttemptsDoNotPileUpBlobs`.
+**Test.** The case, `FullDiskTest.derivedTablesThatAreLost...` and `soAreThoseOfAnOlderVersion`, and `EpochLoopTest.failedAttemptsDoNotPileUpBlobs`.
 
-**Cost.** During such a rebuild all queries get 503, and not only those that need the lost file. Exports go on.
+**Cost.** During such a rebuild all queries get 503, and not only those that need the lost file. Exports go on. To go back from such an upgrade, the old version has to make its tables again.
 
 ## What remains
 
 This stops the epochs until there is more disk. The status says why, and nothing is lost.
 
-- **A rebuild in a cluster, an upgrade and a salvage** still need the derived tables twice. In a cluster the missing files may come back with their nodes. An upgrade keeps the old tables for the way back, and a salvage reads them.
+- **A salvage** (`FullDiskTest.aSalvageWaitsForRoomForItsTablesBesideTheOldOnes`). The old entities are all that still knows the lost assignments, and which bodies were erased. Deleting them before the repaired record is published
+  would turn a kill into lost ids. And that record cannot be published alone, since a snapshot has to answer queries.
+- **A rebuild or an upgrade in a cluster.** One full node is enough for the error, so deleting every node's tables could end all queries without making the room. The missing files may also come back with their nodes, and a cluster can be given another.

@@ -8,7 +8,10 @@
 and a table that may have come after the cut is a hole. Other readers skip them, so the version of the format stays.
 Moving the dictionary to the front lost to copying it: one bad bit there would cost the table.
 
-Segments that the previous version wrote have no landmarks, until a merge or a purge replaces them. Nothing can be done for one that loses its end before that: no block can be decoded without it.
+Segments that the previous version wrote have no landmarks, and the oldest might never have been merged. So an upgrade ends by writing the record anew (`UpgradeTest.afterAnUpgradeNoSegmentOfTheRecordIsLostWithItsLastByte`).
+That costs one more reading and writing of the record, and room for it. Without the room it is left out with a warning: doing it in any case stopped an upgrade that otherwise fitted.
+
+**Open** (`UpgradeTest.beforeThatItIs`): an old segment that loses its end before it is replaced. No block of text can be decoded without the dictionary there.
 
 **Test.** `SurvivingRowRewriterTest.aSegmentThatIsCutShortKeepsEveryBlockBeforeTheCut`, and the case `salvage-without-a-footer`.
 

@@ -6,5 +6,13 @@
   Looking the ids up first lost, since a feed's token may not read. So did treating `True` and `true` as equal in the service: it cannot undo a joined struct, and would hide real conflicts.
 - **Test:** `test_commands.py`, `test_a_table_that_an_older_version_sent_first_is_a_repeat`; `AdmitMentionsStageTest`.
 - **Cost:** each row is converted twice, and one that differs takes about twice the bytes in the request and the log. Not timed.
-- **Left:** the service cannot know what the older version lost. So a row that differs from the stored one only in that, such as the value of a column `#`, is a repeat and no conflict, whoever sent the stored one.
-  A row whose *id* holds such a value has a new id. A row of over half a MiB goes without its earlier reading.
+
+The author of the fix listed three gaps.
+
+- **A row whose id holds such a value** was stored twice, also if it had been erased. The gateway now looks the earlier id up (`EarlierIds`), and keeps it if it is stored or erased.
+  Always reading ids the old way lost: a frame and its Parquet would again give different ones. The cost is one lookup for each such row, which gets 503 while its shard cannot be read, or during an upgrade.
+  The tests are `IngestEndpointTest.aRowKeepsTheIdUnderWhichAnOlderVersionStoredIt` and `test_so_is_one_whose_ids_are_now_read_differently`.
+- **A row of over half a MiB** went without its earlier reading. Each reading may now be as long as a line (`anEarlierReadingDoesNotCountForTheLengthOfItsLine`).
+- **Open** (`rowsThatDifferOnlyInWhatAnOlderVersionLostAreNoConflict`): a row that differs from the stored one only in what the older version lost, such as the value of a column `#`, is a repeat and no conflict.
+  One service was sent `#` = 7 by that version, and another `#` = 8: their disks are the same. Now both get 7, which has to be a repeat at one and a conflict at the other. Listing it at both is the bug above.
+  Nor does a body say which version sent it, so the same happens if this one sent the row with an empty `#`.

@@ -108,9 +108,8 @@ def _portions(mentions: Iterable[Mention | Mapping[str, Any]]) -> Iterator[list[
 def _line(mention: Mention | Mapping[str, Any]) -> bytes:
     fields = vars(mention) if isinstance(mention, Mention) else mention
     if earlier := getattr(mention, "earlier", None):
-        both = _line({**fields, "coref:earlier": vars(earlier)})
-        if len(both) <= _MAX_LINE_BYTES:
-            return both
+        if len(_line(earlier)) <= _MAX_LINE_BYTES:
+            fields = {**fields, "coref:earlier": vars(earlier)}
     return json.dumps(fields, ensure_ascii=False, default=_as_dict).encode(errors="backslashreplace")
 
 

@@ -55,7 +55,7 @@ def mentions(
     present = (_mention(row, sources, whole, type, id_prefix or "", position) for position, row in rows)
     known = {key: places for key, places in sources.items() if snake_case(key)}
     pairs = zip(present, frame.itertuples(index=False, name=None), strict=True)
-    return (with_earlier_reading(mention, row, known) for mention, row in pairs)
+    return (with_earlier_reading(mention, row, known, id_prefix or "") for mention, row in pairs)
 
 
 def table(records: Iterable[Mention | Entity | Decision | Change]) -> pd.DataFrame:

@@ -1,5 +1,10 @@
 package coref.distributor;
 
+import coref.distributor.rebuild.SnapshotRebuilder;
+import coref.store.snapshot.Provenance;
+import coref.store.snapshot.FormatVersions;
+import java.util.Comparator;
+import coref.store.AccessStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -68,11 +73,11 @@ final class FullDiskTest {
   @BeforeEach
   void beginARefit() throws Exception {
     files = LocalStorage.open(folder, 2);
-    record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer) implements Storage {
+    record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer, AccessStore access) implements Storage {
       @Override
       public void close() {}
     }
-    Storage storage = new Parts(files.log(), disk, files.pointer());
+    Storage storage = new Parts(files.log(), disk, files.pointer(), files.access());
     environment =
         new TaskEnvironment(
             storage, new SegmentCache(folder.resolve("segments"), disk, disk::reported));
@@ -156,13 +161,7 @@ final class FullDiskTest {
             .findFirst()
             .orElseThrow();
     disk.delete(lost.blob());
-    long derived =
-        snapshot.segments().stream()
-            .flatMap(List::stream)
-            .filter(it -> it.family() != TableFamily.RECORD)
-            .mapToLong(Segment::bytes)
-            .sum();
-    disk.leave(derived * 3 / 4);
+    disk.leave(derivedBytes() * 3 / 4);
     DataLoss loss =
         new DataLoss(
             snapshot.epoch(),
@@ -174,6 +173,51 @@ final class FullDiskTest {
     snapshot = builder.salvager().salvage(snapshot, loss);
     publish();
     requireWholeAndExact();
+  }
+
+  @Test
+  void soAreThoseOfAnOlderVersion() throws Exception {
+    disk.leave(derivedBytes() * 3 / 4);
+    FormatVersions now = FormatVersions.CURRENT;
+    FormatVersions old = new FormatVersions(4, 4, now.model(), now.words());
+    SnapshotRebuilder.RebuildJob upgrade =
+        builder.rebuilder().jobFor(snapshot.with(new Provenance(old, null)), false).orElseThrow();
+
+    assertThatThrownBy(upgrade::run).hasStackTraceContaining("No space left");
+    collector.discardAttempts();
+    snapshot = upgrade.run();
+
+    publish();
+    requireWholeAndExact();
+  }
+
+  /** A known issue, which is expected to fail: a repeated salvage needs the old tables again. */
+  @Test
+  void aSalvageWaitsForRoomForItsTablesBesideTheOldOnes() throws Exception {
+    long lost = Segment.recordOf(snapshot.segments().get(0)).stream()
+            .min(Comparator.comparingLong(Segment::bytes))
+            .orElseThrow()
+            .blob();
+    disk.delete(lost);
+    disk.leave(derivedBytes() * 3 / 4);
+    DataLoss loss =
+        new DataLoss(
+            snapshot.epoch(),
+            List.of(new DataLoss.LostLedger(lost, DataLoss.Kind.RECORD, 0, null, List.of())));
+
+    for (int attempt = 0; attempt < 2; attempt++) {
+      assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss))
+          .hasStackTraceContaining("No space left");
+      collector.discardAttempts();
+    }
+  }
+
+  private long derivedBytes() {
+    return snapshot.segments().stream()
+        .flatMap(List::stream)
+        .filter(it -> it.family() != TableFamily.RECORD)
+        .mapToLong(Segment::bytes)
+        .sum();
   }
 
   private ResolutionState resolution() {

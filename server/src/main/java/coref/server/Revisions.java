@@ -14,8 +14,15 @@ public final class Revisions {
 
   private Revisions() {}
 
-  public static Mention check(Mention mention, long newestEpoch) {
-    long max = BASE_MAX + newestEpoch;
+  /**
+   * @param restored the highest that a restore has brought, from a service that may have had more
+   *     epochs
+   */
+  public static long max(long newestEpoch, long restored) {
+    return Math.min(Math.max(BASE_MAX, restored), Long.MAX_VALUE - newestEpoch) + newestEpoch;
+  }
+
+  public static Mention check(Mention mention, long max) {
     if (mention.revision() > max) {
       throw new BadInputException(
           "\"revision\" is %d, which leaves no room to correct it; expected %d or less"

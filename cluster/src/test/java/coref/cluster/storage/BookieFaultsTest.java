@@ -1,5 +1,8 @@
 package coref.cluster.storage;
 
+import org.apache.bookkeeper.versioning.Versioned;
+import org.apache.bookkeeper.meta.LedgerManager;
+import java.util.HashMap;
 import static coref.cluster.storage.StorageTestCluster.await;
 import static coref.cluster.storage.StorageTestCluster.retry;
 import static coref.cluster.storage.StorageTestCluster.signal;
@@ -217,8 +220,27 @@ class BookieFaultsTest {
 
   @Test
   void aNodeThatIsDownIsNamedForACopyThatHasMovedAwayFromIt() throws Exception {
-    NodeConfig former = holders.get(0);
-    drain(former, () -> {});
+    drain(holders.get(0), () -> {});
+    assertIsNamedOnceTheOtherCopiesAreLost(holders.get(0));
+  }
+
+  /** A known issue, which is expected to fail: that version noted no holders. */
+  @Test
+  void butNotIfAnOlderVersionHasMovedIt() throws Exception {
+    drain(holders.get(0), () -> {});
+    LedgerManager metadata = ledgers.client().getLedgerManager();
+    Versioned<LedgerMetadata> moved = metadata.readLedgerMetadata(blob).get();
+    Map<String, byte[]> custom = new HashMap<>(moved.getValue().getCustomMetadata());
+    assertThat(custom.remove("held-by")).isNotNull();
+    LedgerMetadata old = LedgerMetadataBuilder.from(moved.getValue()).withCustomMetadata(custom).build();
+    metadata.writeLedgerMetadata(blob, old, moved.getVersion()).get();
+
+    assertThatThrownBy(() -> assertIsNamedOnceTheOtherCopiesAreLost(holders.get(0)))
+        .isInstanceOf(AssertionError.class)
+        .hasMessageContaining(holders.get(0).address().toString());
+  }
+
+  private void assertIsNamedOnceTheOtherCopiesAreLost(NodeConfig former) throws Exception {
     List<Long> bookie = pause(List.of(former));
     try {
       await(

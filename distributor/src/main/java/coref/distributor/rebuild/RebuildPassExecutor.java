@@ -1,5 +1,10 @@
 package coref.distributor.rebuild;
 
+import coref.distributor.disk.DiskBudget;
+import java.util.stream.Stream;
+import java.util.ArrayList;
+import java.util.TreeMap;
+import java.util.Map;
 import static java.util.stream.Collectors.toSet;
 
 import coref.inference.context.InferenceSettings;
@@ -67,6 +72,27 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
   /** Later passes see only these segments. */
   void retain(Predicate<Segment> wanted) throws IOException {
     deleteReplaced(stacks.stream().map(stack -> stack.stream().filter(wanted).toList()).toList());
+  }
+
+  /** Writes the record anew in the present layout, unless that would fill the disks. */
+  void rewriteRecord() throws IOException {
+    Map<Integer, List<Segment>> records = new TreeMap<>();
+    stacks.forEach(stack -> records.put(records.size(), Segment.recordOf(stack)));
+    long bytes = records.values().stream().mapToLong(Segment::bytesOf).sum();
+    Manifest begun = result(base.resolution(), base.provenance());
+    try (EpochWorkers workers = factory.begin(begun, passMentions)) {
+      long needed = DiskBudget.roomForCopy(bytes, environment.storage().blobs().replicationFactor());
+      if (needed / stacks.size() > DiskBudget.freeBytesForEachShard(workers)) {
+        LOG.warn("There is no room to write the record anew. Its old segments stay until a merge or a purge");
+        return;
+      }
+      List<List<Segment>> next = new ArrayList<>();
+      for (List<Segment> record : new RewriteShardsStage(base.epoch() + 1, records, Set.of()).runOn(workers)) {
+        Stream<Segment> derived = stacks.get(next.size()).stream().filter(it -> it.family() != TableFamily.RECORD);
+        next.add(Stream.concat(record.stream(), derived).toList());
+      }
+      deleteReplaced(next);
+    }
   }
 
   @Override

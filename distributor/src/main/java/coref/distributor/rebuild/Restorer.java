@@ -109,8 +109,9 @@ final class Restorer {
                   restored.mentions(),
                   restored.entities()));
     }
+    long revision = passes.run(workers -> new BodyImporter(workers, settings).highestRevision());
     Provenance.RestoreInfo restore =
-        new Provenance.RestoreInfo(export, empty.epoch(), epoch, lastTicket);
+        new Provenance.RestoreInfo(export, empty.epoch(), epoch, lastTicket, revision);
     // The export's model may have been fitted to mentions that were erased since.
     ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
     return passes.result(restored, new Provenance(FormatVersions.CURRENT, restore).with(erasures));

@@ -92,7 +92,7 @@ public final class Salvager {
             .map(DataLoss.LostLedger::id)
             .collect(toSet());
     if (dataLoss.irreplaceable().isEmpty()) {
-      return rebuildDerived(published, lostBlobs);
+      return rebuilder.rebuildMakingRoom(published, lostBlobs::contains);
     }
     Counters parts = new Counters();
     long salt = new SecureRandom().nextLong();
@@ -155,32 +155,6 @@ public final class Salvager {
         base.stacks(),
         base.report(),
         base.provenance().after(salvage).with(erasures));
-  }
-
-  /**
-   * Queries go on with what is left of the old tables, unless one process has the only disk, and
-   * that cannot hold them beside the new ones. A cluster can be given another node.
-   */
-  private Manifest rebuildDerived(Manifest published, Set<Long> lost) throws IOException {
-    try {
-      return rebuilder.rebuild(published, lost::contains);
-    } catch (IOException | RuntimeException e) {
-      // After any other failure they stay, since a salvage may need them.
-      if (DiskReserve.isLackOfSpace(e)
-          && environment.storage().blobs().replicationFactor() == 1
-          && !published.provenance().format().equals(FormatVersions.FIRST)) {
-        LOG.warn("The old derived tables are deleted to make room. Queries wait for the new ones");
-        List<Long> old =
-            published.segments().stream()
-                .flatMap(List::stream)
-                .filter(it -> it.family() != TableFamily.RECORD)
-                .map(Segment::blob)
-                .toList();
-        environment.storage().blobs().deleteAll(old);
-        environment.segments().dropCopies(old);
-      }
-      throw e;
-    }
   }
 
   /** Leaves out the decision events that the next epoch reads anyway, with their notes. */

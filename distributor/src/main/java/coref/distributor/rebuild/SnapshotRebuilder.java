@@ -1,5 +1,8 @@
 package coref.distributor.rebuild;
 
+import coref.store.snapshot.TableFamily;
+import coref.store.snapshot.Segment;
+import coref.store.DiskReserve;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.WorkerFailure;
 import coref.inference.schema.ResolutionState;
@@ -111,7 +114,7 @@ public final class SnapshotRebuilder {
         published.resolution().mentions(),
         published.provenance().format().label(),
         FormatVersions.CURRENT.label());
-    return rebuild(published, blob -> false);
+    return rebuildMakingRoom(published, blob -> false);
   }
 
   private Manifest restore(Manifest empty, List<RestoreSubmission> slices) throws IOException {
@@ -127,6 +130,32 @@ public final class SnapshotRebuilder {
             "This service's memory is too small for the export: an entity is rebuilt whole, and one of"
                 + " them does not fit. Give it as much heap as the exporting service had, and restore"
                 + " again. Nothing was restored.");
+      }
+      throw e;
+    }
+  }
+
+  /**
+   * The old tables stay, for queries or for the way back from an upgrade, unless one process has the only disk, and
+   * that cannot hold them beside the new ones. A cluster can be given another node.
+   */
+  Manifest rebuildMakingRoom(Manifest published, LongPredicate lost) throws IOException {
+    try {
+      return rebuild(published, lost);
+    } catch (IOException | RuntimeException e) {
+      // After any other failure they stay, since a salvage may need them.
+      if (DiskReserve.isLackOfSpace(e)
+          && environment.storage().blobs().replicationFactor() == 1
+          && !published.provenance().format().equals(FormatVersions.FIRST)) {
+        LOG.warn("The old derived tables are deleted to make room. Queries wait for the new ones");
+        List<Long> old =
+            published.segments().stream()
+                .flatMap(List::stream)
+                .filter(it -> it.family() != TableFamily.RECORD)
+                .map(Segment::blob)
+                .toList();
+        environment.storage().blobs().deleteAll(old);
+        environment.segments().dropCopies(old);
       }
       throw e;
     }
@@ -153,6 +182,9 @@ public final class SnapshotRebuilder {
     passes.reset();
     ResolutionState rebuilt =
         new DerivedTableRebuild(passes.models(), settings, passes).run(base.resolution(), model);
+    if (base.provenance().format().record() < FormatVersions.CURRENT.record()) {
+      passes.rewriteRecord(); // An older segment has no landmarks, and so is lost with its last byte.
+    }
     return passes.result(rebuilt, base.provenance().upgraded());
   }
 }

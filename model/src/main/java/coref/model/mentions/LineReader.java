@@ -57,6 +57,11 @@ public final class LineReader {
     return false;
   }
 
+  public static BadInputException tooLong(int maxLineBytes) {
+    return new BadInputException(
+        "the line is over " + maxLineBytes + " bytes; shorten it, or add the missing line breaks");
+  }
+
   private boolean advance() throws IOException {
     number++;
     start = next;
@@ -65,10 +70,7 @@ public final class LineReader {
     do {
       length = lineBreak(start + length) - start;
       if (length > maxLineBytes) {
-        throw new BadInputException(
-            "the line is over "
-                + maxLineBytes
-                + " bytes; shorten it, or add the missing line breaks");
+        throw tooLong(maxLineBytes);
       }
     } while (start + length == filled && fill());
     if (start == filled) {
@@ -130,6 +132,11 @@ public final class LineReader {
   /** How many bytes of the stream come before the current line, and before its byte order mark. */
   public long offset() {
     return offset;
+  }
+
+  /** The bytes of the current line, without its line break. */
+  public int length() {
+    return end - start;
   }
 
   /** A copy of the current line, without its line break. */

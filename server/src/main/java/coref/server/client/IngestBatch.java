@@ -1,5 +1,6 @@
 package coref.server.client;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
@@ -39,13 +40,14 @@ final class IngestBatch {
 
   /** Throws for the first bad line, as a gateway would. */
   void check(CorefClient client) throws IOException, InterruptedException {
-    long epoch = 0;
+    long max = Revisions.BASE_MAX;
     for (int i = 0; i < lines.size(); i++) {
       try {
         Mention mention = MentionJson.parse(lines.get(i), 0, lines.get(i).length);
-        if (mention.revision() > Revisions.BASE_MAX + epoch) {
-          epoch = client.latest().path("epoch").asLong();
-          Revisions.check(mention, epoch);
+        if (mention.revision() > max) {
+          JsonNode latest = client.latest();
+          max = Revisions.max(latest.path("epoch").asLong(), latest.path("restored_revision").asLong());
+          Revisions.check(mention, max);
         }
       } catch (BadInputException e) {
         throw badLine(i, e.getMessage());

@@ -1,5 +1,17 @@
 package coref.server.gateway;
 
+import coref.store.export.ExportFile;
+import coref.server.client.IngestClient;
+import coref.server.client.RestoreClient;
+import coref.store.log.LogEntry;
+import coref.store.log.IngestLog;
+import coref.model.mentions.LineReader;
+import coref.model.mentions.EarlierReading;
+import coref.model.mentions.MentionJson;
+import coref.model.mentions.Mention;
+import java.nio.file.Files;
+import java.util.Map;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
@@ -60,6 +72,106 @@ class IngestEndpointTest {
       assertThat(fixture.get("/v1/mentions/a").json().at("/mention/name").asText())
           .isEqualTo("Ann Lee");
     }
+  }
+
+  @Test
+  void soCanOneThatARestoreBringsFromAServiceWithMoreEpochs() throws Exception {
+    long high = (1L << 62) + 1_000_000;
+    ExportContents export;
+    try (GatewayFixture old = new GatewayFixture(folder.resolve("old"), GatewayLimits.DEFAULT);
+        IngestLog.Appender log = old.files.log().appender()) {
+      byte[] line = revision(high, "Vandal").getBytes(UTF_8);
+      log.append(LogEntry.of(List.of(MentionJson.parse(line, 0, line.length))).get(0)).join();
+      old.resolve(GatewayFixture.mentions(0, 1));
+      export = ExportContents.from(old.client(), folder);
+    }
+    try (GatewayFixture fixture = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT)) {
+      new RestoreClient(fixture.client(), line -> {})
+          .renumbering(true)
+          .restore(List.of(export.folder()), ExportContents.verifier(folder), 0);
+
+      Path file = Files.writeString(folder.resolve("fix.ndjson"), revision(high + 1, "Ann Lee"));
+      new IngestClient(fixture.client(), 1)
+          .check(List.of(file), (path, lines) -> lines.accept(Files.readAllBytes(path), 1));
+      fixture.resolve(Files.readString(file));
+      assertThat(fixture.get("/v1/mentions/a").json().at("/mention/name").asText())
+          .isEqualTo("Ann Lee");
+      problem(fixture.post(revision(high + 1_000, "Vandal")), 400);
+    }
+  }
+
+  @Test
+  void aRowKeepsTheIdUnderWhichAnOlderVersionStoredIt() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      for (String id : List.of("same True", "revised True", "erased True")) {
+        fixture.resolve(json(row(id, 0, Map.of())));
+      }
+      fixture.client().erase("erased True");
+
+      for (String name : List.of("same", "revised", "erased", "new")) {
+        long revision = name.equals("revised") ? 1 : 0;
+        Mention present = row(name + " true", revision, Map.of("#", "7"));
+        fixture.resolve(json(present, row(name + " True", revision, Map.of())));
+      }
+
+      assertThat(ExportContents.from(fixture.client(), folder).lines(ExportFile.MENTIONS))
+          .containsExactlyInAnyOrder(
+              json(row("same True", 0, Map.of())),
+              json(row("revised True", 1, Map.of("#", "7"))),
+              json(row("new true", 0, Map.of("#", "7"))));
+      assertThat(fixture.client().latest().path("conflicts").asLong()).isZero();
+    }
+  }
+
+  @Test
+  void anEarlierReadingDoesNotCountForTheLengthOfItsLine() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      String text = "x".repeat(LineReader.MAX_LINE_BYTES - 100);
+      Mention earlier = row("a", 0, Map.of("active", "True", "text", text));
+      fixture.resolve(json(earlier));
+
+      fixture.resolve(json(row("a", 0, Map.of("active", "true", "text", text)), earlier));
+
+      assertThat(fixture.client().latest().path("conflicts").asLong()).isZero();
+      Mention tooLong = row("b", 0, Map.of("text", text + "x".repeat(100)));
+      String withField = json(tooLong).replaceFirst("\\{", "{\"coref:earlier\":%s,");
+      for (String line :
+          List.of(
+              json(tooLong),
+              withField.formatted(json(row("b", 0, Map.of()))),
+              json(row("b", 0, Map.of("text", text.repeat(3)))))) {
+        assertThat(problem(fixture.post(line), 400).json().path("detail").asText())
+            .contains("over " + LineReader.MAX_LINE_BYTES);
+      }
+    }
+  }
+
+  /** A known issue, which is expected to fail: either may be the row that was stored. */
+  @Test
+  void rowsThatDifferOnlyInWhatAnOlderVersionLostAreNoConflict() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      Mention earlier = row("a", 0, Map.of());
+      fixture.resolve(json(earlier));
+
+      fixture.resolve(json(row("a", 0, Map.of("#", "7")), earlier));
+      fixture.resolve(json(row("a", 0, Map.of("#", "8")), earlier));
+
+      long conflicts = fixture.client().latest().path("conflicts").asLong();
+      assertThatThrownBy(() -> assertThat(conflicts).isPositive())
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
+  private static Mention row(String id, long revision, Map<String, String> attrs) {
+    return new Mention(id, null, Mention.Type.PERSON, "Ann Lee", attrs, null, revision, Map.of());
+  }
+
+  private static String json(Mention present, Mention earlier) {
+    return json(new EarlierReading(present, earlier).toMention());
+  }
+
+  private static String json(Mention mention) {
+    return new String(MentionJson.toBytes(mention), UTF_8);
   }
 
   private static String revision(long revision, String name) {

@@ -1,5 +1,11 @@
 package coref.server.gateway;
 
+import coref.store.Storage;
+import coref.inference.schema.InferenceTables;
+import java.util.Arrays;
+import coref.store.segment.FileBytes;
+import coref.store.segment.DamagedSegment;
+import coref.store.snapshot.Segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -99,6 +105,37 @@ class UpgradeTest {
     assertThat(restored.path("epoch").asLong()).isEqualTo(old.epoch() + 1);
     assertHolds(old, ExportContents.from(gateway.client(), folder));
     assertGoesOn();
+  }
+
+  @Test
+  void afterAnUpgradeNoSegmentOfTheRecordIsLostWithItsLastByte() throws Exception {
+    unpack(FIXTURES.resolve("format-4.4.28.zip"));
+    gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 200);
+
+    assertOutlastsItsLastBytes(gateway.files);
+  }
+
+  /** A known issue, which is expected to fail: nothing else has the dictionaries of its blocks. */
+  @Test
+  void beforeThatItIs() throws Exception {
+    unpack(FIXTURES.resolve("format-4.4.28.zip"));
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      assertThatThrownBy(() -> assertOutlastsItsLastBytes(files)).isInstanceOf(AssertionError.class);
+    }
+  }
+
+  private void assertOutlastsItsLastBytes(Storage files) throws IOException {
+    for (List<Segment> stack : files.pointer().latest().segments()) {
+      for (Segment segment : Segment.recordOf(stack)) {
+        byte[] bytes = files.blobs().read(segment.blob());
+        Path cut = Files.write(folder.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 1));
+        try (DamagedSegment left =
+            new DamagedSegment(new FileBytes(cut), segment.firstKey(), segment.lastKey())) {
+          assertThat(left.holes(InferenceTables.MENTIONS.id())).isEmpty();
+        }
+      }
+    }
   }
 
   @Test

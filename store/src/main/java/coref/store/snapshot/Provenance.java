@@ -18,12 +18,13 @@ public record Provenance(
    * @param emptyEpoch the last epoch of the service while it was empty
    * @param epoch the first that holds the export. No epoch between the two was published here
    * @param lastTicket the highest that a restored decision has. New tickets are counted from it
+   * @param highestRevision of the restored mentions, or 0. It has to stay open to correction
    * @param salt random, since the service that was exported may have gone on with the same seeds
    */
   public record RestoreInfo(
-      String export, long emptyEpoch, long epoch, long lastTicket, long salt) {
-    public RestoreInfo(String export, long emptyEpoch, long epoch, long lastTicket) {
-      this(export, emptyEpoch, epoch, lastTicket, new SecureRandom().nextLong());
+      String export, long emptyEpoch, long epoch, long lastTicket, long highestRevision, long salt) {
+    public RestoreInfo(String export, long emptyEpoch, long epoch, long lastTicket, long highestRevision) {
+      this(export, emptyEpoch, epoch, lastTicket, highestRevision, new SecureRandom().nextLong());
     }
   }
 
@@ -71,6 +72,11 @@ public record Provenance(
   /** What is added to each new ticket, so that it outranks those of restored decisions. */
   public long ticketOffset() {
     return restore == null ? 0 : restore.lastTicket;
+  }
+
+  /** The highest revision that a restore has brought, or 0. */
+  public long restoredRevision() {
+    return restore == null ? 0 : restore.highestRevision;
   }
 
   /**

@@ -1,5 +1,7 @@
 package coref.inference.stages.rebuild;
 
+import coref.model.codec.ByteWriter;
+import coref.model.codec.ByteReader;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -32,6 +34,27 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
   public void superseded(MentionInput input) {
     send(input);
     workers.run(new StoreBodiesStage(false));
+  }
+
+  /** Of all mentions that are stored, or 0 if none has a higher one. */
+  public long highestRevision() {
+    return workers.run(new FindHighestRevisionStage()).payloads().stream()
+        .mapToLong(note -> new ByteReader(note).fixed64())
+        .reduce(0, Math::max);
+  }
+
+  private record FindHighestRevisionStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      long[] highest = {0};
+      shard.scan(
+          InferenceTables.MENTIONS,
+          (handle, body) -> {
+            highest[0] = Math.max(highest[0], ShardLookup.mentionOf(body).revision());
+            return true;
+          });
+      counters.addPayload(new ByteWriter().fixed64(highest[0]).toBytes());
+    }
   }
 
   private void send(MentionInput input) {

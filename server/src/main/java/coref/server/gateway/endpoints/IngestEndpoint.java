@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import coref.server.Revisions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -146,7 +147,11 @@ public final class IngestEndpoint implements AutoCloseable {
     if (System.nanoTime() - due > 0) {
       throw overloaded();
     }
-    return ValidatedMentions.parse(upload.read(), epochs.lastSeen().epoch());
+    Manifest newest = epochs.lastSeen();
+    return ValidatedMentions.parse(
+        upload.read(),
+        Revisions.max(newest.epoch(), newest.provenance().restoredRevision()),
+        new EarlierIds(deployment, epochs));
   }
 
   /** An empty backlog takes any body, but what is acknowledged has to fit the disks. */

@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import coref.server.Revisions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -58,6 +59,10 @@ public final class SnapshotEndpoints {
                 ApiResponse.object(
                     json -> {
                       writeFigures(snapshot, json);
+                      long restored = snapshot.provenance().restoredRevision();
+                      if (restored > Revisions.BASE_MAX) {
+                        json.writeNumberField("restored_revision", restored);
+                      }
                       json.writeObjectField("report", snapshot.report());
                     })));
   }
