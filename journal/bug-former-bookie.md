@@ -13,5 +13,5 @@
 **A former holder that is down** was not named in `down_nodes`, so a salvage could give up what it still had (found by reading the code). A ledger's metadata now lists who held it before a move, and each of those that cannot be asked is named.
 The test is `BookieFaultsTest.aNodeThatIsDownIsNamedForACopyThatHasMovedAwayFromIt`. It costs one more write and about 70 bytes for each ledger that is moved, and a salvage needs `--nodes-are-gone` for a node that was replaced long ago.
 
-**Open** (`BookieFaultsTest.butNotIfAnOlderVersionHasMovedIt`): version 0.1 overwrote a ledger's holders when it moved a copy, so only the stopped node's own disk knows of it.
-Naming every node that ever was a member would take a list that this version did not keep either. An upgrade [writes the record anew](bug-salvage-without-a-footer.md) and empties the old log, which leaves the old archives of the audit trail.
+**Version 0.1** overwrote a ledger's holders when it moved a copy. But it listed every node for the purges, by id, until an operator said that its disk was gone. A new ledger now bears a mark,
+and for one without it every node of that list that cannot be asked is named (`BookieFaultsTest.alsoIfAnOlderVersionHasMovedIt`). The mark costs about 10 bytes a ledger, and a node may be named that never had the ledger, or by both its id and its address.

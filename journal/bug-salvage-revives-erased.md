@@ -22,6 +22,13 @@ The distributor now [copies all that it publishes](bug-salvage-forgets-unanswere
 3. A further copy can be lost like the first two. Only the newest manifest cannot, since there is no salvage without it. But it would have to name every erased id for good, as sources are sent again,
    and it is written whole by each epoch and held by each node: its size must not grow with the data.
 
+Failing safe does not get round this. Once the name of the erased id is lost, any id of that shard may be the one, also an id that a feed sends next year.
+
+- A count or a digest of the orders in the manifest only shows *that* one is missing, which the line `orders` says already. To be safe the service would then have to withhold every mention of the shard that it cannot vouch for, and take no new one there, for good.
+- A filter of fixed size fills up, and then erases mentions that nobody asked to erase.
+- The ids themselves do work, and so would the revocations. But with one in 10,000 of 3 billion mentions erased they take some 9 MB, which each epoch would write to ZooKeeper and each node would fetch.
+- **Not tried:** only the newest few thousand orders in the manifest. That would cover a small service wholly, and leave a large one as it is.
+
 In a cluster this takes every copy of a segment, of its shard's entities and of an archive of the trail. Until they are archived, the orders are in ZooKeeper with the manifest.
 
 **Test.** `SalvageTest.erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed` and `ordersOutlastTheLogAndAWaitingFeedHearsThatItsMentionsDidNot`.

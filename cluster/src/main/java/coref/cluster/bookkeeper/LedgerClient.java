@@ -76,6 +76,7 @@ public final class LedgerClient implements AutoCloseable {
   public static final String METADATA_URI = "zk+null://unused" + ROOT;
 
   private static final String EARLIER_HOLDERS = "held-by";
+  private static final String MOVES_ARE_NOTED = "noted";
   private static final int DELETE_BATCH_SIZE = 128;
   private static final byte[] NO_PASSWORD = new byte[0];
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
@@ -184,6 +185,8 @@ public final class LedgerClient implements AutoCloseable {
 
   public CompletableFuture<WriteAdvHandle> create(
       long id, Map<String, byte[]> metadata, EnumSet<WriteFlag> flags) {
+    Map<String, byte[]> custom = new HashMap<>(metadata);
+    custom.put(MOVES_ARE_NOTED, new byte[0]);
     return client
         .newCreateLedgerOp()
         .withEnsembleSize(REPLICATION_FACTOR)
@@ -191,7 +194,7 @@ public final class LedgerClient implements AutoCloseable {
         .withAckQuorumSize(REPLICATION_FACTOR)
         .withDigestType(DigestType.CRC32C)
         .withPassword(NO_PASSWORD)
-        .withCustomMetadata(metadata)
+        .withCustomMetadata(custom)
         .withWriteFlags(flags)
         .makeAdv()
         .withLedgerId(id)
@@ -327,6 +330,11 @@ public final class LedgerClient implements AutoCloseable {
     return names == null
         ? Set.of()
         : new String(names, UTF_8).lines().map(BookieId::parse).collect(toSet());
+  }
+
+  /** False for a ledger of version 0.1, which moved copies without a note. */
+  static boolean namesAllHolders(LedgerMetadata ledger) {
+    return ledger.getCustomMetadata().containsKey(MOVES_ARE_NOTED);
   }
 
   /**

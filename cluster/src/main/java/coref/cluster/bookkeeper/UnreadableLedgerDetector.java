@@ -1,5 +1,7 @@
 package coref.cluster.bookkeeper;
 
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.zookeeper.MembershipCache;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
@@ -161,14 +163,13 @@ public final class UnreadableLedgerDetector {
     List<BookieId> holders = ledger.getEnsembleAt(entry);
     Set<BookieId> others = Sets.difference(up, Set.copyOf(holders));
     var answers = new RawEntryReader(ledgers.client(), ledger).readEach(others, entry);
-    Set<BookieId> mayHaveIt = new HashSet<>(LedgerClient.earlierHolders(ledger));
-    mayHaveIt.removeAll(holders);
+    Set<BookieId> accountedFor = new HashSet<>(holders);
     IOException silence = null;
     for (var answer : answers.entrySet()) {
       Optional<byte[]> stored = Optional.empty();
       try {
         stored = LedgerClient.await(answer.getValue());
-        mayHaveIt.remove(answer.getKey());
+        accountedFor.add(answer.getKey());
       } catch (IOException e) {
         if (!RawEntryReader.isDiskError(e)) {
           silence = new IOException("The bookie %s does not answer".formatted(answer.getKey()), e);
@@ -182,9 +183,21 @@ public final class UnreadableLedgerDetector {
     if (silence != null) {
       throw silence;
     }
-    Stream<String> down = mayHaveIt.stream().map(it -> LedgerInventory.nodeOf(it).toString());
-    return new EntryLookup(
-        Optional.empty(), Stream.concat(otherwise.downNodes.stream(), down).toList());
+    List<String> down = new ArrayList<>(otherwise.downNodes);
+    Sets.difference(LedgerClient.earlierHolders(ledger), accountedFor).forEach(it -> down.add(LedgerInventory.nodeOf(it).toString()));
+    if (!LedgerClient.namesAllHolders(ledger)) {
+      down.addAll(nodesWithout(accountedFor));
+    }
+    return new EntryLookup(Optional.empty(), down);
+  }
+
+  /** The nodes that may have a disk and run none of these bookies. Only their ids are known. */
+  private List<String> nodesWithout(Set<BookieId> bookies) throws IOException {
+    List<String> nodes = new ArrayList<>(new ZooKeeperPurgeTracker(() -> ledgers).nodes());
+    MembershipCache.live(ledgers.zooKeeper()).stream()
+        .filter(node -> bookies.contains(Bookies.id(node.address())))
+        .forEach(node -> nodes.remove(node.id()));
+    return nodes;
   }
 
   /** It comes first, and the last goes, or one that is down. */

@@ -105,7 +105,7 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
   @Override
   public SortedMap<String, Long> purgedByNode() throws IOException {
     ZooKeeperClients.call(() -> session().multi(List.of(Op.check(ROOT, -1))));
-    List<String> nodes = ZooKeeperClients.call(() -> session().getChildren(NODES, false));
+    List<String> nodes = nodes();
     List<OpResult> results =
         ZooKeeperClients.readAll(
             session(), nodes.stream().map(node -> Op.getData(znodeOf(node))).toList(), BATCH_SIZE);
@@ -116,6 +116,11 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
       }
     }
     return purged;
+  }
+
+  /** The id of each node that has ever run, unless an operator has said that its disk is gone. */
+  List<String> nodes() throws IOException {
+    return ZooKeeperClients.call(() -> session().getChildren(NODES, false));
   }
 
   /**

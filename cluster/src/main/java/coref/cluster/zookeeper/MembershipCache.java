@@ -66,9 +66,14 @@ public final class MembershipCache implements AutoCloseable {
   /** Asks ZooKeeper itself whether this id is live at this address. */
   public static boolean isLive(ZooKeeper session, String id, NodeAddress address)
       throws IOException {
+    return live(session).stream().anyMatch(it -> it.id().equals(id) && it.address().equals(address));
+  }
+
+  /** Asks ZooKeeper itself. */
+  public static List<ClusterMember> live(ZooKeeper session) throws IOException {
     return ZooKeeperClients.call(() -> session.getChildren(LIVE, false)).stream()
         .map(znode -> ClusterMember.parse(znode, Set.of(), Set.of()))
-        .anyMatch(it -> it.id().equals(id) && it.address().equals(address));
+        .toList();
   }
 
   /** Costs nothing. Empty until ZooKeeper has been reached. */

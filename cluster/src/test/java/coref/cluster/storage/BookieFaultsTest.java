@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.bookkeeper.meta.LedgerManager;
 import java.util.HashMap;
@@ -221,26 +222,26 @@ class BookieFaultsTest {
   @Test
   void aNodeThatIsDownIsNamedForACopyThatHasMovedAwayFromIt() throws Exception {
     drain(holders.get(0), () -> {});
-    assertIsNamedOnceTheOtherCopiesAreLost(holders.get(0));
+    assertIsNamedOnceTheOtherCopiesAreLost(holders.get(0), holders.get(0).address().toString());
   }
 
-  /** A known issue, which is expected to fail: that version noted no holders. */
+  /** That version noted no holders, but each node for the purges. */
   @Test
-  void butNotIfAnOlderVersionHasMovedIt() throws Exception {
-    drain(holders.get(0), () -> {});
+  void alsoIfAnOlderVersionHasMovedIt() throws Exception {
+    NodeConfig former = holders.get(0);
+    new ZooKeeperPurgeTracker(() -> ledgers).confirm(former.id(), 0);
+    drain(former, () -> {});
     LedgerManager metadata = ledgers.client().getLedgerManager();
     Versioned<LedgerMetadata> moved = metadata.readLedgerMetadata(blob).get();
     Map<String, byte[]> custom = new HashMap<>(moved.getValue().getCustomMetadata());
-    assertThat(custom.remove("held-by")).isNotNull();
+    custom.keySet().removeAll(Set.of("held-by", "noted"));
     LedgerMetadata old = LedgerMetadataBuilder.from(moved.getValue()).withCustomMetadata(custom).build();
     metadata.writeLedgerMetadata(blob, old, moved.getVersion()).get();
 
-    assertThatThrownBy(() -> assertIsNamedOnceTheOtherCopiesAreLost(holders.get(0)))
-        .isInstanceOf(AssertionError.class)
-        .hasMessageContaining(holders.get(0).address().toString());
+    assertIsNamedOnceTheOtherCopiesAreLost(former, former.id());
   }
 
-  private void assertIsNamedOnceTheOtherCopiesAreLost(NodeConfig former) throws Exception {
+  private void assertIsNamedOnceTheOtherCopiesAreLost(NodeConfig former, String name) throws Exception {
     List<Long> bookie = pause(List.of(former));
     try {
       await(
@@ -257,7 +258,7 @@ class BookieFaultsTest {
               retry(() -> storage.findUnreadable(Set.of(blob), Cut.EMPTY, Cut.EMPTY))
                   .get(0)
                   .downNodes())
-          .contains(former.address().toString());
+          .contains(name);
       assertThatThrownBy(
               () -> storage.blobs().readSurvivors(blob, node -> false, (at, bytes) -> {}))
           .isInstanceOf(IOException.class);
