@@ -1,15 +1,11 @@
 package coref.distributor;
 
-import coref.distributor.rebuild.SnapshotRebuilder;
-import coref.store.snapshot.Provenance;
-import coref.store.snapshot.FormatVersions;
-import java.util.Comparator;
-import coref.store.AccessStore;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.GarbageCollector;
+import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.context.InferenceSettings;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
@@ -18,6 +14,7 @@ import coref.inference.schema.ShardLookup;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.mentions.Mention;
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
@@ -27,7 +24,9 @@ import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import coref.store.worker.BlobModelStore;
@@ -38,6 +37,7 @@ import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -73,7 +73,8 @@ final class FullDiskTest {
   @BeforeEach
   void beginARefit() throws Exception {
     files = LocalStorage.open(folder, 2);
-    record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer, AccessStore access) implements Storage {
+    record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer, AccessStore access)
+        implements Storage {
       @Override
       public void close() {}
     }
@@ -194,7 +195,8 @@ final class FullDiskTest {
   /** A known issue, which is expected to fail: a repeated salvage needs the old tables again. */
   @Test
   void aSalvageWaitsForRoomForItsTablesBesideTheOldOnes() throws Exception {
-    long lost = Segment.recordOf(snapshot.segments().get(0)).stream()
+    long lost =
+        Segment.recordOf(snapshot.segments().get(0)).stream()
             .min(Comparator.comparingLong(Segment::bytes))
             .orElseThrow()
             .blob();

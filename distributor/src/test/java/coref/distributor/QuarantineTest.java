@@ -201,7 +201,8 @@ final class QuarantineTest {
     Manifest empty = pointer.latest();
     Provenance provenance =
         new Provenance(
-            FormatVersions.CURRENT, new Provenance.RestoreInfo("an export", empty.epoch(), 10, 0, 0));
+            FormatVersions.CURRENT,
+            new Provenance.RestoreInfo("an export", empty.epoch(), 10, 0, 0));
     Manifest restored =
         new Manifest(
             9, 0, empty.cut(), empty.resolution(), 0, empty.stacks(), empty.report(), provenance);

@@ -237,7 +237,8 @@ public abstract class StorageContract {
   }
 
   private static Manifest restored(Manifest base, long emptyEpoch, long epoch) {
-    Provenance.RestoreInfo restore = new Provenance.RestoreInfo("an export", emptyEpoch, epoch, 0, 0);
+    Provenance.RestoreInfo restore =
+        new Provenance.RestoreInfo("an export", emptyEpoch, epoch, 0, 0);
     return new Manifest(
         epoch,
         0,

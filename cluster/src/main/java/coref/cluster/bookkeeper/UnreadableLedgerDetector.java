@@ -1,14 +1,14 @@
 package coref.cluster.bookkeeper;
 
-import coref.cluster.bookkeeper.naming.Bookies;
-import coref.cluster.zookeeper.MembershipCache;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.collect.Sets;
+import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.patches.bookkeeper.RawEntryReader;
+import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.Storage.UnreadableData;
 import coref.store.log.Cut;
@@ -184,7 +184,8 @@ public final class UnreadableLedgerDetector {
       throw silence;
     }
     List<String> down = new ArrayList<>(otherwise.downNodes);
-    Sets.difference(LedgerClient.earlierHolders(ledger), accountedFor).forEach(it -> down.add(LedgerInventory.nodeOf(it).toString()));
+    Sets.difference(LedgerClient.earlierHolders(ledger), accountedFor)
+        .forEach(it -> down.add(LedgerInventory.nodeOf(it).toString()));
     if (!LedgerClient.namesAllHolders(ledger)) {
       down.addAll(nodesWithout(accountedFor));
     }

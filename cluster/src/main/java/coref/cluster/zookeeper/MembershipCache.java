@@ -66,7 +66,8 @@ public final class MembershipCache implements AutoCloseable {
   /** Asks ZooKeeper itself whether this id is live at this address. */
   public static boolean isLive(ZooKeeper session, String id, NodeAddress address)
       throws IOException {
-    return live(session).stream().anyMatch(it -> it.id().equals(id) && it.address().equals(address));
+    return live(session).stream()
+        .anyMatch(it -> it.id().equals(id) && it.address().equals(address));
   }
 
   /** Asks ZooKeeper itself. */

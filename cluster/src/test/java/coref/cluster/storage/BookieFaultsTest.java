@@ -1,9 +1,5 @@
 package coref.cluster.storage;
 
-import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
-import org.apache.bookkeeper.versioning.Versioned;
-import org.apache.bookkeeper.meta.LedgerManager;
-import java.util.HashMap;
 import static coref.cluster.storage.StorageTestCluster.await;
 import static coref.cluster.storage.StorageTestCluster.retry;
 import static coref.cluster.storage.StorageTestCluster.signal;
@@ -15,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerIds;
@@ -30,6 +27,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
@@ -37,8 +35,10 @@ import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.LedgerMetadataBuilder;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
+import org.apache.bookkeeper.meta.LedgerManager;
 import org.apache.bookkeeper.meta.LedgerMetadataSerDe;
 import org.apache.bookkeeper.net.BookieId;
+import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.zookeeper.Op;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.AfterEach;
@@ -235,13 +235,15 @@ class BookieFaultsTest {
     Versioned<LedgerMetadata> moved = metadata.readLedgerMetadata(blob).get();
     Map<String, byte[]> custom = new HashMap<>(moved.getValue().getCustomMetadata());
     custom.keySet().removeAll(Set.of("held-by", "noted"));
-    LedgerMetadata old = LedgerMetadataBuilder.from(moved.getValue()).withCustomMetadata(custom).build();
+    LedgerMetadata old =
+        LedgerMetadataBuilder.from(moved.getValue()).withCustomMetadata(custom).build();
     metadata.writeLedgerMetadata(blob, old, moved.getVersion()).get();
 
     assertIsNamedOnceTheOtherCopiesAreLost(former, former.id());
   }
 
-  private void assertIsNamedOnceTheOtherCopiesAreLost(NodeConfig former, String name) throws Exception {
+  private void assertIsNamedOnceTheOtherCopiesAreLost(NodeConfig former, String name)
+      throws Exception {
     List<Long> bookie = pause(List.of(former));
     try {
       await(

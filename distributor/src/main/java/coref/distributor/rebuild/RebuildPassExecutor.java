@@ -1,12 +1,8 @@
 package coref.distributor.rebuild;
 
-import coref.distributor.disk.DiskBudget;
-import java.util.stream.Stream;
-import java.util.ArrayList;
-import java.util.TreeMap;
-import java.util.Map;
 import static java.util.stream.Collectors.toSet;
 
+import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RefitDiskSpace;
@@ -29,10 +25,14 @@ import coref.store.worker.TaskEnvironment;
 import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -81,14 +81,18 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
     long bytes = records.values().stream().mapToLong(Segment::bytesOf).sum();
     Manifest begun = result(base.resolution(), base.provenance());
     try (EpochWorkers workers = factory.begin(begun, passMentions)) {
-      long needed = DiskBudget.roomForCopy(bytes, environment.storage().blobs().replicationFactor());
+      long needed =
+          DiskBudget.roomForCopy(bytes, environment.storage().blobs().replicationFactor());
       if (needed / stacks.size() > DiskBudget.freeBytesForEachShard(workers)) {
-        LOG.warn("There is no room to write the record anew. Its old segments stay until a merge or a purge");
+        LOG.warn(
+            "There is no room to write the record anew. Its old segments stay until a merge or a purge");
         return;
       }
       List<List<Segment>> next = new ArrayList<>();
-      for (List<Segment> record : new RewriteShardsStage(base.epoch() + 1, records, Set.of()).runOn(workers)) {
-        Stream<Segment> derived = stacks.get(next.size()).stream().filter(it -> it.family() != TableFamily.RECORD);
+      for (List<Segment> record :
+          new RewriteShardsStage(base.epoch() + 1, records, Set.of()).runOn(workers)) {
+        Stream<Segment> derived =
+            stacks.get(next.size()).stream().filter(it -> it.family() != TableFamily.RECORD);
         next.add(Stream.concat(record.stream(), derived).toList());
       }
       deleteReplaced(next);

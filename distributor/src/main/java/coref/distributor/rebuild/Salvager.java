@@ -12,7 +12,6 @@ import coref.inference.stages.rebuild.ErasureRepair;
 import coref.inference.stages.rebuild.RecordRepair;
 import coref.model.mentions.Mention;
 import coref.query.index.QueryIndex;
-import coref.store.DiskReserve;
 import coref.store.Orders;
 import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;

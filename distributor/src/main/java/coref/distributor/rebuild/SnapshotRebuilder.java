@@ -1,8 +1,5 @@
 package coref.distributor.rebuild;
 
-import coref.store.snapshot.TableFamily;
-import coref.store.snapshot.Segment;
-import coref.store.DiskReserve;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.WorkerFailure;
 import coref.inference.schema.ResolutionState;
@@ -10,12 +7,15 @@ import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
 import coref.query.index.QueryIndex;
+import coref.store.DiskReserve;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import coref.store.worker.BlobModelStore;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
@@ -136,8 +136,9 @@ public final class SnapshotRebuilder {
   }
 
   /**
-   * The old tables stay, for queries or for the way back from an upgrade, unless one process has the only disk, and
-   * that cannot hold them beside the new ones. A cluster can be given another node.
+   * The old tables stay, for queries or for the way back from an upgrade, unless one process has
+   * the only disk, and that cannot hold them beside the new ones. A cluster can be given another
+   * node.
    */
   Manifest rebuildMakingRoom(Manifest published, LongPredicate lost) throws IOException {
     try {
@@ -183,7 +184,8 @@ public final class SnapshotRebuilder {
     ResolutionState rebuilt =
         new DerivedTableRebuild(passes.models(), settings, passes).run(base.resolution(), model);
     if (base.provenance().format().record() < FormatVersions.CURRENT.record()) {
-      passes.rewriteRecord(); // An older segment has no landmarks, and so is lost with its last byte.
+      passes
+          .rewriteRecord(); // An older segment has no landmarks, and so is lost with its last byte.
     }
     return passes.result(rebuilt, base.provenance().upgraded());
   }

@@ -46,7 +46,9 @@ final class IngestBatch {
         Mention mention = MentionJson.parse(lines.get(i), 0, lines.get(i).length);
         if (mention.revision() > max) {
           JsonNode latest = client.latest();
-          max = Revisions.max(latest.path("epoch").asLong(), latest.path("restored_revision").asLong());
+          max =
+              Revisions.max(
+                  latest.path("epoch").asLong(), latest.path("restored_revision").asLong());
           Revisions.check(mention, max);
         }
       } catch (BadInputException e) {

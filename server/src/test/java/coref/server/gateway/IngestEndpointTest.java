@@ -1,35 +1,35 @@
 package coref.server.gateway;
 
-import coref.store.export.ExportFile;
-import coref.server.client.IngestClient;
-import coref.server.client.RestoreClient;
-import coref.store.log.LogEntry;
-import coref.store.log.IngestLog;
-import coref.model.mentions.LineReader;
-import coref.model.mentions.EarlierReading;
-import coref.model.mentions.MentionJson;
-import coref.model.mentions.Mention;
-import java.nio.file.Files;
-import java.util.Map;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.QueryEndpointsTest.problem;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.mentions.EarlierReading;
+import coref.model.mentions.LineReader;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import coref.server.client.IngestClient;
+import coref.server.client.RestoreClient;
 import coref.server.gateway.GatewayFixture.TestResponse;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
+import coref.store.export.ExportFile;
+import coref.store.log.IngestLog;
+import coref.store.log.LogEntry;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.SocketException;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -85,7 +85,8 @@ class IngestEndpointTest {
       old.resolve(GatewayFixture.mentions(0, 1));
       export = ExportContents.from(old.client(), folder);
     }
-    try (GatewayFixture fixture = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT)) {
+    try (GatewayFixture fixture =
+        new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT)) {
       new RestoreClient(fixture.client(), line -> {})
           .renumbering(true)
           .restore(List.of(export.folder()), ExportContents.verifier(folder), 0);
@@ -107,6 +108,10 @@ class IngestEndpointTest {
         fixture.resolve(json(row(id, 0, Map.of())));
       }
       fixture.client().erase("erased True");
+      fixture.readsUntilFailure.set(0);
+      problem(
+          fixture.post(json(row("same true", 0, Map.of()), row("same True", 0, Map.of()))), 503);
+      fixture.readsUntilFailure.set(-1);
 
       for (String name : List.of("same", "revised", "erased", "new")) {
         long revision = name.equals("revised") ? 1 : 0;

@@ -1,16 +1,11 @@
 package coref.server.gateway;
 
-import coref.store.Storage;
-import coref.inference.schema.InferenceTables;
-import java.util.Arrays;
-import coref.store.segment.FileBytes;
-import coref.store.segment.DamagedSegment;
-import coref.store.snapshot.Segment;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
 import coref.model.mentions.Mention;
 import coref.server.client.CorefClient;
@@ -19,17 +14,22 @@ import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.store.BlobStore;
 import coref.store.Orders;
+import coref.store.Storage;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;
 import coref.store.local.LocalStorage;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
+import coref.store.segment.DamagedSegment;
+import coref.store.segment.FileBytes;
 import coref.store.snapshot.Provenance;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.Arrays;
 import java.util.List;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
@@ -121,7 +121,8 @@ class UpgradeTest {
   void beforeThatItIs() throws Exception {
     unpack(FIXTURES.resolve("format-4.4.28.zip"));
     try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
-      assertThatThrownBy(() -> assertOutlastsItsLastBytes(files)).isInstanceOf(AssertionError.class);
+      assertThatThrownBy(() -> assertOutlastsItsLastBytes(files))
+          .isInstanceOf(AssertionError.class);
     }
   }
 

@@ -22,8 +22,14 @@ public record Provenance(
    * @param salt random, since the service that was exported may have gone on with the same seeds
    */
   public record RestoreInfo(
-      String export, long emptyEpoch, long epoch, long lastTicket, long highestRevision, long salt) {
-    public RestoreInfo(String export, long emptyEpoch, long epoch, long lastTicket, long highestRevision) {
+      String export,
+      long emptyEpoch,
+      long epoch,
+      long lastTicket,
+      long highestRevision,
+      long salt) {
+    public RestoreInfo(
+        String export, long emptyEpoch, long epoch, long lastTicket, long highestRevision) {
       this(export, emptyEpoch, epoch, lastTicket, highestRevision, new SecureRandom().nextLong());
     }
   }

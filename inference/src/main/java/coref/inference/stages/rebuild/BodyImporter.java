@@ -1,7 +1,5 @@
 package coref.inference.stages.rebuild;
 
-import coref.model.codec.ByteWriter;
-import coref.model.codec.ByteReader;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -14,6 +12,8 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.ReadMentionsStage;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 
 /**
  * Stores the bodies of an export, without resolving them. The mentions have to come before their

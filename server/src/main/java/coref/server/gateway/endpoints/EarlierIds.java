@@ -1,6 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import coref.store.snapshot.Manifest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
@@ -11,6 +10,7 @@ import coref.query.SnapshotReader;
 import coref.query.results.MentionErasedException;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.store.snapshot.Manifest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
@@ -31,7 +31,8 @@ record EarlierIds(Deployment deployment, SnapshotSelector epochs) {
     List<CompletableFuture<?>> lookups = new ArrayList<>();
     SnapshotReader reader = null;
     for (int i = 0; i < sent.size(); i++) {
-      Optional<EarlierReading> row = EarlierReading.in(sent.get(i)).filter(EarlierReading::changesId);
+      Optional<EarlierReading> row =
+          EarlierReading.in(sent.get(i)).filter(EarlierReading::changesId);
       if (row.isPresent()) {
         reader = reader == null ? newestReader() : reader;
         int place = i;
@@ -50,7 +51,10 @@ record EarlierIds(Deployment deployment, SnapshotSelector epochs) {
         .mention(row.earlier().id())
         .thenApply(Optional::isPresent)
         .exceptionallyCompose(
-            e -> e.getCause() instanceof MentionErasedException ? completedFuture(true) : failedFuture(e))
+            e ->
+                e.getCause() instanceof MentionErasedException
+                    ? completedFuture(true)
+                    : failedFuture(e))
         .thenApply(known -> known ? row.underEarlierId().toMention() : row.present());
   }
 

@@ -1,10 +1,10 @@
 package coref.server.gateway.endpoints;
 
-import coref.server.Revisions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.BoundedThreadPool;
+import coref.server.Revisions;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.SnapshotSelector;

@@ -1,6 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import coref.server.Revisions;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -12,6 +11,7 @@ import coref.query.SnapshotReader;
 import coref.query.results.HandleRange;
 import coref.query.results.LineChunk;
 import coref.server.BoundedThreadPool;
+import coref.server.Revisions;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;

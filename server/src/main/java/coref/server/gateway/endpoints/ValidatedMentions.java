@@ -1,7 +1,7 @@
 package coref.server.gateway.endpoints;
 
-import coref.model.mentions.EarlierReading;
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.EarlierReading;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.server.Revisions;
@@ -27,7 +27,8 @@ record ValidatedMentions(List<LogEntry> batches) {
   private record LineError(long line, String detail) {}
 
   /** Throws a {@link ProblemException} that lists the bad lines, if there is any. */
-  static ValidatedMentions parse(InputStream body, long maxRevision, EarlierIds ids) throws IOException {
+  static ValidatedMentions parse(InputStream body, long maxRevision, EarlierIds ids)
+      throws IOException {
     List<LogEntry> batches = new ArrayList<>();
     List<Mention> mentions = new ArrayList<>();
     List<LineError> errors = new ArrayList<>();
@@ -68,7 +69,9 @@ record ValidatedMentions(List<LogEntry> batches) {
     try {
       return lines.next();
     } catch (BadInputException overBothReadings) {
-      errors.add(new LineError(lines.number(), LineReader.tooLong(LineReader.MAX_LINE_BYTES).getMessage()));
+      errors.add(
+          new LineError(
+              lines.number(), LineReader.tooLong(LineReader.MAX_LINE_BYTES).getMessage()));
       return false;
     }
   }
