@@ -14,3 +14,10 @@ Two more ways cut the retention short in a purge that nobody had asked for: any 
 - **Fix:** nothing can tell a short stop from a long one that the clock has missed. So a new distributor begins the purges that it inherits within a 720th of the deadline, and at once if its clock is before the erasure. The wall clock is read at every turn, and can only bring a purge forward.
 - **Test:** `PurgeScheduleTest`.
 - **Cost:** a restart or a takeover with unpurged erasures is followed by a purge an hour later.
+
+## That fix let a jump of the wall clock begin a purge again
+
+- **Showed:** a tester who compared the tests: a jump of 400 days forward was no longer tried, and an early purge was asserted as right, against P19.
+- **Fix:** only a new distributor reads the wall clock, once. A suspension is counted by Linux's uptime, which no setting of the clock moves.
+- **Still open:** a new distributor's clock that is ahead skips the hour. Without the wall clock it would either purge at every takeover at once, or never if it is restarted more often than hourly.
+  And a pause that only the wall clock shows is the same input as a jump. `PurgeScheduleTest` has an expected failure for each.

@@ -14,3 +14,6 @@ A decision also waits for its ticket, which could otherwise be given out again, 
 **Test.** `StorageFaultsTest.aWriteThatIsLostBeforeItsThirdDiskIsNotConfirmed`, which undoes the writes while their writers wait.
 
 **Cost.** One more read of ZooKeeper for each group of appends and each audit record, and one for each new blob of an epoch. A decision takes one more transaction. While one of three voters is away, a restore takes no uploads.
+
+**Left out at first,** and found by reading the code: the blob of a manifest's archive, and the parts of a large manifest. A publish now checks both (`ClusterStorageTest`, for the archive).
+Tickets were checked too weakly: see [their own bug](bug-ticket-on-two-disks.md). The test now repeats its round until the writers were still waiting when they were undone.

@@ -20,6 +20,7 @@ import coref.store.snapshot.PurgeTracker;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
+import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
@@ -156,7 +157,10 @@ public final class EpochLoop implements AutoCloseable {
     this.attempts = builder.attempts();
     this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
     this.purges =
-        new PurgeSchedule(settings.erasureDeadline(), System::nanoTime, System::currentTimeMillis);
+        new PurgeSchedule(
+            settings.erasureDeadline(),
+            PurgeSchedule.uptimeNanos(Path.of("/proc/uptime")),
+            System::currentTimeMillis);
     this.debouncer = new CutDebouncer(storage.log(), settings.burstWindow(), settings.search());
     this.idle =
         new IdleSearchScheduler(

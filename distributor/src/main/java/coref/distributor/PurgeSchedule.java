@@ -1,7 +1,11 @@
 package coref.distributor;
 
 import coref.store.snapshot.ErasureState;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
 import java.time.Duration;
+import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 
 /**
@@ -10,7 +14,7 @@ import java.util.function.LongSupplier;
  *
  * <p>Time is taken from the monotonic clock. That does not tell a new distributor for how long the
  * service was down, and its wall clock may be wrong. So it begins the purges that it inherits soon
- * after it has taken over. The wall clock can only bring a purge forward, which is harmless.
+ * after it has taken over. It looks at the wall clock once, to see whether even that is too long.
  */
 final class PurgeSchedule {
   /** A step that fails, or kills its distributor, is repeated ever more seldom. */
@@ -60,18 +64,32 @@ final class PurgeSchedule {
     return state.needsPurge()
         && (state.purge() != null
             || state.purgeRequested()
-            || now - waitingSince >= deadline.toNanos() / 2
-            || waitedByWallClock(state) >= deadline.toMillis() / 2)
+            || now - waitingSince >= deadline.toNanos() / 2)
         && (failures == 0
             || now - failedAt >= FIRST_BACKOFF.toNanos() << Math.min(failures - 1, MAX_DOUBLINGS));
   }
 
-  /** None if the clock is plainly wrong, or else frequent restarts could put the purge off. */
+  /** None if it is due or the clock is plainly wrong, or frequent restarts could put it off. */
   private Duration grace(ErasureState state) {
-    return waitedByWallClock(state) < 0 ? Duration.ZERO : deadline.dividedBy(GRACES_IN_DEADLINE);
+    long waited = wallMillis.getAsLong() - state.waitingSince();
+    return waited < 0 || waited >= deadline.toMillis() / 2
+        ? Duration.ZERO
+        : deadline.dividedBy(GRACES_IN_DEADLINE);
   }
 
-  private long waitedByWallClock(ErasureState state) {
-    return wallMillis.getAsLong() - state.waitingSince();
+  /**
+   * The monotonic clock, which goes on while the machine is suspended if Linux's uptime is there.
+   */
+  static LongSupplier uptimeNanos(Path uptime) {
+    AtomicLong offset = new AtomicLong();
+    return () -> {
+      try {
+        double seconds = Double.parseDouble(Files.readString(uptime).split(" ", -1)[0]);
+        offset.set((long) (seconds * 1e9) - System.nanoTime());
+      } catch (IOException | NumberFormatException e) {
+        // The last offset stays.
+      }
+      return System.nanoTime() + offset.get();
+    };
   }
 }

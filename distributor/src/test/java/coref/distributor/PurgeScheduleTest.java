@@ -1,6 +1,7 @@
 package coref.distributor;
 
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.model.mentions.Mention;
 import coref.store.local.LocalStorage;
@@ -13,6 +14,7 @@ import coref.store.snapshot.ErasureState.PurgeProgress;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.ThreadPoolWorkers;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -35,11 +37,20 @@ final class PurgeScheduleTest {
       new PurgeSchedule(Duration.ofDays(30), nanos::get, wall::get);
 
   @Test
+  void aPurgeIsDueHalfwayToTheOldestErasuresDeadlineWhateverTheWallClockDoes() {
+    assertDueHalfwayAfterAJumpOf(400);
+  }
+
+  @Test
   void aPurgeIsDueHalfwayToTheOldestErasuresDeadlineThoughTheWallClockIsSetBack() {
+    assertDueHalfwayAfterAJumpOf(-400);
+  }
+
+  private void assertDueHalfwayAfterAJumpOf(int days) {
     assertThat(schedule.isDue(ErasureState.NONE)).isFalse();
     assertThat(schedule.isDue(ERASED)).isFalse();
     nanos.addAndGet(Duration.ofDays(14).toNanos());
-    wall.addAndGet(Duration.ofDays(-400).toMillis());
+    wall.addAndGet(Duration.ofDays(days).toMillis());
     ErasureState two = ERASED.afterEpoch(1, 2, 0, wall.get());
     assertThat(schedule.isDue(two)).isFalse();
 
@@ -57,12 +68,33 @@ final class PurgeScheduleTest {
     assertThat(schedule.isDue(ERASED)).isTrue();
   }
 
+  /** A known issue, which is expected to fail: it cannot be told from the test above. */
   @Test
-  void theTimeForWhichTheMachineWasSuspendedCounts() {
+  void aNewDistributorWhoseClockIsAheadStillBeginsAPurgeEarly() {
+    wall.addAndGet(Duration.ofDays(15).toMillis());
+    assertThatThrownBy(() -> assertThat(schedule.isDue(ERASED)).isFalse())
+        .isInstanceOf(AssertionError.class);
+  }
+
+  @Test
+  void theTimeForWhichTheMachineWasSuspendedCounts(@TempDir Path folder) throws IOException {
+    Path uptime = Files.writeString(folder.resolve("uptime"), "100.25 7.00\n");
+    PurgeSchedule suspended =
+        new PurgeSchedule(Duration.ofDays(30), PurgeSchedule.uptimeNanos(uptime), wall::get);
+    assertThat(suspended.isDue(ErasureState.NONE)).isFalse();
+    assertThat(suspended.isDue(ERASED)).isFalse();
+    Files.writeString(uptime, Duration.ofDays(15).plusHours(1).toSeconds() + ".25 7.00\n");
+    assertThat(suspended.isDue(ERASED)).isTrue();
+  }
+
+  /** A known issue, which is expected to fail: it cannot be told from a clock that jumps. */
+  @Test
+  void aPauseThatOnlyTheWallClockShowsStillPutsAPurgeOff() {
     assertThat(schedule.isDue(ErasureState.NONE)).isFalse();
     assertThat(schedule.isDue(ERASED)).isFalse();
     wall.addAndGet(Duration.ofDays(15).toMillis());
-    assertThat(schedule.isDue(ERASED)).isTrue();
+    assertThatThrownBy(() -> assertThat(schedule.isDue(ERASED)).isTrue())
+        .isInstanceOf(AssertionError.class);
   }
 
   /** The service may have been down for weeks that its clock has missed. */

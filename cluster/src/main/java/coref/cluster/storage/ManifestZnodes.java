@@ -132,14 +132,18 @@ final class ManifestZnodes {
   }
 
   /**
-   * Stores the archive of the first epoch that has none, and returns the changes that put it in
-   * use.
+   * Stores the archive of an epoch, and returns its blob.
    *
-   * @param next the epoch that is published with those changes. Until then the collector spares it
+   * @param next the epoch that is published with its use. Until then the collector spares it
    */
-  List<Op> archive(long epoch, long next) throws IOException {
-    byte[] both = new ByteWriter().bytes(outline(epoch)).bytes(manifest(epoch)).toBytes();
-    byte[] value = new ByteWriter().varint(ARCHIVED).fixed64(blobs.write(both, next)).toBytes();
+  long storeArchive(long epoch, long next) throws IOException {
+    return blobs.write(
+        new ByteWriter().bytes(outline(epoch)).bytes(manifest(epoch)).toBytes(), next);
+  }
+
+  /** The changes that put in use the archive of the first epoch that has none. */
+  static List<Op> useArchive(long epoch, long blob) {
+    byte[] value = new ByteWriter().varint(ARCHIVED).fixed64(blob).toBytes();
     return List.of(
         Op.setData(manifestZnode(epoch), value, -1),
         Op.setData(outlineZnode(epoch), value, -1),

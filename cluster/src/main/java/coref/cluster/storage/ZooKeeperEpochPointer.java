@@ -19,10 +19,12 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.stream.Stream;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -123,17 +125,19 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     byte[] outline = next.toOutline();
     List<String> parts = ManifestZnodes.partsOf(next.epoch(), value);
     storeParts(parts, manifest, now);
-    List<Op> staging = archiveOld(now, next.epoch(), manifest.length + outline.length);
+    Map<Long, Long> archived = archiveOld(now, next.epoch(), manifest.length + outline.length);
     long durable = latest.disks().await(session());
     List<Long> written =
-        next.blobs()
+        Stream.concat(next.blobs().boxed(), archived.values().stream())
             .filter(id -> LedgerIds.epochOf(id) == next.epoch())
             .distinct()
-            .boxed()
             .toList();
     if (!LedgerZnodes.areClosed(session(), written)) {
       throw new DeposedException("ZooKeeper has lost blobs of epoch " + next.epoch());
     }
+    List<Op> staging = new ArrayList<>();
+    parts.forEach(part -> staging.add(Op.check(part, -1)));
+    archived.forEach((epoch, blob) -> staging.addAll(ManifestZnodes.useArchive(epoch, blob)));
     staging.add(
         set(
             new EpochPointerState(now.epoch(), now.oldest(), next.epoch(), durable),
@@ -168,19 +172,21 @@ final class ZooKeeperEpochPointer implements EpochPointer {
     }
   }
 
-  /** The changes that move old manifests out of ZooKeeper. An epoch does not fail for them. */
-  private List<Op> archiveOld(EpochPointerState now, long next, long bytesOfNext) {
-    List<Op> changes = new ArrayList<>();
+  /**
+   * By epoch, the blobs that take old manifests out of ZooKeeper. An epoch does not wait for them.
+   */
+  private Map<Long, Long> archiveOld(EpochPointerState now, long next, long bytesOfNext) {
+    Map<Long, Long> blobs = new TreeMap<>();
     long end = now.epoch() + 2 - ManifestZnodes.unarchivedEpochs(bytesOfNext);
     try {
       long first = end > now.oldest() ? Math.max(now.oldest(), manifests.firstUnarchived()) : end;
       for (long epoch = first; epoch < Math.min(end, first + MAX_ARCHIVED); epoch++) {
-        changes.addAll(manifests.archive(epoch, next));
+        blobs.put(epoch, manifests.storeArchive(epoch, next));
       }
     } catch (IOException e) {
       LOG.warn("An old manifest stays in ZooKeeper for now: {}", e.toString());
     }
-    return changes;
+    return blobs;
   }
 
   @Override
@@ -326,18 +332,24 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   @Override
   public long nextTicket() throws IOException {
     latest.read();
-    return ZooKeeperClients.call(() -> curator.setData().forPath(EpochPointerState.TICKETS))
-        .getVersion();
+    return ZooKeeperTickets.next(session());
   }
 
   @Override
-  public void confirmTicket(long ticket) throws IOException {
-    latest.disks().await(session());
-    Stat tickets =
-        ZooKeeperClients.call(() -> curator.checkExists().forPath(EpochPointerState.TICKETS));
-    if (tickets.getVersion() < ticket) {
-      throw ThreeDisks.lost();
-    }
+  public long nextConfirmedTicket() throws IOException {
+    latest.read();
+    return ZooKeeperTickets.nextConfirmed(session(), latest.disks());
+  }
+
+  @Override
+  public long nextProvisionalTicket() throws IOException {
+    latest.read();
+    return ZooKeeperTickets.nextProvisional(session());
+  }
+
+  @Override
+  public long placeOf(long ticket) throws IOException {
+    return ZooKeeperTickets.placeOf(session(), ticket);
   }
 
   @Override

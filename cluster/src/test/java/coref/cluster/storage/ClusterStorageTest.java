@@ -41,6 +41,8 @@ import coref.store.snapshot.PurgeTracker;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -50,6 +52,7 @@ import java.util.Collections;
 import java.util.EnumSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -134,6 +137,9 @@ class ClusterStorageTest extends StorageContract {
         published.add(
             new Manifest(epoch, 0, before.cut(), before.resolution(), stacks, EpochReport.NONE));
         storage.pointer().retireBefore(before.epoch() + 1);
+        if (published.size() == 3) {
+          assertThatALostArchiveIsNotPutInUse(storage.blobs(), published.get(2));
+        }
         storage.pointer().publish(published.get(published.size() - 1));
       }
       assertThat(published.get(0).toBytes().length).isGreaterThan(16 << 20);
@@ -147,6 +153,40 @@ class ClusterStorageTest extends StorageContract {
 
       storage.pointer().retireBefore(published.get(3).epoch());
       assertThat(storage.pointer().manifestBlobs()).isEmpty();
+    }
+  }
+
+  /** Each new blob is gone at once, as if two of three voters had lost their disks. */
+  private void assertThatALostArchiveIsNotPutInUse(BlobStore blobs, Manifest next)
+      throws Exception {
+    InvocationHandler losing =
+        (proxy, method, arguments) -> {
+          Object result = method.invoke(blobs, arguments);
+          if (method.getName().equals("write")) {
+            blobs.delete((Long) result);
+          }
+          return result;
+        };
+    Class<?>[] type = {BlobStore.class};
+    var lossy = (BlobStore) Proxy.newProxyInstance(type[0].getClassLoader(), type, losing);
+    try (EpochPointerReader latest = new EpochPointerReader(fixture.node(0), blobs, null)) {
+      var pointer = new ZooKeeperEpochPointer(curator, latest, lossy, Optional.of("/leader"), null);
+      assertThatThrownBy(() -> pointer.publish(next)).isInstanceOf(DeposedException.class);
+    }
+  }
+
+  @Test
+  void aProvisionalTicketThatWasLostOutranksNothing() throws Exception {
+    try (Storage storage = open()) {
+      EpochPointer pointer = storage.pointer();
+      long before = pointer.nextTicket();
+      long ticket = pointer.nextProvisionalTicket();
+      long later = pointer.nextProvisionalTicket();
+      assertThat(pointer.placeOf(ticket)).isEqualTo(before + 1);
+
+      curator.delete().forPath(EpochPointerState.TICKETS + "/" + ticket);
+      assertThat(pointer.placeOf(ticket)).isZero();
+      assertThat(pointer.placeOf(later)).isEqualTo(before + 2);
     }
   }
 

@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.LedgerIds;
@@ -52,7 +53,6 @@ import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
 import org.apache.bookkeeper.client.api.WriteFlag;
 import org.apache.curator.framework.CuratorFramework;
-import org.assertj.core.api.SoftAssertions;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.condition.EnabledOnOs;
@@ -177,7 +177,7 @@ class StorageFaultsTest {
 
   /**
    * Each write is undone while its writer waits for the third voter, as the loss of the two other
-   * disks does. A writer that gives up first proves nothing, and passes.
+   * disks does. A writer that gives up first proves nothing, so that is repeated.
    */
   @Test
   void aWriteThatIsLostBeforeItsThirdDiskIsNotConfirmed() throws Exception {
@@ -189,7 +189,6 @@ class StorageFaultsTest {
       IngestLog.Appender appender = storage.log().appender();
       CuratorFramework curator = fixture.curator(0);
       write(storage, appender);
-      SoftAssertions softly = new SoftAssertions();
 
       long lost = StorageTestCluster.retry(() -> storage.blobs().write(new byte[1], 1));
       storage.blobs().delete(lost);
@@ -202,44 +201,69 @@ class StorageFaultsTest {
             storage.pointer().publish(next);
             return null;
           };
-      softly
-          .assertThatThrownBy(() -> StorageTestCluster.retry(publish))
+      assertThatThrownBy(() -> StorageTestCluster.retry(publish))
           .isInstanceOf(DeposedException.class);
 
-      long undrawn = StorageTestCluster.retry(storage.pointer()::nextTicket) + 1;
-      softly
-          .assertThatThrownBy(() -> storage.pointer().confirmTicket(undrawn))
-          .isInstanceOf(IOException.class);
-
-      Map<String, byte[]> streams = new HashMap<>();
-      LedgerZnodes.sync(curator.getZookeeperClient().getZooKeeper());
-      for (String stream : curator.getChildren().forPath("/coref/log")) {
-        streams.put("/coref/log/" + stream, curator.getData().forPath("/coref/log/" + stream));
-      }
-      AccessStore access = client.access();
-      StorageTestCluster.retry(() -> access.readAudit(0));
-      long voter = fixture.pid(idleVoter(fixture), "voter");
-      StorageTestCluster.signal("STOP", voter);
-      var append = appender.append(batch("undone"));
-      FutureTask<Boolean> change =
-          new FutureTask<>(
-              () -> access.replaceUsers(AccessStore.Versioned.NONE, new byte[1], new byte[1]));
-      new Thread(change).start();
-      boolean undone = false;
-      while (!change.isDone() && !undone) {
-        undone = undo(curator, streams);
-      }
-      StorageTestCluster.signal("CONT", voter);
-
-      if (undone) {
-        softly.assertThatThrownBy(change::get).hasCauseInstanceOf(IOException.class);
-      }
-      if (append.handle((done, failure) -> failure == null).get()) {
-        acknowledged.add("undone");
-      }
-      softly.check(() -> assertAllThere(storage));
-      softly.assertAll();
+      StorageTestCluster.await(
+          "writers that wait until they are undone",
+          () -> undoneWritesFail(fixture, client, appender, curator));
+      assertAllThere(storage);
     }
+  }
+
+  /** False if it could not be judged. */
+  private boolean undoneWritesFail(
+      StorageTestCluster fixture,
+      ClusterStorage client,
+      IngestLog.Appender appender,
+      CuratorFramework curator)
+      throws Exception {
+    fixture.awaitVoters(3);
+    write(client, appender);
+    AccessStore access = client.access();
+    access.readAudit(0);
+    AccessStore.Versioned users = access.readUsers();
+    Map<String, byte[]> streams = new HashMap<>();
+    LedgerZnodes.sync(curator.getZookeeperClient().getZooKeeper());
+    for (String stream : curator.getChildren().forPath("/coref/log")) {
+      streams.put("/coref/log/" + stream, curator.getData().forPath("/coref/log/" + stream));
+    }
+    Set<String> older = recordsAndWitnesses(curator);
+    long voter = fixture.pid(idleVoter(fixture), "voter");
+    StorageTestCluster.signal("STOP", voter);
+    String id = "undone" + acknowledged.size();
+    var append = appender.append(batch(id));
+    List<FutureTask<?>> others =
+        List.of(
+            new FutureTask<>(() -> access.replaceUsers(users, new byte[1], new byte[1])),
+            new FutureTask<>(client.pointer()::nextConfirmedTicket));
+    others.forEach(writer -> new Thread(writer).start());
+    boolean undone = false;
+    while (others.stream().noneMatch(FutureTask::isDone) && !undone) {
+      undone = undo(curator, streams, older);
+    }
+    boolean judged = undone && !append.isDone();
+    StorageTestCluster.signal("CONT", voter);
+
+    if (append.handle((done, failure) -> failure == null).get()) {
+      acknowledged.add(id);
+    }
+    for (FutureTask<?> writer : others) {
+      Throwable failure = catchThrowable(writer::get);
+      if (undone) {
+        assertThat(failure).hasCauseInstanceOf(IOException.class);
+        judged &= ThreeDisks.lost().getMessage().equals(failure.getCause().getMessage());
+      }
+    }
+    return judged;
+  }
+
+  private static Set<String> recordsAndWitnesses(CuratorFramework curator) throws Exception {
+    Set<String> znodes = new HashSet<>();
+    for (String parent : List.of(ClusterAccessStore.RECORDS, EpochPointerState.TICKETS)) {
+      curator.getChildren().forPath(parent).forEach(name -> znodes.add(parent + "/" + name));
+    }
+    return znodes;
   }
 
   /** One that does not lead, and that the sessions of node 0 do not prefer. */
@@ -254,16 +278,23 @@ class StorageFaultsTest {
         : 2;
   }
 
-  /** Once a stream has advanced and the trail has a record, takes both back. */
-  private static boolean undo(CuratorFramework curator, Map<String, byte[]> streams) {
+  /**
+   * Once a stream has advanced, the trail has a record and a ticket is drawn, takes them back. The
+   * counter of tickets stays, as if others had drawn again.
+   */
+  private static boolean undo(
+      CuratorFramework curator, Map<String, byte[]> streams, Set<String> older) {
     try {
-      for (String record : curator.getChildren().forPath(ClusterAccessStore.RECORDS)) {
-        for (var stream : streams.entrySet()) {
-          if (!Arrays.equals(curator.getData().forPath(stream.getKey()), stream.getValue())) {
-            curator.setData().forPath(stream.getKey(), stream.getValue());
-            curator.delete().forPath(ClusterAccessStore.RECORDS + "/" + record);
-            return true;
+      Set<String> written = recordsAndWitnesses(curator);
+      written.removeAll(older);
+      for (var stream : streams.entrySet()) {
+        if (written.size() == 2
+            && !Arrays.equals(curator.getData().forPath(stream.getKey()), stream.getValue())) {
+          curator.setData().forPath(stream.getKey(), stream.getValue());
+          for (String znode : written) {
+            curator.delete().forPath(znode);
           }
+          return true;
         }
       }
     } catch (Exception e) {

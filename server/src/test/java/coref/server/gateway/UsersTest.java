@@ -324,7 +324,9 @@ class UsersTest {
     assertThat(send(ADMIN, "PUT", grant, admin).status()).isEqualTo(200);
     String decision =
         "/v1/decisions/" + send(ADMIN, "POST", decide, SAME + "}").json().path("id").asText();
-    fixture.client().put("/v1/users/eve", Map.of("rights", List.of("read")));
+    fixture
+        .client()
+        .put("/v1/users/eve?ticket=" + ticket("users"), Map.of("rights", List.of("read")));
     fixture.client().delete(decision);
 
     problem(send(ADMIN, "PUT", grant, admin), 409);
@@ -354,6 +356,32 @@ class UsersTest {
       String anew = user + "?ticket=" + ticket("users");
       assertThat(send(ADMIN, "PUT", anew, admin).status()).isEqualTo(200);
     }
+  }
+
+  @Test
+  void aGrantStaysTakenBackThoughItHadNeverArrived() throws Exception {
+    String read = "{\"rights\":[\"read\"]}";
+    for (String path : List.of("eve", "eve", "bob?ticket=" + ticket("users"))) {
+      assertThat(send(ADMIN, "PUT", "/v1/users/" + path, read).status()).isEqualTo(200);
+    }
+    for (String user : List.of("/v1/users/eve", "/v1/users/bob")) {
+      String admin = "{\"rights\":[\"read\",\"admin\"]}";
+      problem(send(ADMIN, "PUT", user, admin), 409);
+
+      String withTicket = user + "?ticket=" + ticket("users");
+      assertThat(send(ADMIN, "PUT", user, read).status()).isEqualTo(200);
+      problem(send(ADMIN, "PUT", withTicket, admin), 409);
+    }
+  }
+
+  /** A known issue, which is expected to fail: it cannot be told from a second grant. */
+  @Test
+  void aLateGrantStillUndoesALaterOneIfNoneHasATicket() throws Exception {
+    assertThat(send(ADMIN, "PUT", "/v1/users/eve", "{\"rights\":[\"read\"]}").status())
+        .isEqualTo(200);
+    var late = send(ADMIN, "PUT", "/v1/users/eve", "{\"rights\":[\"read\",\"admin\"]}");
+    assertThatThrownBy(() -> assertThat(late.status()).isEqualTo(409))
+        .isInstanceOf(AssertionError.class);
   }
 
   @Test

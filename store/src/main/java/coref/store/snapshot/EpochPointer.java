@@ -116,11 +116,26 @@ public interface EpochPointer {
    */
   long nextTicket() throws IOException;
 
+  /** As {@link #nextTicket}, but no loss of disks that the service outlasts has it given again. */
+  default long nextConfirmedTicket() throws IOException {
+    return nextTicket();
+  }
+
   /**
-   * Returns once no loss of disks that the service outlasts can have this ticket given out again.
-   * Drawing one does not wait for that, since a right must be revocable while a disk is away.
+   * A ticket for a client that cannot wait for three disks: a right must be revocable while one is
+   * away. It is no place in the order, but {@link #placeOf} makes it one.
    */
-  default void confirmTicket(long ticket) throws IOException {}
+  default long nextProvisionalTicket() throws IOException {
+    return nextTicket();
+  }
+
+  /**
+   * Call it after drawing another ticket. A provisional one that was lost with its disks, or is too
+   * old to tell, has the place 0, and so outranks nothing.
+   */
+  default long placeOf(long ticket) throws IOException {
+    return ticket;
+  }
 
   PurgeTracker purges();
 

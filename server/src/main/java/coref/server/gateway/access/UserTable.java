@@ -24,7 +24,8 @@ import java.util.TreeSet;
  * @param tokens by their ids, the oldest first
  * @param revokedSharedTokens the labels of their roles
  * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}
- * @param everRestricted the users who have ever lost a right, or were removed
+ * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
+ *     set with a ticket or without a gain
  */
 public record UserTable(
     Map<String, Set<Right>> users,

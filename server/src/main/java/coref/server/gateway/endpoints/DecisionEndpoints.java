@@ -81,6 +81,10 @@ public final class DecisionEndpoints implements AutoCloseable {
     this.audit = audit;
   }
 
+  public CompletableFuture<ApiResponse> drawTicket(ApiRequest request) {
+    return new Tickets(deployment, tickets).drawForDecision();
+  }
+
   public CompletableFuture<ApiResponse> create(ApiRequest request) {
     return uploads
         .receiveSmall(request, MAX_BYTES)
@@ -209,9 +213,8 @@ public final class DecisionEndpoints implements AutoCloseable {
 
   private DecisionEvent attribute(ApiRequest request, DecisionDraft draft, Manifest snapshot)
       throws IOException {
-    Tickets.Places places = new Tickets(deployment, tickets).of(request);
-    deployment.storage().pointer().confirmTicket(places.now());
-    long ticket = places.begun() + snapshot.provenance().ticketOffset();
+    long place = new Tickets(deployment, tickets).placeOfDecision(request);
+    long ticket = place + snapshot.provenance().ticketOffset();
     return new DecisionEvent(
         draft.decision,
         draft.revokes,

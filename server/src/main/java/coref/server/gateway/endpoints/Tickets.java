@@ -7,7 +7,9 @@ import coref.server.BoundedThreadPool;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
+import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 
 /**
@@ -19,15 +21,19 @@ public record Tickets(Deployment deployment, BoundedThreadPool blocking) {
   private static final int TIMEOUT_SECONDS = 10;
 
   /** A request's own place in the order, and the place of this moment. */
-  record Places(long begun, long now) {
-    boolean wasDrawnAhead() {
-      return begun != now;
-    }
+  record Places(long begun, long now) {}
+
+  public CompletableFuture<ApiResponse> drawForUsers(ApiRequest request) {
+    return draw(() -> pointer().nextProvisionalTicket());
   }
 
-  public CompletableFuture<ApiResponse> draw(ApiRequest request) {
+  CompletableFuture<ApiResponse> drawForDecision() {
+    return draw(() -> pointer().nextConfirmedTicket());
+  }
+
+  private CompletableFuture<ApiResponse> draw(Callable<Long> next) {
     return blocking
-        .call(this::next)
+        .call(next)
         .orTimeout(TIMEOUT_SECONDS, SECONDS)
         .thenApply(ticket -> ApiResponse.object(json -> json.writeNumberField("ticket", ticket)));
   }
@@ -36,22 +42,40 @@ public record Tickets(Deployment deployment, BoundedThreadPool blocking) {
     return request.parameter("ticket") != null;
   }
 
-  /** It blocks. */
+  /** Of a change of users. It blocks. */
   Places of(ApiRequest request) throws IOException {
-    String given = request.parameter("ticket");
-    long now = next();
-    if (given == null) {
-      return new Places(now, now);
-    }
-    if (!given.matches("[1-9][0-9]{0,17}") || Long.parseLong(given) >= now) {
-      throw new BadInputException(
-          "\"ticket\" is \"%s\"; expected one that this service has given. Nothing was changed."
-              .formatted(given));
-    }
-    return new Places(Long.parseLong(given), now);
+    long now = pointer().nextTicket();
+    return new Places(
+        isIn(request) ? before(now, request, pointer().placeOf(given(request))) : now, now);
   }
 
-  private long next() throws IOException {
-    return deployment.storage().pointer().nextTicket();
+  /** It blocks. */
+  long placeOfDecision(ApiRequest request) throws IOException {
+    long now = pointer().nextConfirmedTicket();
+    return isIn(request) ? before(now, request, given(request)) : now;
+  }
+
+  private static long given(ApiRequest request) {
+    if (!request.parameter("ticket").matches("[1-9][0-9]{0,17}")) {
+      throw neverGiven(request);
+    }
+    return Long.parseLong(request.parameter("ticket"));
+  }
+
+  private static long before(long now, ApiRequest request, long place) {
+    if (place >= now) {
+      throw neverGiven(request);
+    }
+    return place;
+  }
+
+  private static BadInputException neverGiven(ApiRequest request) {
+    return new BadInputException(
+        "\"ticket\" is \"%s\"; expected one that this service has given for such a change. Nothing was changed."
+            .formatted(request.parameter("ticket")));
+  }
+
+  private EpochPointer pointer() {
+    return deployment.storage().pointer();
   }
 }

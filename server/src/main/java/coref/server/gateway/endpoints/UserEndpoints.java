@@ -107,12 +107,16 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
       // A try from before that, which the network has held up, would be the same bytes.
       throw new ProblemException(
           409,
-          ("%s has lost rights before, so a grant needs a ticket: POST /v1/tickets/users, and add"
+          ("The rights of %s were restricted before, so a grant needs a ticket: POST /v1/tickets/users, and add"
                   + " ?ticket=. `coref user set` does so. Nothing was changed.")
               .formatted(name));
     }
+    UserTable next = inOrder(request, name, table, roomy.withRights(name, rights));
+    // It may be meant to take back a grant that has not arrived yet.
+    boolean restricts =
+        Tickets.isIn(request) || (table.users().containsKey(name) && before.containsAll(rights));
     return new Change(
-        inOrder(request, name, table, roomy.withRights(name, rights)),
+        restricts ? next.withRestricted(name) : next,
         AuditTrail.entry(
             request, "set_rights", Map.of("user", name, "rights", rights, "before", before)),
         rights.containsAll(before));
@@ -293,7 +297,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
       throws IOException {
     Tickets.Places ticket = tickets.of(request);
     boolean isLate = ticket.begun() < before.changedAt().getOrDefault(subject, 0L);
-    if (after.equals(before) && (isLate || !ticket.wasDrawnAhead())) {
+    if (after.equals(before) && isLate) {
       return before;
     }
     if (isLate) {
