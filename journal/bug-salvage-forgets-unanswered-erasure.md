@@ -3,7 +3,7 @@
 **How it showed.** Found by the tester who checked the promises (the checker's seed 3106). An erasure reached the log, and its gateway was killed before the 200. Snapshots carried it out.
 After a salvage of its segment the id was only listed as `maybe-erased`, and was stored when a feed sent it again. Decisions and revocations could go the same way.
 
-A tester of the operator's tools saw two more. A second salvage entered the decisions again that the first had deleted, so they stood once their mentions had been sent again. And a revoked decision on a lost mention vanished unlisted.
+A tester of the operator's tools saw two more. A second salvage entered the decisions again that the first had deleted, so they stood once their mentions had been sent again. And a revoked decision on a lost mention vanished unlisted. A tester of earlier fixes found that too, and that a retry with the old ticket then made the decision stand again (`salvage-forgets-a-revocation`).
 
 **Cause.** Only a gateway that lived to answer made [the copy](bug-salvage-revives-erased.md) in the audit trail's store. The copies knew nothing of what a salvage had deleted.
 

@@ -161,7 +161,7 @@ final class EpochBuilder {
 
   /** Has to precede the publishing of what {@link #build} has made. */
   void keepOrders(Manifest published, Manifest next) throws IOException {
-    new OrderKeeper(environment.storage().access(), factory, search)
+    new OrderKeeper(environment.storage(), factory, search)
         .keep(published, next, LogMentionInput.between(published.cut(), next.cut()));
   }
 

@@ -105,6 +105,9 @@ final class StagedRestoreTest {
     assertThat(Orders.read(local.storage.access(), restored.provenance()).erasures())
         .containsExactly("erased");
     assertThat(Orders.read(local.storage.access(), empty.provenance()).erasures()).isEmpty();
+    assertThat(local.storage.access().readAudit(0))
+        .as("the first version takes each line that is not blank for an entry")
+        .allMatch(record -> new String(record.bytes(), UTF_8).isBlank());
   }
 
   @Test
@@ -120,6 +123,24 @@ final class StagedRestoreTest {
     assertThat(gateway.clear()).isTrue();
     assertThatThrownBy(() -> builder.rebuilder().requireNotAborted(next))
         .hasMessageContaining("aborted");
+  }
+
+  @Test
+  void aClaimCountsAndIsWithdrawnAlthoughItCannotBeRead() throws IOException {
+    Manifest next = firstEpoch();
+    List<BlobStore.ListedBlob> before = local.storage.blobs().list();
+    builder.rebuilder().requireNotAborted(next);
+    BlobStore.ListedBlob claim =
+        local.storage.blobs().list().stream().filter(it -> !before.contains(it)).findAny().get();
+    try (Stream<Path> files = Files.walk(folder)) {
+      String name = "%d-%d.blob".formatted(claim.id(), claim.epoch());
+      Files.delete(files.filter(it -> it.endsWith(name)).findAny().get());
+    }
+    RestoreStaging gateway = new RestoreStaging(local.storage.blobs());
+
+    assertThat(gateway.clear()).isFalse();
+    assertThat(builder.rebuilder().jobFor(empty, true)).isEmpty();
+    assertThat(gateway.clear()).isTrue();
   }
 
   @Test

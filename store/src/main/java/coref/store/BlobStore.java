@@ -16,7 +16,7 @@ public interface BlobStore {
   record ListedBlob(long id, long epoch) {
     /** Whether it was uploaded for a restore, and so belongs to no epoch. */
     public boolean isStaged() {
-      return epoch >= STAGED;
+      return epoch >= STAGED || epoch == STAGED_CLAIM;
     }
   }
 
@@ -46,6 +46,9 @@ public interface BlobStore {
 
   /** The same for archives of the audit trail, which are never collected. */
   long AUDIT = STAGED - 1;
+
+  /** The same for a blob that says, by being there, that a restore is about to be published. */
+  long STAGED_CLAIM = AUDIT - 1;
 
   /**
    * Stores a copy of the file and returns its id, once it is as durable as an acknowledged mention.
@@ -123,9 +126,12 @@ public interface BlobStore {
   /** A large cluster has a million. Do not copy them into a collection of objects. */
   List<ListedBlob> list() throws IOException;
 
-  /** Those of {@link #STAGED_NOTE}, cheaply. It has each one that was stored before the call. */
-  default List<ListedBlob> listStagedNotes() throws IOException {
-    return list().stream().filter(blob -> blob.epoch() == STAGED_NOTE).toList();
+  /**
+   * Those of {@link #STAGED_NOTE} or {@link #STAGED_CLAIM}, cheaply. It has each one that was
+   * stored before the call.
+   */
+  default List<ListedBlob> listStaged(long kind) throws IOException {
+    return list().stream().filter(blob -> blob.epoch() == kind).toList();
   }
 
   /** Tells whether an id is one of these, in eight bytes for each. */

@@ -44,7 +44,15 @@ public record Orders(
     Map<String, Boolean> requestedDecisions,
     Set<Long> gaps) {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int RECORD_BYTES = 16 << 10;
+
+  /**
+   * A record has three of these octal digits for each byte. They are all white space, so a reader
+   * of entries finds none in it. That includes the first version, to which an operator may go back
+   * while an upgrade is not published.
+   */
+  private static final String DIGITS = " \t\013\f\034\035\036\037";
+
+  private static final int RECORD_BYTES = (16 << 10) / 3;
 
   /** In place of a salt, for orders that count whatever was restored or salvaged. */
   public static final long OWN = 0;
@@ -79,23 +87,39 @@ public record Orders(
         byte[] part = left.next();
         out.raw(part, 0, part.length);
       }
-      records.add(out.toBytes());
+      records.add(asBlanks(out.toBytes()));
     }
     return records;
   }
 
   /** The record with which a salvage begins, before it reads the orders. */
   public static byte[] startOfSalvage(long salt) {
-    return header(salt).toBytes();
+    return asBlanks(header(salt).toBytes());
   }
 
   private static ByteWriter header(long salt) {
-    return new ByteWriter().varint(0).varint(salt);
+    return new ByteWriter().varint(salt);
   }
 
-  /** Such a record is no part of the trail that users see. No line of JSON begins as it does. */
-  public static boolean isOrder(AuditRecord record) {
-    return record.bytes().length > 0 && record.bytes()[0] == 0;
+  private static byte[] asBlanks(byte[] bytes) {
+    byte[] blanks = new byte[3 * bytes.length];
+    for (int i = 0; i < blanks.length; i++) {
+      blanks[i] = (byte) DIGITS.charAt((bytes[i / 3] & 0xff) >> (3 * (i % 3)) & 7);
+    }
+    return blanks;
+  }
+
+  private static byte[] fromBlanks(byte[] blanks) {
+    byte[] bytes = new byte[blanks.length / 3];
+    for (int i = 0; i < blanks.length; i++) {
+      bytes[i / 3] |= (byte) (DIGITS.indexOf(blanks[i]) << (3 * (i % 3)));
+    }
+    return bytes;
+  }
+
+  /** No entry begins with white space. */
+  private static boolean isOrder(AuditRecord record) {
+    return record.bytes().length > 0 && DIGITS.indexOf(record.bytes()[0]) >= 0;
   }
 
   /** Reads the whole trail, for those that apply to the snapshot. */
@@ -125,8 +149,7 @@ public record Orders(
 
   private void add(AuditRecord record, long restored, long salvaged) {
     if (isOrder(record)) {
-      ByteReader in = new ByteReader(record.bytes());
-      var unusedZero = in.varint();
+      ByteReader in = new ByteReader(fromBlanks(record.bytes()));
       long salt = in.varint();
       if (!in.hasMore() && salt == salvaged) {
         decisions.clear();

@@ -85,7 +85,7 @@ final class LedgerBlobStore implements BlobStore {
     boolean many = epoch == STAGED || epoch == AUDIT;
     int folder = many ? ThreadLocalRandom.current().nextInt(LedgerIds.STREAMS) : 0;
     long id = put(file, epoch, folder, Map.of());
-    if (epoch >= AUDIT) { // For the others, the publish of their epoch does this.
+    if (epoch >= STAGED_CLAIM) { // For the others, the publish of their epoch does this.
       ledgers.get().awaitThreeDisks();
       if (!LedgerZnodes.areClosed(ledgers.get().zooKeeper(), List.of(id))) {
         throw ThreeDisks.lost();
@@ -197,12 +197,12 @@ final class LedgerBlobStore implements BlobStore {
 
   /** They belong to no shard, and so share one folder. */
   @Override
-  public List<ListedBlob> listStagedNotes() throws IOException {
+  public List<ListedBlob> listStaged(long kind) throws IOException {
     return LedgerZnodes.listSameFolders(
-            ledgers.get().zooKeeper(), List.of(LedgerIds.newBlob(STAGED_NOTE, 0)))
+            ledgers.get().zooKeeper(), List.of(LedgerIds.newBlob(kind, 0)))
         .stream()
         .map(id -> new ListedBlob(id, LedgerIds.epochOf(id)))
-        .filter(blob -> blob.epoch() == STAGED_NOTE)
+        .filter(blob -> blob.epoch() == kind)
         .toList();
   }
 

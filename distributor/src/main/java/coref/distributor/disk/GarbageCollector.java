@@ -231,7 +231,8 @@ public final class GarbageCollector implements AutoCloseable {
     List<BlobStore.ListedBlob> listed = storage.blobs().list();
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
-    return delete(listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.AUDIT);
+    return delete(
+        listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.STAGED_CLAIM);
   }
 
   private List<Long> delete(
@@ -334,11 +335,9 @@ public final class GarbageCollector implements AutoCloseable {
     delete(
         storage.blobs().list(),
         blob ->
-            blob.isStaged()
-                ? !latest.isEmpty()
-                : blob.epoch() <= latest.epoch()
-                    && !mayBeReferenced(blob)
-                    && !manifests.contains(blob.id()));
+            (blob.isStaged() ? !latest.isEmpty() : blob.epoch() <= latest.epoch())
+                && !mayBeReferenced(blob)
+                && !manifests.contains(blob.id()));
   }
 
   @Override

@@ -8,12 +8,14 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionState;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
-import coref.store.AccessStore;
 import coref.store.Orders;
+import coref.store.Storage;
+import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
@@ -28,7 +30,7 @@ import java.util.Map;
  * {@link Orders}. So they outlast a salvage, whether or not a gateway lived to answer for them.
  */
 public record OrderKeeper(
-    AccessStore access, EpochWorkers.Factory workers, InferenceSettings settings) {
+    Storage storage, EpochWorkers.Factory workers, InferenceSettings settings) {
   /**
    * Copies those that the next snapshot adds. After a salvage, a restore or an upgrade that is all
    * of its record's.
@@ -48,12 +50,31 @@ public record OrderKeeper(
         || totals.getOrDefault(DecisionStages.DECISION_EVENTS, 0L) > 0) {
       copy(next, new ListLogStage(log), Orders.OWN);
     }
+    if (totals.getOrDefault(DecisionStages.ORPHANED, 0L) > 0) {
+      orderOwnRevocations(next);
+    }
+  }
+
+  /**
+   * Like a gateway's, they go to the log first. So they take effect, as their copies say, even if
+   * this snapshot is never published and the next attempt finds the mention sent again.
+   */
+  private void orderOwnRevocations(Manifest next) throws IOException {
+    try (EpochWorkers running = workers.begin(next, settings.sliceMentions());
+        IngestLog.Appender log = storage.log().appender()) {
+      for (byte[] row : running.run(new ListOrphanedStage()).payloads()) {
+        DecisionState state = DecisionState.fromRow(row);
+        LogEntry entry = LogEntry.of(new DecisionEvent(state.decision(), true, state.revoked()));
+        log.append(entry).join();
+        storage.access().appendAudit(Orders.recordOf(entry));
+      }
+    }
   }
 
   private void copy(Manifest next, Stage listing, long salt) throws IOException {
     try (EpochWorkers running = workers.begin(next, settings.sliceMentions())) {
       for (byte[] record : Orders.recordsOf(running.run(listing).payloads(), salt)) {
-        access.appendAudit(record);
+        storage.access().appendAudit(record);
       }
     }
   }
@@ -76,6 +97,20 @@ public record OrderKeeper(
             return true;
           });
       Orders.partsOf(entries).forEach(counters::addPayload);
+    }
+  }
+
+  private record ListOrphanedStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.scan(
+          InferenceTables.DECISION_STATES,
+          (key, row) -> {
+            if (DecisionState.fromRow(row).isOrphaned()) {
+              counters.addPayload(row);
+            }
+            return true;
+          });
     }
   }
 

@@ -441,6 +441,23 @@ class SalvageTest {
     assertThat(lines(list, "decision")).noneMatch(line -> line.contains(lost.get(60)));
   }
 
+  /** Its gateway checked the mentions before the salvage was published, and logged it after. */
+  @Test
+  void aDecisionThatRacedASalvageStaysRevokedAfterTheNext() throws Exception {
+    List<String> lost = idsOnShard(1);
+    Decision late = new Decision(Decision.Kind.SAME, lost.get(0), lost.get(10));
+    lose(1, segment -> segment.family() == TableFamily.RECORD);
+    salvage();
+    appendUnanswered(event(late, false, 1000));
+    assertThat(statusOf(late.id())).isEqualTo("revoked");
+    fixture.resolve(everything());
+
+    loseTheRecordOf(0);
+    salvage();
+
+    assertThat(statusOf(late.id())).isEqualTo("revoked");
+  }
+
   private static LogEntry event(Decision decision, boolean revokes, long ticket) {
     return LogEntry.of(
         new DecisionEvent(decision, revokes, new DecisionEvent.Attribution(ticket, 0, "", "")));

@@ -27,13 +27,8 @@ public final class RestoreStaging {
   private static final Logger LOG = LoggerFactory.getLogger(RestoreStaging.class);
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /**
-   * A blob that holds a submission, or the reason why the distributor refused one. With neither it
-   * is a {@linkplain #claim claim}.
-   */
-  private record StagedNote(RestoreSubmission submission, String refusal) {
-    static final StagedNote CLAIM = new StagedNote(null, null);
-  }
+  /** A blob that holds a submission, or the reason why the distributor refused one. */
+  private record StagedNote(RestoreSubmission submission, String refusal) {}
 
   /**
    * @param slices those of one export that have arrived, in order, each once
@@ -75,7 +70,7 @@ public final class RestoreStaging {
   /** Stores the submission, and withdraws any earlier refusal. Repeating it does no harm. */
   public void submit(RestoreSubmission submission) throws IOException {
     List<Long> refusals = new ArrayList<>();
-    notes(blobs.listStagedNotes())
+    notes(blobs.listStaged(BlobStore.STAGED_NOTE))
         .forEach(
             (id, note) -> {
               if (note.refusal != null) {
@@ -88,7 +83,7 @@ public final class RestoreStaging {
 
   /** The export that is furthest along. A slice counts only while all of its chunks are there. */
   public StagingState state() throws IOException {
-    Collection<StagedNote> found = notes(blobs.listStagedNotes()).values();
+    Collection<StagedNote> found = notes(blobs.listStaged(BlobStore.STAGED_NOTE)).values();
     LongPredicate stored =
         BlobStore.isAmong(
             found.isEmpty()
@@ -114,7 +109,7 @@ public final class RestoreStaging {
 
   /** Drops all that was uploaded, and leaves the reason for the client that waits. */
   public void refuse(String reason) throws IOException {
-    List<Long> uploaded = staged();
+    List<Long> uploaded = uploaded();
     write(new StagedNote(null, reason));
     blobs.deleteAll(uploaded);
   }
@@ -125,25 +120,15 @@ public final class RestoreStaging {
    * So at least one of them sees the other.
    */
   public boolean claim(String export, long epoch) throws IOException {
-    write(StagedNote.CLAIM);
+    blobs.write(new byte[1], BlobStore.STAGED_CLAIM);
     StagingState now = state();
     return now.isComplete()
         && now.slices.stream().allMatch(it -> it.export().equals(export) && it.above() < epoch);
   }
 
-  /** Their blobs. One that cannot be read is left out, or it could never be cleared. */
+  /** Their blobs. They are never read, so one counts also while its bookies are away. */
   public List<Long> claims() throws IOException {
-    List<Long> claims = new ArrayList<>();
-    for (BlobStore.ListedBlob blob : blobs.listStagedNotes()) {
-      try {
-        if (read(blob).equals(StagedNote.CLAIM)) {
-          claims.add(blob.id());
-        }
-      } catch (IOException e) {
-        LOG.debug("passing over the staged blob {}", blob.id(), e);
-      }
-    }
-    return claims;
+    return blobs.listStaged(BlobStore.STAGED_CLAIM).stream().map(BlobStore.ListedBlob::id).toList();
   }
 
   /**
@@ -152,20 +137,13 @@ public final class RestoreStaging {
    * @return false if it may be published even so, which a later call will tell
    */
   public boolean clear() throws IOException {
-    List<Long> uploaded = new ArrayList<>(staged());
-    List<Long> described = blobs.listStagedNotes().stream().map(BlobStore.ListedBlob::id).toList();
-    uploaded.removeAll(described);
-    blobs.deleteAll(uploaded);
-    if (!claims().isEmpty()) {
-      return false;
-    }
-    blobs.deleteAll(described);
-    return true;
+    blobs.deleteAll(uploaded());
+    return claims().isEmpty();
   }
 
-  private List<Long> staged() throws IOException {
+  private List<Long> uploaded() throws IOException {
     return blobs.list().stream()
-        .filter(BlobStore.ListedBlob::isStaged)
+        .filter(blob -> blob.isStaged() && blob.epoch() != BlobStore.STAGED_CLAIM)
         .map(BlobStore.ListedBlob::id)
         .toList();
   }
@@ -203,7 +181,7 @@ public final class RestoreStaging {
 
   private void failUnlessDeleted(BlobStore.ListedBlob blob, IOException failure)
       throws IOException {
-    if (blobs.listStagedNotes().contains(blob)) {
+    if (blobs.listStaged(BlobStore.STAGED_NOTE).contains(blob)) {
       throw new IOException(
           "An upload for a restore cannot be read. If its nodes are gone for good, run `coref restore --abort`, and restore again",
           failure);

@@ -40,6 +40,9 @@ public final class DecisionStages {
   /** The change in the number of those that are contradicted. */
   public static final String CONTRADICTED = "contradicted";
 
+  /** Decisions that the epoch revoked by itself, since a salvage had given up their mention. */
+  public static final String ORPHANED = "orphaned_decisions";
+
   private DecisionStages() {}
 
   /** Processes the epoch's decision events and revisions, once every mention has its entity. */

@@ -152,6 +152,11 @@ public record DecisionState(
     return lastMade > revoked.ticket();
   }
 
+  /** Whether coref has revoked it, for a lost mention. Only that repeats a decision's ticket. */
+  public boolean isOrphaned() {
+    return wasMade() && lastMade == revoked.ticket();
+  }
+
   public Status status() {
     if (!isActive()) {
       return Status.REVOKED;

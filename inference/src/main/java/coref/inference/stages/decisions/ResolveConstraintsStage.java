@@ -40,7 +40,8 @@ record ResolveConstraintsStage(long stepBytes) implements Stage {
     exchange.forEach(
         MessageChannels.ERASED_MENTIONS, (storeKey, in) -> writer.deleteAllOn(in.string()));
     exchange.forEach(
-        MessageChannels.MISSING_MENTIONS, (storeKey, in) -> revokeAllOn(in.string(), writer));
+        MessageChannels.MISSING_MENTIONS,
+        (storeKey, in) -> revokeAllOn(in.string(), writer, counters));
     List<String> ids = new ArrayList<>(mentions.stream().map(LocatedMention::id).toList());
     exchange.forEach(MessageChannels.QUARANTINED_MENTIONS, (storeKey, in) -> ids.add(in.string()));
     List<ActiveDecision> standing = activeOn(ids, writer.store());
@@ -103,13 +104,14 @@ record ResolveConstraintsStage(long stepBytes) implements Stage {
   }
 
   /** No export would verify while a decision stands on a mention that it does not have. */
-  private static void revokeAllOn(String missing, DecisionStoreWriter writer) {
+  private static void revokeAllOn(String missing, DecisionStoreWriter writer, Counters counters) {
     for (ActiveDecision one : activeOn(List.of(missing), writer.store())) {
       DecisionState before = writer.store().state(one.key);
       Attribution attribution =
           new Attribution(before.lastMade(), before.made().time(), "coref", LOST);
       DecisionState after = before.apply(new DecisionEvent(one.decision, true, attribution));
       writer.replace(one.key, before, after.withOutcome(false, List.of()));
+      counters.add(DecisionStages.ORPHANED, 1);
     }
   }
 

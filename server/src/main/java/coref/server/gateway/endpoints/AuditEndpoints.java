@@ -18,7 +18,6 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
-import coref.store.Orders;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -65,8 +64,7 @@ public record AuditEndpoints(
       if (entries.size() >= limit || bytes >= PAGE_BYTES) {
         break;
       }
-      for (String line :
-          Orders.isOrder(stored) ? List.<String>of() : linesIn(stored.bytes()).toList()) {
+      for (String line : linesIn(stored.bytes()).toList()) {
         ObjectNode entry = readable(line).orElseGet(() -> unreadable(stored.number(), line));
         if (matches(entry, request)) {
           entries.add(new RawValue(new String(AuditTrail.line(entry), UTF_8).strip()));
