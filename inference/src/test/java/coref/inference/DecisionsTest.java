@@ -480,6 +480,21 @@ final class DecisionsTest {
   }
 
   @Test
+  void twoLongChainsMergeAgainOnceTheirDifferentIsRevoked() {
+    add("m", 300, "Maria Okafor", MARIA);
+    IntStream.range(1, 300).filter(i -> i != 150).forEach(i -> make(SAME, "m" + (i - 1), "m" + i));
+    Decision different = make(DIFFERENT, "m0", "m299");
+    assertThat(Set.copyOf(epoch(false).values())).hasSize(2);
+    resolver.limitTaskBytes(64 << 10);
+
+    revoke(different);
+    for (int i = 0; i < 20 && !advance(false).settled(); i++) {
+      epoch(false);
+    }
+    assertThat(Set.copyOf(epoch(false).values())).hasSize(1);
+  }
+
+  @Test
   void aMentionThatWaitsForALaterBatchIsRecheckedThoughItsPartnerIsErased() {
     int pairs = 5_200;
     IntStream.range(0, pairs).forEach(i -> add("p" + i + "-", 2, "Person " + i, Map.of()));

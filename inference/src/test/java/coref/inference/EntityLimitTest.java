@@ -145,6 +145,57 @@ final class EntityLimitTest {
     }
   }
 
+  @Test
+  void everNewOtherNamesDoNotCostAProlificEntityItsMainName() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
+      resolver.limitTaskBytes(1 << 20);
+      resolver.resolve(send(new TestPopulation(1).mentions("m", 3000, 700)));
+      for (int day = 0; day < 4; day++) {
+        List<Mention> filings = new ArrayList<>();
+        for (int i = 0; i < 500; i++) {
+          Map<String, String> attrs = new HashMap<>(HOUSED);
+          attrs.put("associates", words(15, "; "));
+          if (i % 2 == 0) {
+            attrs.put("former_names", words(3, " "));
+          }
+          filings.add(new Mention(day + "-" + i, null, Type.PERSON, "Quorra Zyxwell", attrs, null));
+        }
+        resolver.resolve(send(filings));
+      }
+      assertThat(resolver.model().hasProlificEntities()).isTrue();
+      Map<String, String> address = Map.of("address", HOUSED.get("address"));
+      Mention letter = new Mention("letter-", null, Type.PERSON, "Quorra Zyxwell", address, null);
+      resolver.resolve(send(List.of(letter)));
+      assertThat(entitiesOf("-", resolver)).hasSize(1);
+    }
+  }
+
+  @Test
+  void aPersonIsOneEntityThoughEachFilingDeclaresAnotherName() {
+    assertThat(entitiesAfter(List.of(withEverNewAliases()), InferenceSettings.STANDARD)).isOne();
+  }
+
+  /** A known issue, which is expected to fail: the former name counts as her commonest. */
+  @Test
+  void herFilingsUnderAFormerNameStillStayApart() {
+    List<Mention> filings = withEverNewAliases();
+    for (int i = 0; i < 12; i++) {
+      filings.add(new Mention("old" + i, null, Type.PERSON, "Maria Lindqvist", HOUSED, null));
+    }
+    long entities = entitiesAfter(List.of(filings), InferenceSettings.STANDARD);
+    assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  private List<Mention> withEverNewAliases() {
+    List<Mention> filings = new ArrayList<>();
+    for (int i = 0; i < 200; i++) {
+      Map<String, String> attrs = new HashMap<>(HOUSED);
+      attrs.put("alias", words(2, " "));
+      filings.add(new Mention("f" + i, null, Type.PERSON, "Maria Okafor", attrs, null));
+    }
+    return filings;
+  }
+
   private String words(int count, String between) {
     return random.longs(count).mapToObj(Long::toHexString).collect(joining(between));
   }

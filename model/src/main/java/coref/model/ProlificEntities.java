@@ -32,6 +32,7 @@ public final class ProlificEntities {
   private static final long NAME = 1;
   private static final long IDENTIFIER = 2;
   private static final long DOCUMENT = 3;
+  private static final long OTHER_NAMES = 4;
 
   private final LongSet listed;
 
@@ -70,11 +71,15 @@ public final class ProlificEntities {
       long id = Hashes.of(field.key());
       Arrays.stream(field.tokens()).forEach(token -> consumer.accept(id, token));
     }
-    String names =
-        Stream.concat(Stream.of(features.name()), features.otherNames().stream())
-            .flatMap(name -> name.words().stream())
-            .collect(Collectors.joining(" "));
-    forEachPart(NAME, names, consumer);
+    forEachPart(NAME, String.join(" ", features.name().words()), consumer);
+    if (!features.otherNames().isEmpty()) {
+      // A row has the main name again with each set of other names.
+      String names =
+          Stream.concat(Stream.of(features.name()), features.otherNames().stream())
+              .flatMap(name -> name.words().stream())
+              .collect(Collectors.joining(" "));
+      forEachPart(OTHER_NAMES, names, consumer);
+    }
     forEachPart(IDENTIFIER, features.identifier(), consumer);
     if (features.document() != null) {
       consumer.accept(DOCUMENT, Hashes.of(features.document()));
@@ -102,7 +107,7 @@ public final class ProlificEntities {
     LongPredicate keeps = field -> !listed.contains(fieldUnder(key, field));
     return new Features(
         !byIdentifier || keeps.test(NAME) ? all.name() : ParsedName.MISSING,
-        keeps.test(NAME) ? all.otherNames() : List.of(),
+        keeps.test(OTHER_NAMES) ? all.otherNames() : List.of(),
         all.birthDate(),
         byIdentifier || keeps.test(IDENTIFIER) ? all.identifier() : null,
         all.gender(),

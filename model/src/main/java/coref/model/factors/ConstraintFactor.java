@@ -28,6 +28,12 @@ public final class ConstraintFactor {
     return pair << 2 | (same ? SAME : 0) | (first ? FIRST : 0);
   }
 
+  /** Whether the first ends have one of a "different" that the second lack. */
+  public static boolean liftsSeparation(long[] before, long[] after) {
+    LongSet kept = new LongOpenHashSet(after);
+    return Arrays.stream(before).anyMatch(end -> (end & SAME) == 0 && !kept.contains(end));
+  }
+
   public static ConstraintFactor of(long[] ends) {
     ConstraintFactor constraints = new ConstraintFactor();
     for (long end : ends) {

@@ -24,7 +24,7 @@ public final class SingleValuedFactor {
 
   final DisagreementCosts disagreementCosts;
 
-  /** The commonest value; null if none is common. */
+  /** The commonest value; null if there is none. */
   private WeightedValue topValue;
 
   /** Null if all mentions give the same value, as they mostly do. */
@@ -63,7 +63,7 @@ public final class SingleValuedFactor {
     return mentions;
   }
 
-  /** The commonest value; null if none is common. */
+  /** The commonest value; null if there is none. */
   public WeightedValue topValue() {
     return topValue;
   }

@@ -19,7 +19,8 @@ final class ValueCounts {
   /**
    * A top value has more than one in this many of the mentions. Otherwise a very large entity's
    * rare values would take turns as its last top value, and each turn would have all its values
-   * compared anew.
+   * compared anew. If no value has that many, the first by rank are the top values all the same:
+   * one name with ever new other names is many rare values, which explain each other.
    */
   private static final int TOP_VALUE_SHARE = 64;
 
@@ -53,7 +54,7 @@ final class ValueCounts {
     return copy;
   }
 
-  /** A top value has a higher count than this. */
+  /** A top value has a higher count than this, if any value has. */
   static long minTopCount(long total) {
     return rounded(total) / TOP_VALUE_SHARE;
   }
@@ -178,7 +179,8 @@ final class ValueCounts {
     }
     long needed = minTopCount(total);
     while (valueCounts.topValues < Math.min(MAX_TOP_VALUES, distinct)
-        && valueCounts.counts[valueCounts.topValues] > needed) {
+        && (valueCounts.counts[valueCounts.topValues] > needed
+            || valueCounts.counts[0] <= needed)) {
       valueCounts.topValues++;
     }
     valueCounts.threshold = needed / 2;
@@ -188,7 +190,7 @@ final class ValueCounts {
 
   private void findContenders() {
     contenders = distinct;
-    while (contenders > 0 && counts[contenders - 1] <= threshold) {
+    while (contenders > topValues && counts[contenders - 1] <= threshold) {
       contenders--;
     }
   }

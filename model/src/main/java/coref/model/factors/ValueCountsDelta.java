@@ -51,7 +51,8 @@ final class ValueCountsDelta {
     while (unchanged < Math.min(topValues, factor.topValues()) && ranked[unchanged] == unchanged) {
       unchanged++;
     }
-    boolean anew = unchanged != topValues || topValues != factor.topValues();
+    boolean anew =
+        unchanged != topValues || topValues != factor.topValues() || mayMissTop(factor, needed);
     if (anew && copied < factor.distinct()) {
       count(factor, other, sign, factor.distinct());
       rank(needed);
@@ -87,7 +88,30 @@ final class ValueCountsDelta {
     }
   }
 
+  /**
+   * Where no value is common, one that is no row may outrank the rows, unless the factor's top
+   * values were the first of all and have lost nothing.
+   */
+  private boolean mayMissTop(SingleValuedFactor factor, long needed) {
+    if (topValues == 0 || after[ranked[0]] > needed) {
+      return false;
+    }
+    for (int row = 0; row < factor.topValues(); row++) {
+      if (after[row] < before[row]) {
+        return true;
+      }
+    }
+    return before[0] > ValueCounts.minTopCount(factor.mentions());
+  }
+
   private void rank(long needed) {
+    rankAbove(needed);
+    if (topValues == 0) {
+      rankAbove(0);
+    }
+  }
+
+  private void rankAbove(long needed) {
     topValues = 0;
     for (int row = 0; row < rows; row++) {
       if (after[row] > needed
@@ -187,7 +211,7 @@ final class ValueCountsDelta {
     for (int row = 0; row < rows; row++) {
       if (after[row] == 0) {
         valueCounts.unindex(values[row]);
-      } else if (after[row] <= valueCounts.threshold) {
+      } else if (!isTop[row] && after[row] <= valueCounts.threshold) {
         put(row, valueCounts, position++);
       }
     }

@@ -2,13 +2,17 @@ package coref.model.factors;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
 import coref.model.comparison.NameVocabulary;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.ValueWords;
 import coref.model.comparison.WeightedValue;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Random;
 import java.util.function.Function;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
@@ -42,6 +46,42 @@ class SingleValuedFactorTest {
             .toList();
     assertThat(score(codes, code -> new WeightedValue(code.pack(), 7)))
         .isEqualTo(score(codes, WeightedValue::of));
+  }
+
+  /** Values come and go, so that at times one is common, and at times none. */
+  @ParameterizedTest
+  @ValueSource(ints = {70, 150, 1000})
+  void manyRareValuesHaveTopValuesThatDependOnTheCountsAlone(int distinct) {
+    Random random = new Random(distinct);
+    List<SingleValuedFactor> added = new ArrayList<>();
+    SingleValuedFactor factor = new SingleValuedFactor(NOISE);
+    for (int step = 0; step < 1500; step++) {
+      if (added.size() > 200 && random.nextInt(9) < 4) {
+        factor.add(added.remove(random.nextInt(added.size())), -1);
+      } else {
+        ValueWords code = new ValueWords("4711" + (1000 + random.nextInt(distinct)), 80, 40);
+        added.add(new SingleValuedFactor(NOISE, WeightedValue.of(code)));
+        factor.add(added.get(added.size() - 1), 1);
+      }
+      assertThat(factor.topValue()).isNotNull();
+      if (step % 10 == 0) {
+        SingleValuedFactor anew = new SingleValuedFactor(NOISE);
+        added.forEach(one -> anew.add(one, 1));
+        byte[] bytes = bytes(factor);
+        assertThat(bytes).isEqualTo(bytes(anew));
+        assertThat(factor.score()).isEqualTo(anew.score());
+        if (step % 20 == 0) {
+          factor = SingleValuedFactor.read(new ByteReader(bytes), NOISE, false, null);
+          assertThat(factor.score()).isEqualTo(anew.score());
+        }
+      }
+    }
+  }
+
+  private static byte[] bytes(SingleValuedFactor factor) {
+    ByteWriter out = new ByteWriter();
+    factor.writeTo(out, false, null);
+    return out.toBytes();
   }
 
   /** The first few have counts of their own, so that fingerprints break no tie among leaders. */

@@ -14,6 +14,7 @@ import coref.inference.updates.SummaryRevision;
 import coref.model.Summary;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.factors.ConstraintFactor;
 
 /**
  * Carries out the {@link RegroupRequest}s. Each mention sends the center its summary with the old
@@ -21,10 +22,15 @@ import coref.model.codec.ByteWriter;
  * sub-entity is reached like any other.
  */
 public record ExtractConstrainedStage(RoundContext context) implements Stage {
-  /** A mention that is taken out of its entity, and put into a group. */
+  /**
+   * A mention that is taken out of its entity, and put into a group.
+   *
+   * @param freed whether it has lost a "different"
+   */
   record ExtractedMention(
       long entity,
       RegroupRequest.Group group,
+      boolean freed,
       SummaryRevision oldSummary,
       SummaryRevision newSummary) {
     static ExtractedMention read(ByteReader in) {
@@ -33,6 +39,7 @@ public record ExtractConstrainedStage(RoundContext context) implements Stage {
       return new ExtractedMention(
           from.entity(),
           RegroupRequest.Group.read(in),
+          in.varint() == 1,
           new SummaryRevision(true, handle, from.page(), in.bytes()),
           new SummaryRevision(false, handle, EntityIds.NONE, in.bytes()));
     }
@@ -54,6 +61,7 @@ public record ExtractConstrainedStage(RoundContext context) implements Stage {
           order
               .group()
               .writeTo(out)
+              .varint(ConstraintFactor.liftsSeparation(old, order.constraints()) ? 1 : 0)
               .bytes(MoveUnit.pack(summary.withConstraints(old)))
               .bytes(MoveUnit.pack(summary.withConstraints(order.constraints())));
         });

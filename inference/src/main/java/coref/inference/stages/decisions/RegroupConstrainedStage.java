@@ -165,9 +165,12 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
       after.add(entity);
     }
     after.addAll(incomplete);
-    // All that share a key with a long chain would send themselves to it, at each decision.
+    // All that share a key with a long chain would send themselves to it, at each decision. So it
+    // looks for others only when a "different" no longer keeps them away.
     boolean anchored = groups.keySet().stream().anyMatch(one -> one.anchor() != EntityIds.NONE);
-    LongPredicate probed = anchored ? SuperEntityWorker.NO_KEYS : SuperEntityWorker.ALL_KEYS;
+    boolean freed = lifted.stream().anyMatch(ExtractedMention::freed);
+    LongPredicate probed =
+        anchored && !freed ? SuperEntityWorker.NO_KEYS : SuperEntityWorker.ALL_KEYS;
     worker.storeUnchanged(new SuperEntity(center, before, after, true, probed));
   }
 
