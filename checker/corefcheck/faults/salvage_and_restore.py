@@ -133,8 +133,9 @@ def _judge_ids(injector, before, after, rows):
     while cursor := pages[-1]["next"]:
         pages.append(injector.read(f"{changes}&cursor={quote(cursor)}"))
     told = {change["entity"] for page in pages for change in page["changes"]}
-    untold = {old[mention] for mention in moved} - told
-    probe("salvage", not untold, f"the feed tells why survivors have another id: not for {sorted(untold)[:5]}")
+    listed = {(row[1], row[2]) for row in rows if row[0] == "maybe-moved"}
+    untold = {old[mention] for mention in moved if (mention, new[mention]) not in listed} - told
+    probe("salvage", not untold, f"the list or the feed tells of a survivor's other id: not for {sorted(untold)[:5]}")
     redirects = [dict(line.decode().split("\t") for line in lines(folder, "redirects")) for folder in (before, after)]
     kept = {new[mention] for mention in old.keys() & new.keys() if old[mention] == new[mention]}
     reused = set(new.values()) & ((set(old.values()) - kept - told) | redirects[0].keys())
