@@ -9,6 +9,6 @@ the mention gets a `new-entity` line, and the search places it again. Otherwise 
 Its entity is also searched again, in the salvage's own epoch. Without that, a mention whose revision had made it somebody else stayed in the old entity for good, since sending it again changes nothing (found by reading the code).
 The feed tells of the moves. What stays in doubt is only a choice between entities that the model finds as good.
 
-**Test.** `RecordRepairTest`, and `SalvageTest.mentionsThatFallBackIntoAnEntityThatTheyHadLeftAreListed` and `mentionsThatFallBackIntoSomebodyElsesEntityLeaveItAgain`. Seed 7101 was not run again, and the checker does not yet read `maybe-moved`.
+**Test.** `RecordRepairTest`, and `SalvageTest.mentionsThatFallBackIntoAnEntityThatTheyHadLeftAreListed` and `mentionsThatFallBackIntoSomebodyElsesEntityLeaveItAgain`. Seed 7101 was not run again. In the checker's seed 3201 two survivors fell back, and the list named both.
 
 **Cost.** The list has two more kinds of line. Where entities are lost too, `maybe-moved` names many mentions that have not moved. Their entities are searched again, and one that was held together by a lost mention may split.
