@@ -179,6 +179,7 @@ class ClusterStorageTest extends StorageContract {
   void aProvisionalTicketThatWasLostOutranksNothing() throws Exception {
     try (Storage storage = open()) {
       EpochPointer pointer = storage.pointer();
+      storage.blobs().list(); // A client that is still connecting would outlive the cluster.
       long before = pointer.nextTicket();
       long ticket = pointer.nextProvisionalTicket();
       long later = pointer.nextProvisionalTicket();
