@@ -170,6 +170,28 @@ final class SnapshotRebuilderTest {
     assertThat(next.resolution().settled()).isTrue();
   }
 
+  /** Version 0.1 left entities for the next epoch's search in snapshots that it called settled. */
+  @Test
+  void aSettledSnapshotOwesNoSearchAfterItsUpgrade() throws IOException {
+    var planting = new RebuildPassExecutor(local.environment, local.workers, SEARCH, original);
+    var unused =
+        planting.run(
+            workers ->
+                workers.run(
+                    (shard, exchange, counters) ->
+                        shard.put(
+                            InferenceTables.UNSETTLED,
+                            shard.sharding().firstKey(shard.index()) + 1,
+                            new byte[0])));
+    Manifest old =
+        planting.result(
+            original.resolution(), new Provenance(new FormatVersions(4, 4, 1, 0), null));
+
+    Manifest upgraded = builder.rebuilder().jobFor(old, false).orElseThrow().run();
+
+    assertThat(upgraded.resolution().settled()).isTrue();
+  }
+
   @Test
   void aDecisionThatAnOlderVersionBrokeIsEnforcedByTheUpgrade() throws IOException {
     assertThat(entityOf("m150", original)).isEqualTo(entityOf("m151", original));

@@ -128,14 +128,16 @@ record SparkMasters(String url, List<URI> pages, SparkPages.Client client) {
 
   /** The master that was active when it was asked. */
   record ActiveMaster(SparkMasters masters, URI page) {
-    /** Whether it knows a worker at this address, and has not given it up. */
-    boolean hasWorker(NodeAddress node) throws IOException {
+    /** The state of the worker at this address, unless it knows none or has given it up. */
+    Optional<String> workerState(NodeAddress node) throws IOException {
       return masters
           .field(page, "workers")
           .valueStream()
           .filter(worker -> worker.path("host").asText().equals(node.host()))
           .filter(worker -> worker.path("port").asInt() == node.port(NodePort.SPARK_WORKER))
-          .anyMatch(worker -> !worker.path("state").asText().equals("DEAD"));
+          .map(worker -> worker.path("state").asText())
+          .filter(state -> !state.equals("DEAD"))
+          .findAny();
     }
 
     /** As in {@code spark.master}, without the scheme. */

@@ -14,6 +14,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.Optional;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -123,17 +124,14 @@ final class SparkWorkerMain {
    */
   private static void exitWhenUnregistered(NodeConfig node) {
     long began = System.nanoTime();
-    boolean registered = false;
-    for (int misses = 0; misses < 2; ) {
+    for (Registration registration = new Registration(); !registration.isLost(); ) {
       try {
         MILLISECONDS.sleep(CHECK_INTERVAL.toMillis() * node.timeoutFactor() * node.timeoutFactor());
-        if (ProcessHandle.current().children().findAny().isPresent()
-            || SparkMasters.of(node).active().hasWorker(node.address())) {
-          registered = true;
-          misses = 0;
-        } else if (registered || System.nanoTime() - began > START_TIMEOUT.toNanos()) {
-          misses++;
-        }
+        registration.observe(
+            ProcessHandle.current().children().findAny().isPresent()
+                ? Optional.of("ALIVE")
+                : SparkMasters.of(node).active().workerState(node.address()),
+            Duration.ofNanos(System.nanoTime() - began));
       } catch (IOException e) {
         LOG.debug("There is no master to go to", e);
       } catch (InterruptedException e) {
@@ -141,5 +139,25 @@ final class SparkWorkerMain {
       }
     }
     Watchdog.halt("The active master does not know this worker; restarting");
+  }
+
+  /** What the active master has said of this worker so far. */
+  static final class Registration {
+    private boolean registered;
+    private int misses;
+
+    void observe(Optional<String> state, Duration sinceStart) {
+      if (state.isPresent()) {
+        // A master that recovers lists the worker before this one as unknown.
+        registered |= !state.get().equals("UNKNOWN");
+        misses = 0;
+      } else if (registered || sinceStart.compareTo(START_TIMEOUT) > 0) {
+        misses++;
+      }
+    }
+
+    boolean isLost() {
+      return misses >= 2;
+    }
   }
 }

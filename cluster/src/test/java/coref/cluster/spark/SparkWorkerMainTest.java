@@ -8,11 +8,15 @@ import coref.cluster.process.JvmOptions;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 class SparkWorkerMainTest {
   /** A file in the folder's place refuses even root, on a disk that has room. */
@@ -27,5 +31,16 @@ class SparkWorkerMainTest {
     Files.delete(work);
     Files.createFile(work);
     assertThat(SparkWorkerMain.canStartExecutor(node)).isFalse();
+  }
+
+  @ParameterizedTest
+  @CsvSource({"UNKNOWN, false", "ALIVE, true"})
+  void theEntryOfAnEarlierWorkerDoesNotEndTheTimeToStart(String state, boolean lost) {
+    SparkWorkerMain.Registration registration = new SparkWorkerMain.Registration();
+    registration.observe(Optional.of(state), Duration.ofSeconds(3));
+    registration.observe(Optional.empty(), Duration.ofSeconds(6));
+    registration.observe(Optional.empty(), Duration.ofSeconds(9));
+
+    assertThat(registration.isLost()).isEqualTo(lost);
   }
 }

@@ -1,7 +1,12 @@
 package coref.distributor.rebuild;
 
 import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.WorkerFailure;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
@@ -142,7 +147,7 @@ public final class SnapshotRebuilder {
    */
   Manifest rebuildMakingRoom(Manifest published, LongPredicate lost) throws IOException {
     try {
-      return rebuild(published, lost);
+      return rebuild(published, lost, published.resolution().settled());
     } catch (IOException | RuntimeException e) {
       // After any other failure they stay, since a salvage may need them.
       if (DiskReserve.isLackOfSpace(e)
@@ -168,6 +173,11 @@ public final class SnapshotRebuilder {
    * @param lost the blobs that cannot be read. None may be a segment of the record
    */
   public Manifest rebuild(Manifest base, LongPredicate lost) throws IOException {
+    return rebuild(base, lost, /* owesNoSearch= */ false);
+  }
+
+  private Manifest rebuild(Manifest base, LongPredicate lost, boolean owesNoSearch)
+      throws IOException {
     RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, base);
     if (base.provenance().format().equals(FormatVersions.FIRST)) {
       passes.retain(segment -> !lost.test(segment.blob()));
@@ -181,6 +191,10 @@ public final class SnapshotRebuilder {
     Model model =
         keepsModel ? BlobModelStore.load(environment.storage().blobs(), fitted.address()) : null;
     passes.reset();
+    if (owesNoSearch && base.needsUpgrade()) {
+      // Version 0.1 left entities for the next epoch's search, which would move mentions.
+      passes.run(pipeline -> pipeline.run(new DropUnsettledStage()));
+    }
     ResolutionState rebuilt =
         new DerivedTableRebuild(passes.models(), settings, passes).run(base.resolution(), model);
     if (base.provenance().format().record() < FormatVersions.CURRENT.record()) {
@@ -188,5 +202,12 @@ public final class SnapshotRebuilder {
           .rewriteRecord(); // An older segment has no landmarks, and so is lost with its last byte.
     }
     return passes.result(rebuilt, base.provenance().upgraded());
+  }
+
+  private record DropUnsettledStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.clear(InferenceTables.UNSETTLED);
+    }
   }
 }
