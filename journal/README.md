@@ -147,6 +147,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 One file for each bug that was mended after the review of `3a1c9726`: how it showed, its cause, the fix, its test, and what it cost. They are in the order of
 [their cases](../cases/README.md)' names. Those that are still open are [known issues](../README.md#known-issues).
 
+- [An abort missed a claim that it could not read](bug-abort-misses-the-claim.md)
 - [A restore was published after its abort was confirmed](bug-aborted-restore-is-published.md)
 - [`restore --above` was ignored on a second run](bug-above-is-ignored.md)
 - [`--out /dev/stdout >> FILE` destroyed the file](bug-appended-output.md)
@@ -160,6 +161,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A chain counted decisions that an erasure had deleted](bug-chain-counts-erased-decisions.md)
 - [A long chain of "same" held up the epochs](bug-chain-outgrows-heap.md)
 - [A follower of the changes was not told of a restore](bug-changes-after-a-restore.md)
+- [A ZooKeeper client that was closed while it connected could end the JVM](bug-closed-client-ends-the-jvm.md)
 - [`cluster down` through a link stopped nothing](bug-cluster-down-by-a-link.md)
 - [A cluster failed in a folder with an accent, and wrote outside one with a comma](bug-cluster-folder-names.md)
 - [In a vast corpus a placeholder identifier merged strangers](bug-common-values-at-size.md)
@@ -174,6 +176,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [One damaged file of derived data stopped the epochs of `serve`](bug-damaged-derived-file.md)
 - [A damaged entry log was never freed, and no purge ended on its node](bug-damaged-entry-log.md)
 - [Mentions and the audit trail were readable by every local account](bug-data-readable-by-all.md)
+- [The fix of `mandate-is-no-date` missed dates with a time or a zone](bug-date-with-other-digits.md)
 - [Birth dates in Oslo's or Amsterdam's zone moved back a day](bug-dates-in-merged-zones.md)
 - [A date from Parquet moved back a day](bug-dates-with-a-zone.md)
 - [`resolve FOLDER` passed over a link that led nowhere](bug-dead-link-in-a-folder.md)
@@ -207,6 +210,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A frame and its Parquet gave different text, and some of Parquet's was wrong](bug-frames-and-parquet-differ.md)
 - [One disk that stopped answering stopped the epochs for good](bug-frozen-disk.md)
 - [A distributor with a full disk kept its post for a quarter of an hour](bug-full-disk-keeps-post.md)
+- [The fix of `dead-link-in-a-folder` refused some of Hadoop's globs](bug-globs-of-hadoop.md)
 - [An entity that grew by revisions stopped all epochs](bug-grown-by-revisions.md)
 - [A damaged gzip file passed for a shorter one](bug-gzip-in-parts.md)
 - [`--ignore` left out only one of two columns of one name](bug-ignored-column-twice.md)
@@ -218,8 +222,10 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Manifests outgrew ZooKeeper, and a long retention killed the voters](bug-large-manifests.md)
 - [Near epoch 2^28 a service deleted its data, and from 2^27 its backups were refused](bug-last-epochs.md)
 - [A day did not part a false merge](bug-late-evidence.md)
+- [A grant that was taken back before it arrived still took effect](bug-late-grant-never-repeated.md)
 - [A request that its client gave up undid a later revocation](bug-late-request-undoes.md)
 - [Answered reads had no audit entry after a crash](bug-logged-reads-and-a-crash.md)
+- [Two long chains stayed apart after their "different" was revoked](bug-long-chains-stay-apart.md)
 - [A key of over 50,000 bytes made its entity unreadable](bug-long-key-hides-entity.md)
 - [Rows of over 8 KB got a model that was fitted to nothing](bug-long-rows.md)
 - [A lost archive of the audit trail was never reported](bug-lost-audit-archive.md)
@@ -232,11 +238,13 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [From about a billion mentions, no bookie survived its start](bug-many-ledgers-restart.md)
 - [The status, or a scrape of the metrics, ended a large cluster's gateway](bug-many-ledgers-status.md)
 - [Users within the documented limit ran the voters out of memory](bug-many-tokens.md)
+- [A company with many trading names fell into entities of 63](bug-many-trading-names.md)
 - [`resolve` lost the first line of a file with a byte order mark](bug-mark-at-a-cut.md)
 - [A merge in steps left a false merge behind, and large entities kept the epochs going](bug-merge-in-steps.md)
 - [Some actions left no audit entry](bug-missing-audit-entries.md)
 - [A locale that is not installed garbled names](bug-missing-locale.md)
 - ["-" was the rarest of names](bug-nameless.md)
+- [The fix of `names-with-other-marks` lost other pairings](bug-names-split-otherwise.md)
 - [A search missed names with other apostrophes, vowel points, or a space after a Chinese surname](bug-names-with-other-marks.md)
 - [A narrowed search returned an entity that lacks the value](bug-narrowing-by-a-strangers-value.md)
 - [A column of dicts or a struct lost its attributes](bug-nested-columns.md)
@@ -245,15 +253,18 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Personal tokens outlasted a secret that was changed with the upgrade](bug-new-secret-with-upgrade.md)
 - [A node that had missed the upgrade stopped the epochs](bug-node-of-the-old-version.md)
 - [A late decision's note could lie on the disks uncounted](bug-note-after-its-purge.md)
+- [A note on a mention that a salvage had lost could not be erased](bug-note-on-a-lost-mention.md)
 - [Acknowledged notes of decisions were not stored](bug-notes-of-decisions.md)
 - [`resolve --out` wrote over its input](bug-out-is-an-input.md)
 - [A result that could not be written gave exit 0](bug-output-on-a-full-disk.md)
 - [Later evidence broke a decision](bug-outweighed-decision.md)
 - [On Spark a row was lost to an overlapping id](bug-overlapping-ids-on-spark.md)
+- [A proxy's maintenance page was saved as part of a backup](bug-page-in-a-backup.md)
 - [A paused gateway's late append left erased bytes](bug-paused-append.md)
 - [A ledger could name one bookie twice](bug-paused-rebuild.md)
 - [One hung supervisor stopped the epochs for good](bug-paused-supervisor.md)
 - [A person without an identifier stopped growing](bug-person-stops-growing.md)
+- [A prolific entity lost its name](bug-prolific-loses-its-name.md)
 - [A person who files often fell apart](bug-prolific-person.md)
 - [Once an old salvage's list was lost, no purge could succeed](bug-purge-after-lost-list.md)
 - [A wrong wall clock started a purge, and a purge's back-off was forgotten](bug-purge-by-the-wall-clock.md)
@@ -266,6 +277,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Spark launched 33,550 executors in a minute](bug-read-only-spark-folder.md)
 - [On a nearly full disk, lost derived tables were never made again](bug-rebuild-on-a-full-disk.md)
 - [One reader could close a node to everybody](bug-reconcile-stalls-gateway.md)
+- [`attr.mandate=FR-2019-42` found the bearer of `UK-2019-42`](bug-reference-with-other-letters.md)
 - [Without TLS, a stranger could pass a handshake on and make its own calls](bug-relayed-handshake.md)
 - [A removed administrator could let themselves in again](bug-removed-admin-returns.md)
 - [A repeat with its nested keys in another order was a conflict](bug-repeat-in-another-layout.md)
@@ -297,9 +309,11 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A salvage put mentions back into entities that they had left, and did not say so](bug-salvage-moves-survivors.md)
 - [A salvage gave up the data of a node that only restarted](bug-salvage-outruns-consent.md)
 - [After a salvage or a restore, ids that had been served named other people](bug-salvage-reuses-ids.md)
+- [A second salvage revived a decision that had raced the first](bug-salvage-revives-a-late-decision.md)
 - [A salvage undid erasures and revocations](bug-salvage-revives-erased.md)
 - [A salvage undid decisions and revisions, and reported no loss](bug-salvage-undoes-corrections.md)
 - [A salvage gave up a whole segment for its last bytes](bug-salvage-without-a-footer.md)
+- [A numbered table was refused after one of its names had been corrected](bug-same-file-after-a-correction.md)
 - [A page said "Nothing was saved" of a decision that stood](bug-saved-after-all.md)
 - [`coref search` mixed two epochs under the heading of one](bug-search-over-epochs.md)
 - [`cluster up` on an existing folder ignored its settings](bug-settings-are-ignored.md)
@@ -326,11 +340,14 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A suspended machine kept its leases on the epoch and the tokens](bug-suspended-machine.md)
 - [Nodes that started on each other's disks erased the cluster](bug-swapped-disks.md)
 - [A table that the older version had sent gave conflicts when it was sent again](bug-tables-sent-again.md)
+- [The fix of `repeat-of-a-replaced-conflict` ranked whole numbers anew](bug-third-body-after-an-upgrade.md)
+- [A ticket that was lost with two disks outranked a later revocation](bug-ticket-on-two-disks.md)
 - [After an upgrade that was given up, the next one ignored revocations](bug-tickets-after-going-back.md)
 - [Changing the secret did not end personal tokens](bug-tokens-after-new-secret.md)
 - [An earlier file of the same name was overlooked while it waited at another node](bug-tomorrows-file-elsewhere.md)
 - [Tomorrow's file displaced today's rows](bug-tomorrows-file.md)
 - [In Python, a second numbered frame displaced the first](bug-tomorrows-frame.md)
+- [After going back, the old version could not read its audit trail](bug-trail-after-going-back.md)
 - [A gateway counted a trimmed stream as waiting](bug-trimmed-stream-in-the-backlog.md)
 - [`evaluate` took Müller and Möller for one entity](bug-truth-in-another-encoding.md)
 - [A second node with another's id stored data that no drain or purge knew of](bug-two-nodes-one-id.md)
@@ -338,7 +355,9 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [With two silent nodes, a command gave up before it had tried the others](bug-two-silent-urls.md)
 - [Two unloadable bookies of four, or one of three, never started again](bug-unloadable-bookies.md)
 - [After an upgrade that was given up, the next one reported a loss and never began](bug-upgrade-after-going-back.md)
+- [An upgrade moved mentions of a settled snapshot](bug-upgrade-moves-mentions.md)
 - [`ingest --wait` exited 0 after a salvage had given up its mentions](bug-wait-outlives-salvage.md)
 - [A weak secret could be guessed offline, at one HMAC a guess](bug-weak-secret.md)
+- [After a restart of all nodes, Spark's workers restarted once more](bug-worker-loses-its-grace.md)
 - [A write that was lost before its third disk was confirmed](bug-write-lost-before-its-third-disk.md)
 - [Replacing the seeds' machines founded a second cluster](bug-zone-of-the-seeds.md)

@@ -9,7 +9,7 @@ A tester of the operator's tools saw two more. A second salvage entered the deci
 
 **Fix.** One rule: no snapshot is published before all of its erasures and decisions have a copy (`OrderKeeper`). An ordinary epoch copies those in its stretch of the log. An upgrade, a restore and a salvage copy their whole record.
 A salvage's copies replace the decisions from before it began, and bear its salt, so that they count only if it is published.
-A revoked decision on a lost mention now stays, as revoked, until that mention is erased. A decision on an erased mention is no longer listed as lost.
+A revoked decision on a lost mention now stays, as revoked and without its notes, until that mention is erased. A decision on an erased mention is no longer listed as lost.
 
 **Test.** `SalvageTest.ordersThatWerePublishedButNeverAnsweredOutlastTheirSegment` and `aSecondSalvageKeepsWhatTheFirstLeftOfTheDecisions`; `salvage-forgets-unanswered-erasure`.
 

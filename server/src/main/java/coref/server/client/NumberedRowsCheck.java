@@ -44,8 +44,8 @@ public final class NumberedRowsCheck {
   }
 
   /**
-   * Throws {@link BadInputException} for a row whose id names a different one. What an erased id
-   * named cannot be known, so other rows have to show that this is the same file.
+   * Throws {@link BadInputException} for a row whose id names a different one. What an erased or
+   * revised id named cannot be known, so other rows have to show that this is the same file.
    *
    * @return how many rows have erased ids, and will be dropped
    */
@@ -53,23 +53,26 @@ public final class NumberedRowsCheck {
       throws IOException, InterruptedException {
     AtomicLong erased = new AtomicLong();
     AtomicLong known = new AtomicLong();
+    AtomicLong renamed = new AtomicLong();
     try (ParallelTasks lookups = new ParallelTasks(CONCURRENT_LOOKUPS)) {
       format.read(
           file,
           (line, number) ->
-              lookups.start(() -> require(parse(line), file + ":" + number, erased, known)));
+              lookups.start(
+                  () -> require(parse(line), file + ":" + number, erased, known, renamed)));
       lookups.awaitAll();
     }
-    if (erased.get() > 0 && known.get() == 0) {
+    if (erased.get() + renamed.get() > 0 && known.get() == 0) {
       throw new BadInputException(
-          ("%s: %d of its rows would get the ids of erased ones, from an earlier file of this name,"
+          ("%s: %d of its rows would get the ids of erased or revised ones, from an earlier file of this name,"
                   + " and be dropped. If they are other rows, pass --source with a new name")
-              .formatted(file, erased.get()));
+              .formatted(file, erased.get() + renamed.get()));
     }
     return erased.get();
   }
 
-  private void require(Mention row, String place, AtomicLong erased, AtomicLong known)
+  private void require(
+      Mention row, String place, AtomicLong erased, AtomicLong known, AtomicLong renamed)
       throws IOException, InterruptedException {
     Optional<JsonNode> answer;
     try {
@@ -93,22 +96,23 @@ public final class NumberedRowsCheck {
     if (answer.isPresent()) {
       Mention held = parse(JSON.writeValueAsBytes(answer.get().path("mention")));
       EarlierReading read = EarlierReading.in(row).orElse(new EarlierReading(row, row));
-      if (!isVersionOf(held, read.present()) && !isVersionOf(held, read.earlier())) {
+      if (isVersionOf(held, read.present()) || isVersionOf(held, read.earlier())) {
+        known.incrementAndGet();
+      } else if (row.revision() < held.revision()) {
+        renamed.incrementAndGet();
+      } else {
         throw new BadInputException(
             ("%s: the service has a different row as \"%s\", from an earlier file of this name. Pass"
                     + " --source with a new name, such as today's date, to keep both; or --shared-ids"
                     + " if they are versions of the same mentions")
                 .formatted(place, row.id()));
       }
-      known.incrementAndGet();
     }
   }
 
   /** A table's own revisions do not show that its rows have kept their lines, but the names do. */
   private static boolean isVersionOf(Mention held, Mention row) {
-    return held.revision() == row.revision()
-        ? held.equals(row)
-        : row.revision() == 0 || held.name().equals(row.name());
+    return held.revision() == row.revision() ? held.equals(row) : held.name().equals(row.name());
   }
 
   private static Mention parse(byte[] line) {

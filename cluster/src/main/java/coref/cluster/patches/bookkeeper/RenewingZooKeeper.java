@@ -102,11 +102,30 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
       if (session != null) {
         LOG.warn("The session with ZooKeeper has expired. Opening another");
       }
-      session =
-          ZooKeeperClients.session(
-              node, ZooKeeperClients.shortSessionMillis(node), watchers, voter -> true);
+      session = closed ? closedSession() : newSession();
     }
     return session;
+  }
+
+  /** After any other exception, the superclass ends the JVM. */
+  private ZooKeeper newSession() throws IOException {
+    try {
+      return ZooKeeperClients.session(
+          node, ZooKeeperClients.shortSessionMillis(node), watchers, voter -> true);
+    } catch (RuntimeException e) {
+      throw new IOException(e);
+    }
+  }
+
+  /** The superclass insists on one, though the node's files may be gone by now. */
+  private ZooKeeper closedSession() throws IOException {
+    ZooKeeper unused = super.createZooKeeper();
+    try {
+      unused.close();
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+    }
+    return unused;
   }
 
   /**

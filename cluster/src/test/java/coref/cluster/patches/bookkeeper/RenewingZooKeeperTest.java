@@ -1,11 +1,13 @@
 package coref.cluster.patches.bookkeeper;
 
+import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.api.Timeout.ThreadMode.SEPARATE_THREAD;
 
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -38,5 +40,9 @@ final class RenewingZooKeeperTest {
     } finally {
       zooKeeper.close();
     }
+
+    // A thread that was about to connect ends the JVM if this fails.
+    Files.delete(secret);
+    assertThat(zooKeeper.createZooKeeper().getState().isAlive()).isFalse();
   }
 }

@@ -164,6 +164,18 @@ public record DecisionState(
     return inForce && contradicts.isEmpty() ? Status.HELD : Status.CONTRADICTED;
   }
 
+  /** The same standing and tickets, with nothing that anybody wrote. */
+  public DecisionState withoutText() {
+    return new DecisionState(
+        decision,
+        new DecisionEvent(decision, false, made).withoutText().attribution(),
+        lastMade,
+        new DecisionEvent(decision, true, revoked).withoutText().attribution(),
+        inForce,
+        contradicts,
+        others.stream().map(DecisionEvent::withoutText).toList());
+  }
+
   public byte[] toRow() {
     ByteWriter out = new ByteWriter();
     decision.writeTo(out);

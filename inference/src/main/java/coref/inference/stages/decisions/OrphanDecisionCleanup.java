@@ -73,6 +73,9 @@ final class OrphanDecisionCleanup {
                 && ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
               lost.add("decision", decision.kind().label(), decision.first(), decision.second());
               shard.delete(InferenceTables.DECISION_STATES, key);
+            } else if (ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
+              // An id that is lost cannot be erased, so no note on it may stay.
+              shard.put(InferenceTables.DECISION_STATES, key, state.withoutText().toRow());
             } else if (isStale(state, ends.get(0).entity == ends.get(1).entity)) {
               shard.put(InferenceTables.STALE_DECISIONS, key, new byte[0]);
             }

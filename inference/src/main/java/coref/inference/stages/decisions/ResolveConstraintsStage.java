@@ -109,7 +109,8 @@ record ResolveConstraintsStage(long stepBytes) implements Stage {
       DecisionState before = writer.store().state(one.key);
       Attribution attribution =
           new Attribution(before.lastMade(), before.made().time(), "coref", LOST);
-      DecisionState after = before.apply(new DecisionEvent(one.decision, true, attribution));
+      DecisionState after =
+          before.withoutText().apply(new DecisionEvent(one.decision, true, attribution));
       writer.replace(one.key, before, after.withOutcome(false, List.of()));
       counters.add(DecisionStages.ORPHANED, 1);
     }
