@@ -188,6 +188,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A drain waited for ever for a node that was back in service](bug-drain-waits-for-ever.md)
 - [Two drains at once left two nodes in service](bug-drains-at-once.md)
 - [A master that woke from a pause could still register a driver twice](bug-driver-registered-twice.md)
+- [A row was stored under another's id, which version 0.1 would have given it](bug-earlier-id-of-another-row.md)
 - [A drain never ended if the node lost its files meanwhile](bug-emptied-while-draining.md)
 - [An empty body got a 500 on a cluster](bug-empty-body-at-a-cluster.md)
 - [Erased text could stay in error messages and in temporary files](bug-erased-text-left-over.md)

@@ -129,6 +129,31 @@ class IngestEndpointTest {
   }
 
   @Test
+  void aRowDoesNotTakeTheIdOfAnotherThatWasOnceItsOwn() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(json(row("midnight", 0, Map.of("at", "0"))));
+      fixture.resolve(
+          json(row("one", 0, Map.of("at", "1")), row("midnight", 0, Map.of("at", "1"))));
+
+      assertThat(fixture.get("/v1/mentions/one").status()).isEqualTo(200);
+    }
+  }
+
+  /** A known issue, so this asserts what is wrong: the row should be stored as "one". */
+  @Test
+  void aRowIsStillDroppedIfAnotherWasErasedUnderItsEarlierId() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(json(row("midnight", 0, Map.of("at", "0"))));
+      fixture.client().erase("midnight");
+      fixture.resolve(json(row("other", 0, Map.of())));
+      fixture.resolve(
+          json(row("one", 0, Map.of("at", "1")), row("midnight", 0, Map.of("at", "1"))));
+
+      assertThat(fixture.get("/v1/mentions/one").status()).isEqualTo(404);
+    }
+  }
+
+  @Test
   void anEarlierReadingDoesNotCountForTheLengthOfItsLine() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
       String text = "x".repeat(LineReader.MAX_LINE_BYTES - 100);

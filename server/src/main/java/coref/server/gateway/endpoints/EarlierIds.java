@@ -15,11 +15,12 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Predicate;
 
 /**
- * Chooses the id of a row that version 0.1 gave another: the earlier one if the service has it or
- * has erased it, and else the present one. So no row is stored twice, or outlives its erasure. A
- * client cannot choose, since its token may not read.
+ * Chooses the id of a row that version 0.1 gave another: the earlier one if the service has the row
+ * under it or has erased it, and else the present one. So no row is stored twice, or outlives its
+ * erasure. A client cannot choose, since its token may not read.
  */
 record EarlierIds(Deployment deployment, SnapshotSelector epochs) {
   private static final int CONCURRENT_LOOKUPS = 32;
@@ -47,15 +48,31 @@ record EarlierIds(Deployment deployment, SnapshotSelector epochs) {
   }
 
   private static CompletableFuture<Mention> choose(EarlierReading row, SnapshotReader reader) {
+    return isKnown(row.present().id(), held -> true, reader)
+        .thenCombine(
+            isKnown(row.earlier().id(), held -> mayBe(held, row.underEarlierId()), reader),
+            (present, earlier) ->
+                earlier && !present ? row.underEarlierId().toMention() : row.present());
+  }
+
+  /** One row's earlier id can be another's present one, as with times in a zone. */
+  private static boolean mayBe(Mention held, EarlierReading row) {
+    return held.revision() != row.present().revision()
+        || held.equals(row.earlier())
+        || held.equals(row.present());
+  }
+
+  /** Whether the id is erased, or names a mention that passes the test. */
+  private static CompletableFuture<Boolean> isKnown(
+      String id, Predicate<Mention> test, SnapshotReader reader) {
     return reader
-        .mention(row.earlier().id())
-        .thenApply(Optional::isPresent)
+        .mention(id)
+        .thenApply(found -> found.isPresent() && test.test(found.get().mention()))
         .exceptionallyCompose(
             e ->
                 e.getCause() instanceof MentionErasedException
                     ? completedFuture(true)
-                    : failedFuture(e))
-        .thenApply(known -> known ? row.underEarlierId().toMention() : row.present());
+                    : failedFuture(e));
   }
 
   /** Only an upgraded snapshot has the rows that waited in the older version's log. */
