@@ -222,7 +222,8 @@ class SparkDriverTest {
     SparkTestCluster.signal(fixture.startOtherDriver(), "STOP");
 
     NodeConfig node = fixture.node(0);
-    Path secret = Files.writeString(dir.resolve("spark-secret"), node.secret().derive("spark"));
+    String ofMaster = SparkSettings.forDaemon(node).get("spark.authenticate.secret");
+    Path secret = Files.writeString(dir.resolve("spark-secret"), ofMaster);
     fixture.startDriver(
         Map.of(
             "spark.coref.twoHopsAbove", "1",
