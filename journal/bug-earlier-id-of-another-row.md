@@ -6,3 +6,5 @@
 - **Test:** `IngestEndpointTest.aRowDoesNotTakeTheIdOfAnotherThatWasOnceItsOwn`.
 - **Cost:** a second lookup for each such row.
 - **Still open:** an erased mention, or one of another revision, cannot be compared (`aRowIsStillDroppedIfAnotherWasErasedUnderItsEarlierId`). Next: look for earlier ids only in a service that was upgraded or restored.
+- **Opened by this fix:** `present-id-of-another-row`, found by the same tester. If version 0.1 stored another row under a row's present id, that id now wins (`aRevisionStillDisplacesTheRowThatAnOlderVersionStoredUnderItsPresentId`).
+  The fix stays, since the first bug needed no upgrade. Next: where both ids are known, compare the bodies without their revisions. By reading, a row that version 0.1 holds only as a conflict is stored again under its present id.

@@ -153,6 +153,20 @@ class IngestEndpointTest {
     }
   }
 
+  /** A known issue, so this asserts what is wrong: the revision belongs under "eleven". */
+  @Test
+  void aRevisionStillDisplacesTheRowThatAnOlderVersionStoredUnderItsPresentId() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(json(row("eleven", 0, Map.of("at", "0"))));
+      fixture.resolve(json(row("midnight", 0, Map.of("at", "1"))));
+      fixture.resolve(
+          json(row("midnight", 1, Map.of("at", "0")), row("eleven", 1, Map.of("at", "0"))));
+
+      assertThat(fixture.get("/v1/mentions/midnight").json().at("/mention/attrs/at").asText())
+          .isEqualTo("0");
+    }
+  }
+
   @Test
   void anEarlierReadingDoesNotCountForTheLengthOfItsLine() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
