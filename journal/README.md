@@ -214,6 +214,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [The fix of `dead-link-in-a-folder` refused some of Hadoop's globs](bug-globs-of-hadoop.md)
 - [An entity that grew by revisions stopped all epochs](bug-grown-by-revisions.md)
 - [A damaged gzip file passed for a shorter one](bug-gzip-in-parts.md)
+- [A test of lasting ids failed on one seed in forty](bug-ids-test-without-their-settling.md)
 - [`--ignore` left out only one of two columns of one name](bug-ignored-column-twice.md)
 - [One bit in a bookie's index, and it deleted its intact segments](bug-index-deletes-segments.md)
 - ["SMITH, J. R." was not "J. R. Smith"](bug-initials-in-any-order.md)

@@ -297,7 +297,9 @@ class MainJobTest {
     String[] secrets = {
       Files.readString(file).strip(),
       cluster.token(),
-      secret.derive("spark"),
+      secret.derive(
+          "spark/login/"
+              + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0))),
       secret.derive("spark/pages"),
       secret.derive(
           "sasl/" + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0)))

@@ -21,6 +21,7 @@ import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionState.Status;
 import coref.inference.stages.decisions.DecisionStore;
+import coref.inference.stages.ids.SettleIds;
 import coref.model.Decision;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -57,6 +58,9 @@ final class DecisionsTest {
   private InMemoryResolver resolver = new InMemoryResolver(4, 2, InferenceSettings.STANDARD, MODEL);
   private Map<String, Long> entityOf;
   private long tickets;
+
+  /** Null unless the ids are settled, as a service does and `resolve` does not. */
+  private SettleIds.PublishedSizes published;
 
   @AfterEach
   void close() {
@@ -348,6 +352,9 @@ final class DecisionsTest {
       IntStream.range(0, 20).forEach(i -> ruleAtRandom());
       IntStream.range(0, 6).forEach(i -> reviseAtRandom());
       mentions.addAll(people.mentions("n" + epoch + "-", epoch < 20 ? 5 : 0, 40));
+      Map<Long, Long> sizes = new HashMap<>();
+      entityOf.values().forEach(entity -> sizes.merge(entity, 1L, Long::sum));
+      published = (home, entity) -> sizes.getOrDefault(entity, 0L);
       Map<Set<String>, Long> after = idsByMembers(epoch(false));
       before.keySet().retainAll(after.keySet());
       assertThat(after).containsAllEntriesOf(before);
@@ -636,7 +643,7 @@ final class DecisionsTest {
             toRulings.accept(rulings.get(i));
           }
         };
-    ResolutionState resolution = resolver.advance(source, refit);
+    ResolutionState resolution = resolver.advance(source, refit, published);
     mentions.clear();
     rulings.clear();
     return resolution;

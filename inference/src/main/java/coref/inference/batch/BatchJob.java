@@ -17,6 +17,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.idle.IdleSearch;
+import coref.inference.stages.ids.SettleIds;
 import coref.model.Model;
 import java.util.ArrayList;
 import java.util.List;
@@ -88,9 +89,15 @@ public class BatchJob {
 
   /** One epoch. */
   public ResolutionState advance(MentionInput input, boolean refit) {
+    return advance(input, refit, null);
+  }
+
+  /** The same. With the last epoch's sizes it also settles the ids, as a service does. */
+  public ResolutionState advance(
+      MentionInput input, boolean refit, SettleIds.PublishedSizes published) {
     ResolutionState base = resolution;
     long steps = totals.get(DecisionStages.UNFINISHED);
-    epoch(pipeline -> resolver.runEpoch(pipeline, base, input, refit));
+    epoch(pipeline -> resolver.runEpoch(pipeline, base, input, refit, published));
     for (; steps < totals.get(DecisionStages.UNFINISHED); steps++) {
       MentionInput step = NOTHING.during(RecoveryPass.STEP);
       epoch(pipeline -> resolver.runEpoch(pipeline, resolution.atSameEpoch(base), step, false));
