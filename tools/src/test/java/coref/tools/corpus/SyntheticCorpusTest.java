@@ -20,6 +20,7 @@ import java.lang.Character.UnicodeScript;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Collection;
+import java.util.DoubleSummaryStatistics;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Locale;
@@ -202,21 +203,29 @@ class SyntheticCorpusTest {
     assertThat(revised).noneMatch(m -> m.mention().attrs().containsKey("identifier"));
     assertThat(revised).noneMatch(m -> both(m.mention(), "phone", "email") != null);
 
-    List<LabeledMention> evidence =
-        all(corpus, 1).stream().filter(m -> SyntheticCorpus.isRevised(m.entity())).toList();
-    assertThat(evidence)
-        .allSatisfy(
-            m -> assertThat(m.mention().attrs()).containsKeys("phone", "email", "identifier"));
-    Map<Integer, List<LabeledMention>> bySize =
-        evidence.stream().collect(groupingBy(m -> before.get(m.entity()).size()));
-    assertThat(bySize).containsOnlyKeys(2, 4);
+    // One day has too few of them for a share: about twenty pairs of look-alikes.
     Function<Mention, String> house = m -> m.attrs().get("postcode");
-    assertThat(share(bySize.get(4), m -> entitiesBy(before.get(m.entity()), house).size() > 1))
-        .isGreaterThan(0.4);
-    List<LabeledMention> lookAlikes =
-        bySize.get(2).stream().flatMap(m -> before.get(m.entity()).stream()).toList();
-    assertThat(shared(lookAlikes, house)).isGreaterThan(0.5);
-    assertThat(shared(lookAlikes, m -> cleaned(m.name()))).isGreaterThan(0.25);
+    DoubleSummaryStatistics moved = new DoubleSummaryStatistics();
+    DoubleSummaryStatistics sameHouse = new DoubleSummaryStatistics();
+    DoubleSummaryStatistics sameName = new DoubleSummaryStatistics();
+    for (int day = 1; day <= CorpusSpec.DEFAULT_DAYS; day++) {
+      List<LabeledMention> evidence =
+          all(corpus, day).stream().filter(m -> SyntheticCorpus.isRevised(m.entity())).toList();
+      assertThat(evidence)
+          .allSatisfy(
+              m -> assertThat(m.mention().attrs()).containsKeys("phone", "email", "identifier"));
+      Map<Integer, List<LabeledMention>> bySize =
+          evidence.stream().collect(groupingBy(m -> before.get(m.entity()).size()));
+      assertThat(bySize).containsOnlyKeys(2, 4);
+      moved.accept(share(bySize.get(4), m -> entitiesBy(before.get(m.entity()), house).size() > 1));
+      List<LabeledMention> lookAlikes =
+          bySize.get(2).stream().flatMap(m -> before.get(m.entity()).stream()).toList();
+      sameHouse.accept(shared(lookAlikes, house));
+      sameName.accept(shared(lookAlikes, m -> cleaned(m.name())));
+    }
+    assertThat(moved.getAverage()).isGreaterThan(0.4);
+    assertThat(sameHouse.getAverage()).isGreaterThan(0.5);
+    assertThat(sameName.getAverage()).isGreaterThan(0.25);
   }
 
   @Test
