@@ -291,6 +291,7 @@ def test_a_table_that_an_older_version_sent_first_is_a_repeat(service: Service, 
 
 def test_so_is_one_whose_ids_are_now_read_differently(service: Service, client: Client, tmp_path: Path) -> None:
     days = pd.date_range("1971-04-09", periods=100, tz="Europe/Berlin")
+    days += pd.Timedelta(hours=12)
     frame = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": days})
     frame.to_parquet(tmp_path / "days.parquet")
     flags = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": [True, False]})
@@ -303,7 +304,31 @@ def test_so_is_one_whose_ids_are_now_read_differently(service: Service, client: 
     client.ingest(frames.mentions(flags, id_prefix="flag "), wait=True)
 
     assert client.snapshot().mentions == before + 2
-    assert all(client.mention(id).mention.id == id for id in (str(days[-1].date()), "flag false"))
+    assert all(client.mention(id).mention.id == id for id in (days[-1].isoformat(), "flag false"))
+
+
+def test_the_midnights_of_a_zone_and_of_utc_never_share_an_id(service: Service, client: Client, tmp_path: Path) -> None:
+    def send(times: list[str], revision: int = 0) -> None:
+        ids = pd.DatetimeIndex(times, tz="Europe/Berlin")
+        frame = pd.DataFrame({"type": "company", "name": "Twice Daily", "id": ids, "at": times, "revision": revision})
+        frame.to_parquet(tmp_path / "times.parquet")
+        service.run("ingest", tmp_path / "times.parquet", "--wait")
+        last[:] = frames.mentions(frame)
+
+    last: list[Mention] = []
+    # As version 0.1 stored them.
+    old = {"2024-01-09T23:00:00Z": "2024-01-10 00:00", "2024-01-10": "2024-01-10 01:00"}
+    client.ingest([Mention(id, "company", "Twice Daily", {"at": at}) for id, at in old.items()], wait=True)
+    send([*old.values()], revision=1)
+    stored = {id: client.mention(id).mention for id in old}
+    assert {id: mention.attrs["at"] for id, mention in stored.items() if mention.revision == 1} == old
+
+    send(["2024-02-10 00:00", "2024-02-11 00:00"])
+    assert [client.mention(mention.id).mention.attrs for mention in last] == [mention.attrs for mention in last]
+    client.erase(last[0].id)
+    client.ingest([Mention("after the erasure", "company", "Twice Daily")], wait=True)
+    send(["2024-02-10 01:00", "2024-02-11 01:00"], revision=1)
+    assert [client.mention(mention.id).mention.attrs for mention in last] == [mention.attrs for mention in last]
 
 
 def test_parquet_is_read_in_each_of_its_compressions(service: Service, client: Client, tmp_path: Path) -> None:

@@ -1,10 +1,16 @@
 # A row was stored under another's id, which version 0.1 would have given it
 
-- **Showed:** `earlier-id-of-another-row`, found by a tester of the fix for tables that were sent before. With times in a zone as ids, 10 of 20 rows became conflicts, on a new service.
-- **Cause:** the earlier id was kept if any mention had it.
-- **Fix:** it is kept only if the present id is unknown, and the mention under it may be this row.
-- **Test:** `IngestEndpointTest.aRowDoesNotTakeTheIdOfAnotherThatWasOnceItsOwn`.
-- **Cost:** a second lookup for each such row.
-- **Still open:** an erased mention, or one of another revision, cannot be compared (`aRowIsStillDroppedIfAnotherWasErasedUnderItsEarlierId`). Next: look for earlier ids only in a service that was upgraded or restored.
-- **Opened by this fix:** `present-id-of-another-row`, found by the same tester. If version 0.1 stored another row under a row's present id, that id now wins (`aRevisionStillDisplacesTheRowThatAnOlderVersionStoredUnderItsPresentId`).
-  The fix stays, since the first bug needed no upgrade. Next: where both ids are known, compare the bodies without their revisions. By reading, a row that version 0.1 holds only as a conflict is stored again under its present id.
+- **Showed:** `earlier-id-of-another-row` and `present-id-of-another-row`, found by a tester of the fix for tables that were sent before. With times in a zone as ids, 10 of 20 rows became conflicts, were dropped as erased, or displaced the others.
+- **Cause:** `2024-01-10` was the present id of a zone's midnight, and the earlier id of the midnight of UTC. Comparing bodies mended the first case and opened the second: an erased or revised row cannot be compared.
+- **Fix:** no row's present id is another's earlier one any more. In an id, a zone's midnight is its time in UTC, as the command of version 0.1 had it.
+- **Also,** by reading: a row that was held only as a conflict, or had changed at the same revision, was stored again under its present id. It now keeps the earlier one if its body is stored there in any role, if the name is the same, or if its revision is higher.
+- **Test:** `test_the_midnights_of_a_zone_and_of_utc_never_share_an_id`; `IngestEndpointTest.aRowThatLostOrHasChangedStaysUnderItsEarlierId` and `aRowDoesNotTakeTheIdOfAStrangerThatWasOnceItsOwn`.
+- **Cost:** such an id shows the day before, east of Greenwich. A new query between the nodes, asked only if the names differ. A row whose name has changed at the same revision is a new mention, and no conflict.
+
+## Given up
+
+A mention of another source may have a row's earlier id (`aRowIsStillDroppedIfAStrangerWasErasedUnderItsEarlierId`). Take two services. To one, the command of version 0.1 sends a row under the id `2024-01-10`.
+To the other, a feed sends a stranger under that id. Both erase it, and purge. Their disks are now the same, since nothing of an erased body may stay. Then both are sent the row: the first must drop it, and the second store it.
+Likewise without the erasure, if the bodies were the same and the row comes with a higher revision and another name. We keep the erasure and the correction, as version 0.1 did.
+
+Looking for earlier ids only in what a *service* of version 0.1 stored does not part the two: both may have been one. It would also double the rows that an older command or Python client sends to a newer service, once that client is upgraded.

@@ -13,6 +13,12 @@ The author of the fix listed three gaps.
   Always reading ids the old way lost: a frame and its Parquet would again give different ones. The cost is one lookup for each such row, which gets 503 while its shard cannot be read, or during an upgrade.
   The tests are `IngestEndpointTest.aRowKeepsTheIdUnderWhichAnOlderVersionStoredIt` and `test_so_is_one_whose_ids_are_now_read_differently`.
 - **A row of over half a MiB** went without its earlier reading. Each reading may now be as long as a line (`anEarlierReadingDoesNotCountForTheLengthOfItsLine`).
-- **Open** (`rowsThatDifferOnlyInWhatAnOlderVersionLostAreNoConflict`): a row that differs from the stored one only in what the older version lost, such as the value of a column `#`, is a repeat and no conflict.
-  One service was sent `#` = 7 by that version, and another `#` = 8: their disks are the same. Now both get 7, which has to be a repeat at one and a conflict at the other. Listing it at both is the bug above.
-  Nor does a body say which version sent it, so the same happens if this one sent the row with an empty `#`.
+
+## Given up
+
+A row that differs from the stored one only in what the older version lost, such as the value of a column `#`, is a repeat and no conflict (`rowsThatDifferOnlyInWhatAnOlderVersionLostAreNoConflict`).
+One service was sent `#` = 7 by that version, and another `#` = 8: their disks are the same. Now both get 7, which has to be a repeat at one and a conflict at the other. Listing it at both is the bug above.
+
+- Remembering the first present body, and listing a second, is wrong for a table that had both rows: sending it again would add a conflict.
+- The same happens if the stored body came from this version, with an empty `#`. It is the very line that the older command sends for any `#`, and that command works with this service. So it does not help to know which version the service had.
+  Only a mark on every row of every table could tell, kept in the record and in exports. A service of version 0.1 would store it as a field, and so take every row that is sent again for a conflict.

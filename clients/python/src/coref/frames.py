@@ -4,7 +4,7 @@ import math
 import re
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import datetime, time
+from datetime import UTC, datetime, time
 from decimal import Decimal
 from typing import Any, cast
 
@@ -121,7 +121,7 @@ def _mention(
             elif _is_pairs(cell):
                 nested += [(key, name, text) for name, text in _entries(cell).items()]
             else:
-                parts.append(_text(cell).strip(_SPACES))
+                parts.append(_text(cell, in_id=key == "id").strip(_SPACES))
         joined[key] = " ".join(filter(None, parts))
     attrs = {key: value for key, value in joined.items() if value and key not in _FIELDS}
     for column, name, text in nested:
@@ -152,14 +152,14 @@ def _entries(pairs: list[tuple[Any, Any]]) -> dict[str, str]:
     return {name: "; ".join(texts) for name, texts in values.items()}
 
 
-def _text(value: Any) -> str:
+def _text(value: Any, in_id: bool = False) -> str:
     """As the commands read Parquet: pandas keeps 1971 as 1971.0 once a value is missing, and a date as its midnight."""
     if isinstance(value, Mapping):
-        return " ".join(filter(None, map(_text, value.values())))
+        return " ".join(filter(None, (_text(part, in_id) for part in value.values())))
     if isinstance(value, bytes):
         return value.decode()
     if pd.api.types.is_list_like(value):
-        return "; ".join(filter(None, map(_text, value)))
+        return "; ".join(filter(None, (_text(item, in_id) for item in value)))
     if pd.isna(value):
         return ""
     if pd.api.types.is_bool(value):
@@ -169,7 +169,9 @@ def _text(value: Any) -> str:
     if isinstance(value, Decimal):
         return format(value, "f")
     if isinstance(value, datetime):
-        return _instant(value)
+        # As a date, a zone's midnight would get the id that version 0.1 gave the midnight of UTC.
+        is_instant = in_id and value.utcoffset() and value.time() == time()
+        return _instant(value.astimezone(UTC) if is_instant else value)
     if isinstance(value, time):
         return _TRAILING_ZEROS.sub(r"\1", value.isoformat())
     return str(value)

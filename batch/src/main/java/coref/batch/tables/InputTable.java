@@ -4,21 +4,34 @@ import java.io.Closeable;
 import java.io.IOException;
 import java.util.List;
 import java.util.Map;
+import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Rows of text under named columns, read once. What is malformed throws a BadInputException. */
 interface InputTable extends Closeable {
+  /** How a value that is not text becomes text. */
+  enum Reading {
+    VALUE,
+    /**
+     * A midnight in a zone is its instant, and no date. Version 0.1 gave that date to the midnight
+     * of UTC, and one row's id must never be what another's was.
+     */
+    ID,
+    /** Loses what version 0.1 lost, for an {@link coref.model.mentions.EarlierReading}. */
+    EARLIER
+  }
+
   /**
    * One row.
    *
    * @param cells one for each column, or fewer or more if the row is ragged; "" where it has none
    * @param pairs what Parquet's columns of maps and structs hold, by column
-   * @param earlier the same row with the text that version 0.1 gave its values
+   * @param reread the same row, with its values read for another purpose
    */
-  record InputRow(List<String> cells, Map<Integer, NestedCell> pairs, Supplier<InputRow> earlier) {
+  record InputRow(List<String> cells, Map<Integer, NestedCell> pairs, Function<Reading, InputRow> reread) {
     /** A row of plain text, which every version reads alike. */
     InputRow(List<String> cells) {
-      this(cells, Map.of(), () -> new InputRow(cells));
+      this(cells, Map.of(), reading -> new InputRow(cells));
     }
   }
 

@@ -113,7 +113,7 @@ final class ParquetTable implements InputTable {
       }
       left--;
       number++;
-      return row(rows.read(), /* asEarlier= */ false);
+      return row(rows.read(), Reading.VALUE);
     } catch (IOException | RuntimeException e) {
       // The library has no one exception for a damaged file.
       throw new BadInputException("unreadable Parquet (" + e.getMessage() + "); write it again");
@@ -125,24 +125,24 @@ final class ParquetTable implements InputTable {
   }
 
   /** A cell is converted when it is read, so that an ignored column can hold anything. */
-  private InputRow row(Group values, boolean asEarlier) {
+  private InputRow row(Group values, Reading reading) {
     Map<Integer, NestedCell> pairs = new HashMap<>();
     for (int i = 0; i < schema.getFieldCount(); i++) {
       int column = i;
       Type type = schema.getType(column);
-      if (ParquetText.holdsPairs(type) && !(asEarlier && ParquetText.isStruct(type))) {
+      if (ParquetText.holdsPairs(type) && !(reading == Reading.EARLIER && ParquetText.isStruct(type))) {
         pairs.put(
             column,
             new NestedCell(
                 ParquetText.isStruct(type),
-                () -> convert(column, asEarlier, text -> text.pairs(values, column))));
+                () -> convert(column, reading, text -> text.pairs(values, column))));
       }
     }
     List<String> cells =
         new AbstractList<>() {
           @Override
           public String get(int column) {
-            return convert(column, asEarlier, text -> text.of(values, column));
+            return convert(column, reading, text -> text.of(values, column));
           }
 
           @Override
@@ -150,16 +150,16 @@ final class ParquetTable implements InputTable {
             return schema.getFieldCount();
           }
         };
-    return new InputRow(cells, pairs, () -> row(values, /* asEarlier= */ true));
+    return new InputRow(cells, pairs, other -> row(values, other));
   }
 
-  private <T> T convert(int column, boolean asEarlier, Function<ParquetText, T> conversion) {
+  private <T> T convert(int column, Reading reading, Function<ParquetText, T> conversion) {
     String name = schema.getFieldName(column);
     try {
       if (coded.contains(name)) {
         throw new BadInputException("it is stored as bare numbers");
       }
-      return conversion.apply(new ParquetText(name, asEarlier ? Map.of() : zones, asEarlier));
+      return conversion.apply(new ParquetText(name, reading == Reading.EARLIER ? Map.of() : zones, reading));
     } catch (RuntimeException e) {
       throw new BadInputException(
           "the column \"%s\" cannot be read as text (%s); convert it, or --ignore it"

@@ -4,6 +4,7 @@ import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
+import coref.batch.tables.InputTable.Reading;
 import coref.model.mentions.BadInputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
@@ -40,10 +41,8 @@ import org.joda.time.DateTimeZone;
  * One column's values as the text that a CSV of the same table would hold.
  *
  * @param zones see {@link ArrowZones}
- * @param asEarlier whether to lose what version 0.1 lost, for an {@link
- *     coref.model.mentions.EarlierReading}
  */
-record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEarlier) {
+record ParquetText(String column, Map<List<String>, ZoneId> zones, Reading reading) {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final Set<LogicalTypeAnnotation> TEXTS =
       Set.of(
@@ -65,6 +64,10 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
       }
     }
     return items.toString();
+  }
+
+  private boolean asEarlier() {
+    return reading == Reading.EARLIER;
   }
 
   static boolean isStruct(Type type) {
@@ -94,7 +97,7 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
         pairs.merge(
             of(entry, 0),
             of(entry, 1),
-            (first, second) -> asEarlier ? second : first + "; " + second);
+            (first, second) -> asEarlier() ? second : first + "; " + second);
       }
     }
     return pairs;
@@ -116,8 +119,8 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
     return switch (type.getPrimitiveTypeName()) {
       case BOOLEAN -> String.valueOf(parent.getBoolean(field, i));
       // Jackson's own way gives the fewest digits, as Python does. Java 17's does not, for 2e23.
-      case FLOAT -> real(NumberOutput.toString(parent.getFloat(field, i), !asEarlier));
-      case DOUBLE -> real(NumberOutput.toString(parent.getDouble(field, i), !asEarlier));
+      case FLOAT -> real(NumberOutput.toString(parent.getFloat(field, i), !asEarlier()));
+      case DOUBLE -> real(NumberOutput.toString(parent.getDouble(field, i), !asEarlier()));
       case INT32 -> integer(parent.getInteger(field, i), 0xFFFF_FFFFL, meaning, zone(type));
       case INT64 -> integer(parent.getLong(field, i), -1L, meaning, zone(type));
       case INT96 -> legacyTimestamp(parent.getInt96(field, i), zone(type));
@@ -129,8 +132,8 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
   private String real(String text) {
     return switch (text) {
       case "NaN" -> "";
-      case "Infinity" -> asEarlier ? "" : "inf";
-      case "-Infinity" -> asEarlier ? "" : "-inf";
+      case "Infinity" -> asEarlier() ? "" : "inf";
+      case "-Infinity" -> asEarlier() ? "" : "-inf";
       default -> new BigDecimal(text).stripTrailingZeros().toPlainString();
     };
   }
@@ -142,7 +145,7 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
     if (meaning instanceof TimestampLogicalTypeAnnotation timestamp) {
       return time(Instant.EPOCH.plus(value, ChronoUnit.valueOf(timestamp.getUnit().name())), zone);
     }
-    if (meaning instanceof TimeLogicalTypeAnnotation time && !asEarlier) {
+    if (meaning instanceof TimeLogicalTypeAnnotation time && !asEarlier()) {
       return LocalTime.MIDNIGHT
           .plus(value, ChronoUnit.valueOf(time.getUnit().name()))
           .format(DateTimeFormatter.ISO_LOCAL_TIME);
@@ -155,7 +158,7 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
         : Long.toString(value);
   }
 
-  private static String legacyTimestamp(Binary value, ZoneId zone) {
+  private String legacyTimestamp(Binary value, ZoneId zone) {
     ByteBuffer bytes = ByteBuffer.wrap(value.getBytes()).order(LITTLE_ENDIAN);
     Instant timeOfDay = Instant.EPOCH.plusNanos(bytes.getLong());
     return time(timeOfDay.plus(bytes.getInt() - JULIAN_DAY_OF_1970, ChronoUnit.DAYS), zone);
@@ -169,22 +172,27 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, boolean asEar
   }
 
   /** Pandas keeps a date as its midnight, in the column's zone. */
-  private static String time(Instant instant, ZoneId zone) {
+  private String time(Instant instant, ZoneId zone) {
     ZonedDateTime local = instant.atZone(zone);
     if (local.equals(local.toLocalDate().atStartOfDay(zone))) {
-      return local.toLocalDate().toString();
+      return midnight(instant, local.toLocalDate());
     }
     // Before 1970, Java gives some cities the clocks of others. Joda, as many writers, does not.
     if (instant.isBefore(Instant.EPOCH) && DateTimeZone.getAvailableIDs().contains(zone.getId())) {
       int millis = DateTimeZone.forID(zone.getId()).getOffset(instant.toEpochMilli());
       LocalDateTime own = LocalDateTime.ofInstant(instant.plusMillis(millis), ZoneOffset.UTC);
       if (own.toLocalTime().equals(LocalTime.MIDNIGHT)) {
-        return own.toLocalDate().toString();
+        return midnight(instant, own.toLocalDate());
       }
     }
     return local.getOffset().equals(ZoneOffset.UTC)
         ? instant.toString()
         : local.format(DateTimeFormatter.ISO_OFFSET_DATE_TIME);
+  }
+
+  private String midnight(Instant instant, LocalDate date) {
+    boolean ofUtc = instant.equals(date.atStartOfDay().toInstant(ZoneOffset.UTC));
+    return reading == Reading.ID && !ofUtc ? instant.toString() : date.toString();
   }
 
   private static String binary(Binary value, PrimitiveType type) {

@@ -28,7 +28,8 @@ interface ShardQuery<A> {
     BLOCK_MEMBERS(BlockMembersQuery::readFrom),
     ENTITY_SUMMARY(EntitySummaryQuery::readFrom),
     QUARANTINE(QuarantineQuery::readFrom),
-    CHAIN_LIMIT(ChainLimitQuery::readFrom);
+    CHAIN_LIMIT(ChainLimitQuery::readFrom),
+    STORED_BODY(StoredBodyQuery::readFrom);
 
     @SuppressWarnings("ImmutableEnumChecker")
     final Function<ByteReader, ShardQuery<?>> reader;

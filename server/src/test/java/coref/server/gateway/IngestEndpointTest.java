@@ -129,41 +129,49 @@ class IngestEndpointTest {
   }
 
   @Test
-  void aRowDoesNotTakeTheIdOfAnotherThatWasOnceItsOwn() throws Exception {
+  void aRowDoesNotTakeTheIdOfAStrangerThatWasOnceItsOwn() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
-      fixture.resolve(json(row("midnight", 0, Map.of("at", "0"))));
-      fixture.resolve(
-          json(row("one", 0, Map.of("at", "1")), row("midnight", 0, Map.of("at", "1"))));
+      for (long revision = 0; revision < 2; revision++) {
+        fixture.resolve(json(named("date" + revision, revision, "Bo Stranger")));
+        fixture.resolve(
+            json(named("time" + revision, 0, "Ann Lee"), named("date" + revision, 0, "Ann Lee")));
 
-      assertThat(fixture.get("/v1/mentions/one").status()).isEqualTo(200);
+        assertThat(fixture.get("/v1/mentions/time" + revision).status()).isEqualTo(200);
+      }
     }
   }
 
-  /** A known issue, so this asserts what is wrong: the row should be stored as "one". */
   @Test
-  void aRowIsStillDroppedIfAnotherWasErasedUnderItsEarlierId() throws Exception {
+  void aRowThatLostOrHasChangedStaysUnderItsEarlierId() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
-      fixture.resolve(json(row("midnight", 0, Map.of("at", "0"))));
-      fixture.client().erase("midnight");
+      List<Mention> earlier =
+          List.of(named("True", 0, "Cy Old"), row("True", 1, Map.of()), named("True", 1, "Bo Lost"));
+      for (Mention body : earlier) {
+        fixture.resolve(json(body));
+      }
+
+      for (Mention body : earlier) {
+        fixture.resolve(json(named("true", body.revision(), body.name()), body));
+      }
+      assertThat(fixture.client().latest().path("conflicts").asLong()).isOne();
+      Map<String, String> changed = Map.of("city", "York");
+      fixture.resolve(json(row("true", 1, changed), row("True", 1, changed)));
+
+      assertThat(fixture.client().latest().path("conflicts").asLong()).isEqualTo(2);
+      assertThat(fixture.get("/v1/mentions/true").status()).isEqualTo(404);
+    }
+  }
+
+  /** A known issue, so this asserts what is wrong: the row should be stored as "time". */
+  @Test
+  void aRowIsStillDroppedIfAStrangerWasErasedUnderItsEarlierId() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(json(named("date", 0, "Bo Stranger")));
+      fixture.client().erase("date");
       fixture.resolve(json(row("other", 0, Map.of())));
-      fixture.resolve(
-          json(row("one", 0, Map.of("at", "1")), row("midnight", 0, Map.of("at", "1"))));
+      fixture.resolve(json(row("time", 0, Map.of()), row("date", 0, Map.of())));
 
-      assertThat(fixture.get("/v1/mentions/one").status()).isEqualTo(404);
-    }
-  }
-
-  /** A known issue, so this asserts what is wrong: the revision belongs under "eleven". */
-  @Test
-  void aRevisionStillDisplacesTheRowThatAnOlderVersionStoredUnderItsPresentId() throws Exception {
-    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
-      fixture.resolve(json(row("eleven", 0, Map.of("at", "0"))));
-      fixture.resolve(json(row("midnight", 0, Map.of("at", "1"))));
-      fixture.resolve(
-          json(row("midnight", 1, Map.of("at", "0")), row("eleven", 1, Map.of("at", "0"))));
-
-      assertThat(fixture.get("/v1/mentions/midnight").json().at("/mention/attrs/at").asText())
-          .isEqualTo("0");
+      assertThat(fixture.get("/v1/mentions/time").status()).isEqualTo(404);
     }
   }
 
@@ -208,6 +216,10 @@ class IngestEndpointTest {
 
   private static Mention row(String id, long revision, Map<String, String> attrs) {
     return new Mention(id, null, Mention.Type.PERSON, "Ann Lee", attrs, null, revision, Map.of());
+  }
+
+  private static Mention named(String id, long revision, String name) {
+    return new Mention(id, null, Mention.Type.PERSON, name, Map.of(), null, revision, Map.of());
   }
 
   private static String json(Mention present, Mention earlier) {

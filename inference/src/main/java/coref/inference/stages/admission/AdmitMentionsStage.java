@@ -3,6 +3,7 @@ package coref.inference.stages.admission;
 import coref.inference.context.CounterNames;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
@@ -77,7 +78,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
               group.stream()
                   .map(body -> EarlierReading.in(ShardLookup.mentionOf(body)).orElseThrow())
                   .filter(
-                      reading -> reading.changesId() || !isStored(reading.earlier(), shard, lookup))
+                      reading -> reading.changesId() || !isStored(reading.earlier(), lookup))
                   .map(reading -> bodyOf(reading.present()))
                   .toList();
           admitAll(key, unknown, shard, lookup, counters);
@@ -85,7 +86,8 @@ public record AdmitMentionsStage(int generation) implements Stage {
   }
 
   /** Whether the body is resolved, superseded or a conflict. */
-  private static boolean isStored(Mention mention, Shard shard, ShardLookup lookup) {
+  public static boolean isStored(Mention mention, ShardLookup lookup) {
+    RowReader shard = lookup.rows();
     long handle = lookup.handleOf(mention.id());
     byte[] resolved = shard.get(InferenceTables.MENTIONS, handle);
     if (resolved == null) {
@@ -241,7 +243,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
     }
   }
 
-  private static long supersededKey(long handle, Mention mention, Shard shard) {
+  private static long supersededKey(long handle, Mention mention, RowReader shard) {
     return find(
         shard,
         InferenceTables.SUPERSEDED,
@@ -259,20 +261,20 @@ public record AdmitMentionsStage(int generation) implements Stage {
   }
 
   /** The record's format 4 has a conflict under the hash of its body as it was laid out. */
-  private static boolean isConflict(long handle, byte[] body, Shard shard) {
+  private static boolean isConflict(long handle, byte[] body, RowReader shard) {
     byte[] plain = withoutLayout(body);
     return shard.get(InferenceTables.CONFLICTS, conflictKey(handle, plain, shard)) != null
         || (!Arrays.equals(plain, body)
             && shard.get(InferenceTables.CONFLICTS, conflictKey(handle, body, shard)) != null);
   }
 
-  private static long conflictKey(long handle, byte[] body, Shard shard) {
+  private static long conflictKey(long handle, byte[] body, RowReader shard) {
     long first = Sharding.colocatedKey(handle, Hashes.of(body));
     return find(shard, InferenceTables.CONFLICTS, first, row -> isRepeat(row, body));
   }
 
   /** The first key from this one on whose row is the one sought, or is free. */
-  private static long find(Shard shard, Table table, long key, Predicate<byte[]> sought) {
+  private static long find(RowReader shard, Table table, long key, Predicate<byte[]> sought) {
     for (byte[] row; (row = shard.get(table, key)) != null && !sought.test(row); ) {
       key = Sharding.colocatedKey(key, key + 1);
     }

@@ -15,12 +15,14 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
+import java.util.function.Function;
 
 /**
  * Chooses the id of a row that version 0.1 gave another: the earlier one if the service has the row
  * under it or has erased it, and else the present one. So no row is stored twice, or outlives its
  * erasure. A client cannot choose, since its token may not read.
+ *
+ * <p>The readers of tables see to it that no row's present id is the earlier id of another row.
  */
 record EarlierIds(Deployment deployment, SnapshotSelector epochs) {
   private static final int CONCURRENT_LOOKUPS = 32;
@@ -48,26 +50,33 @@ record EarlierIds(Deployment deployment, SnapshotSelector epochs) {
   }
 
   private static CompletableFuture<Mention> choose(EarlierReading row, SnapshotReader reader) {
-    return isKnown(row.present().id(), held -> true, reader)
+    EarlierReading moved = row.underEarlierId();
+    return isKnown(row.present().id(), held -> completedFuture(true), reader)
         .thenCombine(
-            isKnown(row.earlier().id(), held -> mayBe(held, row.underEarlierId()), reader),
-            (present, earlier) ->
-                earlier && !present ? row.underEarlierId().toMention() : row.present());
+            isKnown(row.earlier().id(), held -> mayBe(held, moved, reader), reader),
+            (present, earlier) -> earlier && !present ? moved.toMention() : row.present());
   }
 
-  /** One row's earlier id can be another's present one, as with times in a zone. */
-  private static boolean mayBe(Mention held, EarlierReading row) {
-    return held.revision() != row.present().revision()
-        || held.equals(row.earlier())
-        || held.equals(row.present());
+  /** Another source may have chosen the id. Only a higher revision can have corrected the name. */
+  private static CompletableFuture<Boolean> mayBe(
+      Mention held, EarlierReading row, SnapshotReader reader) {
+    if (row.present().revision() > held.revision()
+        || held.name().equals(row.earlier().name())
+        || held.name().equals(row.present().name())) {
+      return completedFuture(true);
+    }
+    return reader
+        .isStored(row.earlier())
+        .thenCombine(reader.isStored(row.present()), Boolean::logicalOr);
   }
 
   /** Whether the id is erased, or names a mention that passes the test. */
   private static CompletableFuture<Boolean> isKnown(
-      String id, Predicate<Mention> test, SnapshotReader reader) {
+      String id, Function<Mention, CompletableFuture<Boolean>> test, SnapshotReader reader) {
     return reader
         .mention(id)
-        .thenApply(found -> found.isPresent() && test.test(found.get().mention()))
+        .thenCompose(
+            found -> found.isPresent() ? test.apply(found.get().mention()) : completedFuture(false))
         .exceptionallyCompose(
             e ->
                 e.getCause() instanceof MentionErasedException
