@@ -149,19 +149,25 @@ def test_a_search_prints_one_epoch() -> None:
     assert "in epoch 2" in printed and "John Smith" not in printed
 
 
-def test_a_maintenance_page_confirms_nothing() -> None:
+@pytest.mark.parametrize("page", [b"<p>Back soon", b'{"id": 7, "status": "maintenance"}'])
+def test_a_maintenance_page_confirms_nothing(page: bytes) -> None:
     class Page(BaseHTTPRequestHandler):
         def do_DELETE(self) -> None:
             self.send_response(200)
             self.end_headers()
-            self.wfile.write(b"<p>Back soon")
+            self.wfile.write(page)
+
+        do_POST = do_DELETE
 
     with HTTPServer(("127.0.0.1", 0), Page) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
         url = f"http://127.0.0.1:{server.server_port}"
-        Service(url, "token").run("erase", "m1", expect=1)
-        with pytest.raises(Refused):
-            Client(url, "token").erase("m1")
+        for words in ("erase m1", "purge", "token revoke read", "user remove eve"):
+            Service(url, "token").run(*words.split(), expect=1)
+        client = Client(url, "token")
+        for change in (client.erase, client.revoke, client.revoke_token, client.remove_user, lambda _: client.purge()):
+            with pytest.raises(Refused):
+                change("x")
         server.shutdown()
 
 
@@ -345,9 +351,10 @@ def test_a_purge_is_awaited_also_on_a_service_of_an_older_version() -> None:
 
     class Older(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
+            answer = {"erasures_pending": pending.pop(0)} if self.command == "GET" else {"status": "requested"}
             self.send_response(200)
             self.end_headers()
-            self.wfile.write(json.dumps({"erasures_pending": pending.pop(0) if self.command == "GET" else 2}).encode())
+            self.wfile.write(json.dumps(answer).encode())
 
         do_POST = do_GET
 

@@ -24,7 +24,7 @@ from .records import (
     User,
     parse,
 )
-from .transport import Transport
+from .transport import Answer, Transport
 
 _PAGE = 1000
 
@@ -129,11 +129,11 @@ class Client:
         ruling = {"kind": kind, "mentions": [a, b], "author": author, "note": note}
         body = json.dumps({key: value for key, value in ruling.items() if value is not None}).encode()
         query = {"reference": reference, "ticket": self._ticket("decisions")}
-        return parse(Decision, self._transport.send("POST", "/v1/decisions", query, body).json())
+        return parse(Decision, self._transport.send("POST", "/v1/decisions", query, body).confirm("mentions"))
 
     def revoke(self, decision: str, *, author: str | None = None, reference: str | None = None) -> None:
         query = {"author": author, "reference": reference, "ticket": self._ticket("decisions")}
-        self._transport.send("DELETE", f"/v1/decisions/{_segment(decision)}", query)
+        self._transport.send("DELETE", f"/v1/decisions/{_segment(decision)}", query).confirm("mentions")
 
     def decisions(
         self, *, mention: str | None = None, status: Literal["held", "contradicted", "revoked"] | None = None
@@ -155,23 +155,24 @@ class Client:
 
     def set_rights(self, user: str, rights: Iterable[Right]) -> None:
         """Adds the user, or replaces their rights."""
-        self._send_json("PUT", f"/v1/users/{_segment(user)}?ticket={self._ticket('users')}", rights=list(rights))
+        path = f"/v1/users/{_segment(user)}?ticket={self._ticket('users')}"
+        self._send_json("PUT", path, rights=list(rights)).confirm("rights")
 
     def remove_user(self, user: str) -> None:
         """Takes all their rights, and revokes their tokens."""
-        self._transport.send("DELETE", f"/v1/users/{_segment(user)}")
+        self._transport.send("DELETE", f"/v1/users/{_segment(user)}").confirm("rights")
 
     def create_token(self, user: str, *, read_only: bool = False) -> Token:
-        return parse(
-            Token, self._send_json("POST", "/v1/tokens", user=user, read_only=read_only) | {"read_only": read_only}
-        )
+        created = self._send_json("POST", "/v1/tokens", user=user, read_only=read_only).confirm("token")
+        return parse(Token, created | {"read_only": read_only})
 
     def revoke_token(self, id: str) -> None:
         """When it returns, no node accepts the token."""
-        self._transport.send("DELETE", f"/v1/tokens/{_segment(id)}")
+        self._transport.send("DELETE", f"/v1/tokens/{_segment(id)}").confirm("status", "revoked")
 
     def log_searches(self, on: bool) -> None:
-        self._send_json("PUT", f"/v1/audit/settings?ticket={self._ticket('users')}", log_searches=on)
+        path = f"/v1/audit/settings?ticket={self._ticket('users')}"
+        self._send_json("PUT", path, log_searches=on).confirm("log_searches")
 
     def audit(
         self,
@@ -187,18 +188,19 @@ class Client:
 
     def _ticket(self, kind: str) -> int:
         """Every try of a change carries the same one, so that a late try undoes nothing that came after it."""
-        return int(self._transport.send("POST", f"/v1/tickets/{kind}").json()["ticket"])
+        return int(self._transport.send("POST", f"/v1/tickets/{kind}").confirm("ticket")["ticket"])
 
-    def _send_json(self, method: str, path: str, /, **body: object) -> Json:
-        return self._transport.send(method, path, body=json.dumps(body).encode()).json()
+    def _send_json(self, method: str, path: str, /, **body: object) -> Answer:
+        return self._transport.send(method, path, body=json.dumps(body).encode())
 
     def erase(self, mention: str, *, reference: str | None = None) -> None:
         """Erases a mention for good. That is durable at once, and within two epochs its id raises `Erased`."""
-        self._transport.send("DELETE", f"/v1/mentions/{_segment(mention)}", {"reference": reference})
+        answer = self._transport.send("DELETE", f"/v1/mentions/{_segment(mention)}", {"reference": reference})
+        answer.confirm("status", "pending", "erased")
 
     def purge(self) -> None:
         """Has the bytes of erased mentions removed from every disk now, and not by the service's deadline."""
-        self._transport.send("POST", "/v1/purge")
+        self._transport.send("POST", "/v1/purge").confirm("status", "requested")
 
     def erasures_pending(self) -> int:
         """How many acknowledged erasures may still have bytes on some disk."""

@@ -33,7 +33,7 @@ class Feed:
                 answer = self._transport.send("POST", "/v1/mentions", body=b"\n".join(lines))
             except BadInput as refusal:
                 raise _placed(refusal, acknowledged) from None
-            acknowledged += answer.json()["acknowledged"]
+            acknowledged += answer.confirm("acknowledged")["acknowledged"]
             self._gateways.add((answer.url, answer.headers["Coref-Gateway"]))
             self._repeat = lines[0]
         return acknowledged
@@ -51,7 +51,7 @@ class Feed:
                     self._require_no_salvage()
                     return snapshot
                 if held is None and prompted != snapshot.epoch:
-                    self._transport.send("POST", "/v1/mentions", body=self._repeat)
+                    self._transport.send("POST", "/v1/mentions", body=self._repeat).confirm("acknowledged")
                     prompted = snapshot.epoch
             if timeout is not None and time.monotonic() - began > timeout:
                 raise TimeoutError(f"No settled snapshot held the mentions after {timeout} s. They are stored.")

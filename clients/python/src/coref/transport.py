@@ -28,9 +28,20 @@ class Answer:
         try:
             document: Json = json.loads(self.body)
         except ValueError:
-            detail = f"{self.url} answered {self.status}, and not as coref does; check the URL."
-            raise Refused(detail, self.status, {}) from None
+            raise self._foreign() from None
+        if not isinstance(document, dict):
+            raise self._foreign()
         return document
+
+    def confirm(self, field: str, *values: str) -> Json:
+        """The answer to a change has this field, with one of the values if any is given. A maintenance page has not."""
+        document = self.json()
+        if field not in document or (values and document[field] not in values):
+            raise self._foreign()
+        return document
+
+    def _foreign(self) -> Refused:
+        return Refused(f"{self.url} answered {self.status}, and not as coref does; check the URL.", self.status, {})
 
 
 class Transport:
@@ -68,8 +79,6 @@ class Transport:
                     time.sleep(_retry_after(answer) * random.uniform(1, 1.25))
                     continue
                 if answer.status < 500 and answer.status != 408:
-                    if method != "GET":
-                        answer.json()  # A maintenance page confirms nothing.
                     return _unless_refused(answer)
                 trouble = f"{url} answered {answer.status}: {answer.body[:300].decode(errors='replace')}"
             deadline = deadline if failures else time.monotonic() + self._retry_for

@@ -37,7 +37,7 @@ public final class PurgeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     CorefClient client = service.client(TIMEOUT);
-    client.post(gone == null ? "/v1/purge" : "/v1/purge?gone=" + CorefClient.encode(gone), "");
+    client.request(gone == null ? "/v1/purge" : "/v1/purge?gone=" + CorefClient.encode(gone));
     if (wait) {
       awaitPurge(client);
     }

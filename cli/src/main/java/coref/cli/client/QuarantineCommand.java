@@ -34,7 +34,7 @@ public final class QuarantineCommand implements Callable<Integer> {
     CorefClient client = service.client(TIMEOUT);
     PrintWriter out = spec.commandLine().getOut();
     if (retry) {
-      client.post("/v1/quarantine/retry", "");
+      client.request("/v1/quarantine/retry");
       out.println("The next epochs will try the quarantined mentions again.");
       return 0;
     }

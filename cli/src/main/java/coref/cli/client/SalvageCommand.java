@@ -140,7 +140,7 @@ public final class SalvageCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     try {
       String nodes = URLEncoder.encode(String.join(",", gone), UTF_8);
-      client.post("/v1/salvage?nodes_are_gone=" + nodesAreGone + "&gone=" + nodes, "");
+      client.request("/v1/salvage?nodes_are_gone=" + nodesAreGone + "&gone=" + nodes);
     } catch (ErrorResponseException e) {
       if (e.status() != 409) {
         throw e;

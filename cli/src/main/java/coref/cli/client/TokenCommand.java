@@ -35,7 +35,7 @@ public final class TokenCommand {
     JsonNode body =
         JsonNodeFactory.instance.objectNode().put("user", user).put("read_only", readOnly);
     JsonNode created = service.client(TIMEOUT).post("/v1/tokens", body.toString());
-    spec.commandLine().getOut().println(created.path("token").asText());
+    spec.commandLine().getOut().println(CorefClient.confirm(created, "token").asText());
     spec.commandLine()
         .getErr()
         .println("To revoke it: coref token revoke " + created.path("id").asText());
@@ -49,7 +49,7 @@ public final class TokenCommand {
               description = "As `coref user list` shows it; or read or write, for a shared token.")
           String id)
       throws IOException, InterruptedException {
-    service.client(TIMEOUT).delete("/v1/tokens/" + CorefClient.encode(id));
+    service.client(TIMEOUT).revokeToken(id);
     spec.commandLine().getOut().println("The token " + id + " is revoked.");
   }
 

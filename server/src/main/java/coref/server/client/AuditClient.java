@@ -71,7 +71,7 @@ public record AuditClient(CorefClient client) {
           lines.append(entry).append('\n');
         }
         if (lines.length() >= IMPORT_CHARS || !entries.hasNextValue()) {
-          client.post(PATH, lines.toString());
+          CorefClient.confirm(client.post(PATH, lines.toString()), "imported");
           lines.setLength(0);
         }
       }

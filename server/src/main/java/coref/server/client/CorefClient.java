@@ -164,10 +164,8 @@ public final class CorefClient {
 
   /** The same, with a case number for the audit trail, or null. */
   public void erase(String id, String reference) throws IOException, InterruptedException {
-    delete(
-        "/v1/mentions/"
-            + encode(id)
-            + (reference == null ? "" : "?reference=" + encode(reference)));
+    String query = reference == null ? "" : "?reference=" + encode(reference);
+    confirm(delete("/v1/mentions/" + encode(id) + query), "status", "pending", "erased");
   }
 
   /** Whether the newest snapshot has the id as erased. */
@@ -184,7 +182,31 @@ public final class CorefClient {
   }
 
   public void requestRefit() throws IOException, InterruptedException {
-    post("/v1/refit", "");
+    request("/v1/refit");
+  }
+
+  /** Asks for work that the service does later, such as a purge. */
+  public void request(String path) throws IOException, InterruptedException {
+    confirm(post(path, ""), "status", "requested");
+  }
+
+  public void revokeToken(String id) throws IOException, InterruptedException {
+    confirm(delete("/v1/tokens/" + encode(id)), "status", "revoked");
+  }
+
+  /**
+   * Returns the field by which the service confirms a change. A proxy's maintenance page can be
+   * JSON too.
+   *
+   * @param values what it may be, if not anything
+   */
+  public static JsonNode confirm(JsonNode answer, String field, String... values)
+      throws IOException {
+    if (!answer.has(field)
+        || (values.length > 0 && !List.of(values).contains(answer.get(field).asText()))) {
+      throw new IOException("The change was not confirmed as coref does it; check the URL.");
+    }
+    return answer.get(field);
   }
 
   /** Sends a request that may safely be repeated. */
@@ -206,7 +228,12 @@ public final class CorefClient {
   /** A change of users or settings that undoes no later one, however late a try of it arrives. */
   public JsonNode putInOrder(String path, Map<String, ?> body)
       throws IOException, InterruptedException {
-    return put(path + "?ticket=" + post("/v1/tickets/users", "").path("ticket").asLong(), body);
+    long ticket = confirm(post("/v1/tickets/users", ""), "ticket").asLong();
+    JsonNode answer = put(path + "?ticket=" + ticket, body);
+    for (String field : body.keySet()) {
+      confirm(answer, field);
+    }
+    return answer;
   }
 
   public JsonNode delete(String path) throws IOException, InterruptedException {

@@ -198,7 +198,7 @@ public final class RestoreClient {
 
   /** Drops whatever has been uploaded. It fails if the restore is published first. */
   public void abort() throws IOException, InterruptedException {
-    client.delete(PATH);
+    CorefClient.confirm(client.delete(PATH), "state", "empty", "not_empty", "receiving", "restoring", "refused");
   }
 
   /** Returns whether the service now has every slice. */

@@ -57,7 +57,7 @@ record RestrictionsClient(CorefClient client) {
             : inTrail(export.resolve(ExportFolder.AUDIT_TRAIL));
     boolean endsAll = !keepSharedTokens;
     for (String role : new TreeSet<>(endsAll ? SHARED_TOKENS : wanted.revoked)) {
-      client.delete("/v1/tokens/" + role);
+      client.revokeToken(role);
     }
     if (wanted.logSearches) {
       client.putInOrder("/v1/audit/settings", Map.of("log_searches", true));
