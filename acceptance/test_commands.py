@@ -28,8 +28,16 @@ def test_a_later_file_of_the_same_name_displaces_no_row(service: Service, tmp_pa
     service.run("ingest", table, *options)
     table.write_text("name\nBrannoch Tilvey\n")
     assert "--source" in service.run("ingest", table, *options, expect=2).stderr
-    service.run("ingest", table, *options, "--source", "tomorrow", "--wait")
+    assert "--source" in service.run("ingest", table, *options, "--no-check", expect=2).stderr
+    service.run("ingest", table, *options, "--source", "tomorrow", "--no-check", "--wait")
     assert service.status_of("/v1/mentions/tomorrow:2") == 200
+
+
+def test_the_ids_of_two_tables_are_compared_also_without_the_check(service: Service, tmp_path: Path) -> None:
+    tables = [tmp_path / "Odalys.csv", tmp_path / "Brannoch.csv"]
+    for table in tables:
+        table.write_text(f"id,type,name\nunchecked,person,{table.stem}\n")
+    assert "--id-prefix" in service.run("ingest", *tables, "--no-check", expect=2).stderr
 
 
 def test_a_row_has_its_true_line_after_long_values_that_span_lines(service: Service, tmp_path: Path) -> None:

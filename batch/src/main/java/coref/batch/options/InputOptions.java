@@ -144,10 +144,10 @@ public final class InputOptions implements Serializable {
    * only one, so none may be a pipe.
    */
   public void requireDistinctIds(List<InputFile> files) {
-    List<InputFile> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
-    if (sharedIds || tables.size() < 2) {
+    if (!comparesIds(files)) {
       return;
     }
+    List<InputFile> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
     IdCollisionDetector collisions = new IdCollisionDetector(tables);
     do {
       IntStream.range(0, tables.size())
@@ -155,6 +155,11 @@ public final class InputOptions implements Serializable {
           .forEach(i -> read(tables.get(i), note -> {}, mention -> collisions.add(i, mention)));
     } while (collisions.nextPass());
     requireNoCollisions(collisions.describe());
+  }
+
+  /** Whether {@link #requireDistinctIds} has to read any of these. */
+  public boolean comparesIds(List<InputFile> files) {
+    return !sharedIds && files.stream().filter(f -> formatOf(f).isPresent()).count() > 1;
   }
 
   public boolean sharesIds() {

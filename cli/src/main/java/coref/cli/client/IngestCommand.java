@@ -66,7 +66,7 @@ public final class IngestCommand implements Callable<Integer> {
   // good. See journal/bug-small-slips-of-the-commands.md.
   @Option(
       names = "--no-check",
-      description = "Sends at once. The lines before a bad one may then be stored.")
+      description = "Checks only the ids of tables first. Lines before a bad one may be stored.")
   boolean unchecked;
 
   private final Map<Path, InputFile> contents = new LinkedHashMap<>();
@@ -82,7 +82,7 @@ public final class IngestCommand implements Callable<Integer> {
     IngestClient ingestClient = new IngestClient(client, requests);
     PrintWriter out = spec.commandLine().getOut();
     try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
-      if (!unchecked) {
+      if (!unchecked || input.numbersRows() || input.comparesIds(inputs())) {
         progress.setActivity("checking the files");
         check(client, ingestClient, progress);
       }
@@ -118,12 +118,14 @@ public final class IngestCommand implements Callable<Integer> {
       contents.put(file, NamedFile.rereadable(contents.get(file)));
     }
     try {
-      ingestClient.check(files, asLines(note -> {}));
-      input.requireDistinctIds(inputs());
+      if (!unchecked) {
+        ingestClient.check(files, asLines(note -> {}));
+      }
       if (input.numbersRows()) {
         progress.setActivity("looking for an earlier file of the same name");
         requireNewNames(client);
       }
+      input.requireDistinctIds(inputs());
     } catch (BadInputException e) {
       throw new BadInputException(e.getMessage() + ". Nothing was stored.");
     }
