@@ -6,7 +6,7 @@
 
 **Fix.** Grants also need a ticket once the rights were set with one, or set again without a gain. A request that changes nothing takes its place in the order like any other.
 
-**Still open.** While a user has only ever gained rights, by plain requests, a late plain grant is the same bytes as the next one; refusing it would end plain grants altogether. A plain request that only takes rights away is never refused, so a late one can undo a grant.
+**[Given up](bug-late-request-undoes.md#given-up).** While a user has only ever gained rights, by plain requests, a late plain grant is the same bytes as the next one; refusing it would end plain grants altogether. A plain request that only takes rights away is never refused, so a late one can undo a grant.
 
 **Test.** `UsersTest.aGrantStaysTakenBackThoughItHadNeverArrived`, and an expected failure beside it.
 

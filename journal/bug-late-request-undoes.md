@@ -8,15 +8,25 @@
 An older ticket loses: a decision by the order that it always had, a change of rights or settings with a 409. A removal yields to no ticket, or its target could hold it off.
 
 **Without a ticket,** a late try whose close is lost is the same bytes as a new request (`late-request-without-ticket`; found by the outside check). So the table of users remembers who has ever lost a right or was removed,
-and a grant to them needs a ticket. Adding a user, other grants and taking rights away need none.
+and a grant to them needs a ticket. Adding a user, other grants and taking rights away need none. Turning `log_searches` off counts as a grant.
 
-**Still open for decisions** (`late-decision-without-ticket`). The contract has a plain `POST /v1/decisions`, and P48 says that one which begins after a revocation holds. The late try has the same bytes, so any answer is wrong for one of the two. These lost, on paper:
-
-- Refusing a plain POST that repeats a revoked decision breaks that contract, and a gateway does not see a revocation until a snapshot has it.
-- A redirect to an address with a ticket would tell a live client from one that has gone, but `curl` and Python's `urllib` do not follow it with a POST.
-- Refusing on a connection that is older than the revocation misses a try that waited in a proxy, and refuses honest clients that keep their connections.
-
-**Test.** `UsersTest`: `aDecisionWhoseClientHasHungUpIsNotStored`, `aLateTryWithATicketUndoesNothing`, `aGrantWithoutATicketUndoesNeitherTheLossOfARightNorARemoval`.
+**Test.** `UsersTest`: `aDecisionWhoseClientHasHungUpIsNotStored`, `aLateTryWithATicketUndoesNothing`, `aGrantWithoutATicketUndoesNeitherTheLossOfARightNorARemoval`, `aLateTryWithoutATicketDoesNotEndTheLoggingOfSearches`.
 
 **Cost.** Two new routes, and one more request and write for each such change. A few milliseconds for each audited change. The table of users has two new fields, `changedAt` and `everRestricted`.
-A script that gives rights back with a plain `PUT` now gets a 409, which says how to draw a ticket.
+A script that gives rights back with a plain `PUT`, or turns the logging off a second time, now gets a 409, which says how to draw a ticket.
+
+## Given up
+
+**Decisions** (`late-decision-without-ticket`). The contract has a plain `POST /v1/decisions`. Take two histories. In one, an analyst decides, revokes, and decides again. In the other, the first try of the decision is held up, the second is
+answered, the decision is revoked, and a proxy then delivers the first try on a new connection and waits for the answer. The service gets the same bytes, on the same connections, at the same times, so it does the same in both.
+P48 and the case `decided-again` need the decision to hold in the first, and P134 needs it revoked in the second. Only the client can tell them apart, and a ticket is how it does. A plain revocation is the mirror image. What else was considered:
+
+- Refusing a plain POST that repeats a revoked decision fails `decided-again`.
+- A redirect to an address with a ticket would tell a live client from one that has gone, but `curl` and Python's `urllib` do not follow it with a POST. An interim answer is swallowed by the proxy.
+- Refusing on a connection that is older than the revocation misses a try that waited in a proxy, and refuses honest clients that keep their connections.
+
+**Users.** The same pair of histories exists for every plain request, so one of the two has to be served wrongly. Where anything hints at an earlier try, we refuse what gives access. Two kinds are left:
+
+- A request that takes rights away, removes a user or turns the logging on is never refused. A late one can undo a later grant, which the trail shows and a new grant mends. Refusing it would let a user keep access that an operator has just ended.
+- A grant that was given up, was never sent again, and arrives while its user has only ever gained rights by plain requests (`UsersTest.aLateGrantStillUndoesALaterOneIfNoneHasATicket`). The service has seen nothing but "add the user" and "grant more",
+  which is the ordinary use of that route, and has to work (P65).

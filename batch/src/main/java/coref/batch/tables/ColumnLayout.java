@@ -153,7 +153,8 @@ final class ColumnLayout {
    * As version 0.1 read it, which dropped a column such as "#", and an entry whose key is taken.
    */
   Mention earlierMention(InputTable.InputRow row, String file, long number) {
-    return mention(row.reread().apply(InputTable.Reading.EARLIER), file, number, /* asEarlier= */ true);
+    return mention(
+        row.reread().apply(InputTable.Reading.EARLIER), file, number, /* asEarlier= */ true);
   }
 
   private Mention mention(InputTable.InputRow row, String file, long number, boolean asEarlier) {
@@ -164,7 +165,8 @@ final class ColumnLayout {
     }
     Map<String, String> values = new HashMap<>();
     InputTable.InputRow asId = asEarlier ? row : row.reread().apply(InputTable.Reading.ID);
-    sources.forEach((key, columns) -> values.put(key, join(key.equals("id") ? asId : row, columns)));
+    sources.forEach(
+        (key, columns) -> values.put(key, join(key.equals("id") ? asId : row, columns)));
     values.values().removeIf(String::isEmpty);
     if (asEarlier) {
       values.keySet().removeAll(punctuationKeys);

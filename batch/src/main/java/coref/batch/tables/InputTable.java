@@ -28,7 +28,8 @@ interface InputTable extends Closeable {
    * @param pairs what Parquet's columns of maps and structs hold, by column
    * @param reread the same row, with its values read for another purpose
    */
-  record InputRow(List<String> cells, Map<Integer, NestedCell> pairs, Function<Reading, InputRow> reread) {
+  record InputRow(
+      List<String> cells, Map<Integer, NestedCell> pairs, Function<Reading, InputRow> reread) {
     /** A row of plain text, which every version reads alike. */
     InputRow(List<String> cells) {
       this(cells, Map.of(), reading -> new InputRow(cells));

@@ -198,7 +198,8 @@ public final class RestoreClient {
 
   /** Drops whatever has been uploaded. It fails if the restore is published first. */
   public void abort() throws IOException, InterruptedException {
-    CorefClient.confirm(client.delete(PATH), "state", "empty", "not_empty", "receiving", "restoring", "refused");
+    CorefClient.confirm(
+        client.delete(PATH), "state", "empty", "not_empty", "receiving", "restoring", "refused");
   }
 
   /** Returns whether the service now has every slice. */

@@ -145,7 +145,8 @@ class IngestEndpointTest {
   void aRowThatLostOrHasChangedStaysUnderItsEarlierId() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
       List<Mention> earlier =
-          List.of(named("True", 0, "Cy Old"), row("True", 1, Map.of()), named("True", 1, "Bo Lost"));
+          List.of(
+              named("True", 0, "Cy Old"), row("True", 1, Map.of()), named("True", 1, "Bo Lost"));
       for (Mention body : earlier) {
         fixture.resolve(json(body));
       }

@@ -374,6 +374,22 @@ class UsersTest {
     }
   }
 
+  @Test
+  void aLateTryWithoutATicketDoesNotEndTheLoggingOfSearches() throws Exception {
+    String path = "/v1/audit/settings";
+    String off = "{\"log_searches\":false}";
+    String on = "{\"log_searches\":true}";
+    for (String body : List.of(on, off, off, on)) {
+      assertThat(send(ADMIN, "PUT", path, body).status()).isEqualTo(200);
+    }
+
+    problem(send(ADMIN, "PUT", path, off), 409);
+
+    assertThat(fixture.client().get("/v1/users").path("log_searches").asBoolean()).isTrue();
+    assertThat(send(ADMIN, "PUT", path + "?ticket=" + ticket("users"), off).status())
+        .isEqualTo(200);
+  }
+
   /** A known issue, which is expected to fail: it cannot be told from a second grant. */
   @Test
   void aLateGrantStillUndoesALaterOneIfNoneHasATicket() throws Exception {

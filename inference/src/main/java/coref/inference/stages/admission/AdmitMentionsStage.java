@@ -77,8 +77,7 @@ public record AdmitMentionsStage(int generation) implements Stage {
           List<byte[]> unknown =
               group.stream()
                   .map(body -> EarlierReading.in(ShardLookup.mentionOf(body)).orElseThrow())
-                  .filter(
-                      reading -> reading.changesId() || !isStored(reading.earlier(), lookup))
+                  .filter(reading -> reading.changesId() || !isStored(reading.earlier(), lookup))
                   .map(reading -> bodyOf(reading.present()))
                   .toList();
           admitAll(key, unknown, shard, lookup, counters);

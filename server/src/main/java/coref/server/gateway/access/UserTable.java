@@ -25,7 +25,8 @@ import java.util.TreeSet;
  * @param revokedSharedTokens the labels of their roles
  * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}
  * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
- *     set with a ticket or without a gain
+ *     set with a ticket or without a gain; and {@link #SETTINGS}, unless logging was only ever
+ *     turned on, once and without a ticket
  */
 public record UserTable(
     Map<String, Set<Right>> users,

@@ -249,19 +249,32 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   public CompletableFuture<ApiResponse> setAuditSettings(ApiRequest request) {
     return body(request)
         .thenApply(body -> flag(body, "log_searches"))
-        .thenCompose(
-            on ->
-                update(
-                    request,
-                    table ->
-                        new Change(
-                            inOrder(request, UserTable.SETTINGS, table, table.withLogSearches(on)),
-                            AuditTrail.entry(request, "log_searches", Map.of("on", on)),
-                            false)))
+        .thenCompose(on -> update(request, table -> setLogSearches(request, table, on)))
         .thenApply(
             table ->
                 ApiResponse.object(
                     json -> json.writeBooleanField("log_searches", table.logSearches())));
+  }
+
+  /** Ending the logging is treated as a grant is: a late try would let reads go unrecorded. */
+  private Change setLogSearches(ApiRequest request, UserTable table, boolean on)
+      throws IOException {
+    if (!on
+        && table.logSearches()
+        && table.everRestricted().contains(UserTable.SETTINGS)
+        && !Tickets.isIn(request)) {
+      throw new ProblemException(
+          409,
+          "This was set before, so turning it off needs a ticket: POST /v1/tickets/users, and add"
+              + " ?ticket=. `coref audit --log-searches` does so. Nothing was changed.");
+    }
+    UserTable next = inOrder(request, UserTable.SETTINGS, table, table.withLogSearches(on));
+    // A try of this request may be on its way, or of an earlier one that this is to take back.
+    boolean restricts = !on || table.logSearches() || Tickets.isIn(request);
+    return new Change(
+        restricts ? next.withRestricted(UserTable.SETTINGS) : next,
+        AuditTrail.entry(request, "log_searches", Map.of("on", on)),
+        false);
   }
 
   /** What has been taken away from everybody. An export keeps it, and a restore applies it. */
