@@ -187,10 +187,22 @@ record SparkMasters(String url, List<URI> pages, SparkPages.Client client) {
                   .formatted(encode(application.path("id").asText()), encode(token));
           int status = masters.client.send(page.resolve("/app/kill/"), form).status();
           if (status >= HttpURLConnection.HTTP_BAD_REQUEST) {
-            throw new IOException(
-                "%s refuses with %d to kill %s, which a former distributor left. Kill it there, and set spark.ui.killEnabled."
-                    .formatted(page, status, application.path("id").asText()));
+            requireEnded(application.path("id").asText(), status);
           }
+        }
+      }
+    }
+
+    /** The page has the token for a kill only while it knows that some application runs. */
+    private void requireEnded(String id, int refusal) throws IOException {
+      for (JsonNode application : masters.field(page, "activeapps")) {
+        if (application.path("id").asText().equals(id)) {
+          throw new IOException(
+              application.path("state").asText().equals("UNKNOWN")
+                  ? "The Spark master at %s is recovering, and waits to hear from %s."
+                      .formatted(page, id)
+                  : "%s refuses with %d to kill %s, which a former distributor left. Kill it there, and set spark.ui.killEnabled."
+                      .formatted(page, refusal, id));
         }
       }
     }

@@ -1,5 +1,7 @@
 package coref.cluster.spark;
 
+import java.util.concurrent.atomic.AtomicReference;
+import java.net.URI;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -75,6 +77,34 @@ final class ExternalMasterTest {
     } finally {
       pages.stop(0);
     }
+  }
+
+  @Test
+  void aMasterThatRecoversIsNotBlamedForRefusingAKill() throws Exception {
+    assertThatThrownBy(() -> killWhileTheApplicationIs("UNKNOWN", "UNKNOWN"))
+        .hasMessageContaining("is recovering")
+        .hasMessageNotContaining("killEnabled");
+    assertThatThrownBy(() -> killWhileTheApplicationIs("RUNNING", "RUNNING"))
+        .hasMessageContaining("refuses with 403");
+    killWhileTheApplicationIs("RUNNING", null);
+  }
+
+  /** At a master that refuses. The second state is null if the application has ended by then. */
+  private static void killWhileTheApplicationIs(String before, String after) throws IOException {
+    AtomicReference<String> state = new AtomicReference<>(before);
+    SparkPages.Client pages =
+        (page, form) -> {
+          if (form != null) {
+            state.set(after);
+            return new SparkPages.Response(403, "");
+          }
+          String application = "{\"id\":\"app-1\",\"name\":\"coref\",\"state\":\"" + state + "\"}";
+          return new SparkPages.Response(
+              200, "{\"activeapps\":[" + (state.get() == null ? "" : application) + "]}");
+        };
+    URI page = URI.create("http://127.0.0.1:1");
+    new SparkMasters.ActiveMaster(new SparkMasters(MASTER, List.of(page), pages), page)
+        .kill("coref");
   }
 
   @Test
