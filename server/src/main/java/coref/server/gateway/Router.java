@@ -2,6 +2,7 @@ package coref.server.gateway;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
 import coref.server.gateway.access.AuditTrail;
@@ -23,6 +24,7 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -31,6 +33,11 @@ import java.util.function.Function;
 /** Takes a request to its endpoint, if its caller has the right, and sends what comes back. */
 final class Router {
   private static final String NO_ROUTE = "none";
+
+  /** Enough for an election, and less than the silence after which our client asks elsewhere. */
+  private static final Duration DOWNLOAD_WAIT = Duration.ofSeconds(15);
+
+  private static final long CHECK_PAUSE_MILLIS = 200;
 
   private final List<Route> routes;
   private final Authenticator authenticator;
@@ -174,11 +181,23 @@ final class Router {
     }
     return part.followedBy(
         () ->
-            request
-                .standing()
-                .stillAllowed()
+            awaitAllowed(request, System.nanoTime() + DOWNLOAD_WAIT.toNanos())
                 .thenCompose(allowed -> part.rest().get())
                 .thenApply(next -> whileAllowed(next, request)));
+  }
+
+  /** A download cannot be resumed, so it pauses while the node cannot check the token. */
+  private static CompletableFuture<Void> awaitAllowed(ApiRequest request, long deadline) {
+    Executor later = CompletableFuture.delayedExecutor(CHECK_PAUSE_MILLIS, MILLISECONDS);
+    return CompletableFuture.allOf(request.standing().stillAllowed())
+        .exceptionallyCompose(
+            failure ->
+                failure.getCause() instanceof ProblemException problem
+                        && problem.isUnavailable()
+                        && System.nanoTime() - deadline < 0
+                    ? completedFuture(null)
+                        .thenComposeAsync(paused -> awaitAllowed(request, deadline), later)
+                    : failedFuture(failure));
   }
 
   /** Under /v1, only a caller with a token learns that a path or a method is wrong. */

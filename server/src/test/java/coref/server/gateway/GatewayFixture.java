@@ -88,6 +88,8 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   /** A gateway keeps the switch that was here when it started. */
   AtomicBoolean accessCutOff = new AtomicBoolean();
 
+  final AtomicInteger refusedAccesses = new AtomicInteger();
+
   /** Whether the next gateway is told that others share its table of users. */
   volatile boolean clustered;
 
@@ -289,6 +291,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     return new AccessStore() {
       private AccessStore reachable() throws IOException {
         if (unreachable.get()) {
+          refusedAccesses.incrementAndGet();
           throw new IOException("no quorum");
         }
         return files.access();

@@ -315,6 +315,53 @@ class UsersTest {
   }
 
   @Test
+  void aDownloadOutlastsAnElection() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 30));
+    fixture.clustered = true;
+    fixture.restartGateway();
+    String ana = tokenOfNewUser("ana", "read");
+    fixture.shardsWaitFor = new CompletableFuture<>();
+    FutureTask<TestResponse> download =
+        new FutureTask<>(() -> send(ana, "GET", "/v1/snapshots/latest/mentions", ""));
+    new Thread(download).start();
+    GatewayFixture.await(() -> fixture.unansweredReads.get() > 0);
+    fixture.accessCutOff.set(true);
+    fixture.shardsWaitFor.complete(null);
+    GatewayFixture.await(() -> download.isDone() || fixture.refusedAccesses.get() > 2);
+    fixture.accessCutOff.set(false);
+    assertThat(download.get().response().body().lines()).hasSize(30);
+  }
+
+  @Test
+  void namesThatHaveLostTheirPlaceDoNotPileUpAndNoLateTryBringsOneBack() throws Exception {
+    long late = ticket("users");
+    long removedAt = ticket("users");
+    Map<String, Set<Right>> users = new TreeMap<>(Map.of("user0", Set.of()));
+    Map<String, Long> changedAt = new TreeMap<>(Map.of("eve", removedAt));
+    long laterStill = ticket("users");
+    for (int i = 1; i < 10_000; i++) {
+      users.put("user" + i, Set.of(Right.READ));
+      changedAt.put("former" + i, laterStill);
+    }
+    changedAt.put("user0", laterStill);
+    byte[] full =
+        new UserTable(users, Map.of(), Set.of(), false, changedAt, changedAt.keySet()).toBytes();
+    fixture.access().replaceUsers(fixture.access().readUsers(), full, "{}".getBytes(UTF_8));
+    String rights = "{\"rights\":[\"read\"]}";
+
+    fixture.client().putInOrder("/v1/users/ana", Map.of("rights", List.of("read")));
+
+    UserTable stored = UserTable.fromBytes(fixture.access().readUsers().bytes());
+    assertThat(stored.changedAt().containsKey("eve")).isFalse();
+    assertThat(stored.everRestricted().contains("eve")).isFalse();
+    fixture.client().delete("/v1/users/user1");
+    assertThat(detail(send(ADMIN, "PUT", "/v1/users/eve", rights), 409)).contains("ticket");
+    assertThat(detail(send(ADMIN, "PUT", "/v1/users/eve?ticket=" + late, rights), 409))
+        .contains("after the request had begun");
+    fixture.client().putInOrder("/v1/users/eve", Map.of("rights", List.of("read")));
+  }
+
+  @Test
   void aLateTryWithATicketUndoesNothing() throws Exception {
     fixture.resolve(GatewayFixture.mentions(0, 2));
     String grant = "/v1/users/eve?ticket=" + ticket("users");

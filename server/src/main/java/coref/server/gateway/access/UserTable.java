@@ -9,6 +9,7 @@ import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.Right;
 import coref.server.gateway.http.TokenRole;
 import java.io.IOException;
+import java.util.Comparator;
 import java.util.EnumSet;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -38,6 +39,12 @@ public record UserTable(
 
   /** No user has this name. */
   public static final String SETTINGS = "";
+
+  /** Nor this one. It stands for all the names of which nothing else is kept. */
+  private static final String FORGOTTEN = "*";
+
+  /** Names that have left the table, and whose last change is still kept. */
+  private static final int MAX_FORMER_NAMES = 10_000;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -109,12 +116,43 @@ public record UserTable(
     return new UserTable(users, tokens, revokedSharedTokens, logSearches, changedAt, changed);
   }
 
-  /** The ticket of the name's last change stays, so that no late request brings it back. */
+  /**
+   * The ticket of the name's last change stays, so that no late request brings it back. Beyond a
+   * limit, the oldest of those counts for every unknown name.
+   */
   public UserTable without(String user) {
-    Map<String, Set<Right>> changed = new TreeMap<>(users);
-    changed.remove(user);
-    return new UserTable(
-        changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted);
+    Map<String, Set<Right>> remaining = new TreeMap<>(users);
+    remaining.remove(user);
+    Map<String, Long> tickets = new LinkedHashMap<>(changedAt);
+    Set<String> restricted = new TreeSet<>(everRestricted);
+    List<String> former =
+        changedAt.keySet().stream()
+            .filter(
+                it -> !remaining.containsKey(it) && !it.equals(SETTINGS) && !it.equals(FORGOTTEN))
+            .sorted(Comparator.comparing(changedAt::get))
+            .toList();
+    for (String name : former.subList(0, Math.max(0, former.size() - MAX_FORMER_NAMES))) {
+      tickets.merge(FORGOTTEN, tickets.remove(name), Math::max);
+      if (restricted.remove(name)) {
+        restricted.add(FORGOTTEN);
+      }
+    }
+    return new UserTable(remaining, tokens, revokedSharedTokens, logSearches, tickets, restricted);
+  }
+
+  /** A request with an earlier ticket may have been begun before the subject's last change. */
+  public long lastChangeOf(String subject) {
+    return changedAt.getOrDefault(keptAs(subject), 0L);
+  }
+
+  public boolean mayHaveBeenRestricted(String user) {
+    return everRestricted.contains(keptAs(user));
+  }
+
+  private String keptAs(String subject) {
+    return subject.equals(SETTINGS) || users.containsKey(subject) || changedAt.containsKey(subject)
+        ? subject
+        : FORGOTTEN;
   }
 
   public UserTable withToken(String id, Token token) {

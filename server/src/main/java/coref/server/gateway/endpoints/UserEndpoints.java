@@ -102,7 +102,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     UserTable roomy = table.users().containsKey(name) ? table : withRoomForUser(table);
     Set<Right> before = table.rightsOf(name);
     if (!before.containsAll(rights)
-        && table.everRestricted().contains(name)
+        && table.mayHaveBeenRestricted(name)
         && !Tickets.isIn(request)) {
       // A try from before that, which the network has held up, would be the same bytes.
       throw new ProblemException(
@@ -134,7 +134,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
             .collect(toSet());
     return table.users().keySet().stream()
         .filter(name -> table.rightsOf(name).isEmpty() && !withTokens.contains(name))
-        .min(comparingLong(name -> table.changedAt().getOrDefault(name, 0L)))
+        .min(comparingLong(table::lastChangeOf))
         .map(table::without)
         .orElseThrow(() -> limitReached(table.users().size(), "users"));
   }
@@ -309,7 +309,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   private UserTable inOrder(ApiRequest request, String subject, UserTable before, UserTable after)
       throws IOException {
     Tickets.Places ticket = tickets.of(request);
-    boolean isLate = ticket.begun() < before.changedAt().getOrDefault(subject, 0L);
+    boolean isLate = ticket.begun() < before.lastChangeOf(subject);
     if (after.equals(before) && isLate) {
       return before;
     }

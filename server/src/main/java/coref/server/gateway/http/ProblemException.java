@@ -29,6 +29,10 @@ public final class ProblemException extends RuntimeException {
     return new ProblemException(503, detail).header("Retry-After", "1");
   }
 
+  public boolean isUnavailable() {
+    return status == 503;
+  }
+
   public ProblemException header(String name, String value) {
     headers.put(name, value);
     return this;
