@@ -1,5 +1,6 @@
 package coref.model;
 
+import java.util.stream.Stream;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -52,6 +53,17 @@ public final class TrainingSample {
 
   /** The fit reads the attributes under so many keys, the commonest. It learns about far fewer. */
   private static final int MAX_KEYS = 512;
+
+  /** Its mentions take no more than this, however long they are. */
+  public static final long MAX_BYTES = (UNIFORM + BY_SURNAME_BLOCK) * 1024L;
+
+  // What the fit holds for each, as measured on registers, texts and long lists of codes.
+  private static final int FIT_BYTES_PER_MENTION = 1000;
+  private static final int FIT_BYTES_PER_FIELD = 100;
+  private static final int FIT_BYTES_PER_TOKEN = 60;
+
+  /** Their features stand for those of all. */
+  private static final int MEASURED_MENTIONS = 500;
 
   private final long[] offered = new long[Mention.Type.values().length];
   private final GroupReservoir uniform;
@@ -159,6 +171,38 @@ public final class TrainingSample {
     surnameBlocks.writeTo(out);
     variants.writeTo(out);
     return out.toBytes();
+  }
+
+  /** Of its mentions. */
+  public long bytes() {
+    return items().mapToLong(bytes -> bytes.length).sum();
+  }
+
+  /** About how much memory a fit to it takes, besides the sample itself. */
+  long bytesToFit() {
+    double each =
+        items()
+            .limit(MEASURED_MENTIONS)
+            .map(bytes -> Features.of(decode(bytes)))
+            .mapToLong(
+                it ->
+                    FIT_BYTES_PER_MENTION
+                        + (long) FIT_BYTES_PER_FIELD * it.fields().size()
+                        + (long) FIT_BYTES_PER_TOKEN * it.tokens())
+            .average()
+            .orElse(0);
+    return (long) (each * items().mapToLong(Hashes::of).distinct().count());
+  }
+
+  private Stream<byte[]> items() {
+    return Stream.concat(uniform.items().stream(), surnameBlocks.items().stream());
+  }
+
+  /** Takes a quarter off the room of each part. */
+  void shrink() {
+    uniform.shrink();
+    surnameBlocks.shrink();
+    variants.shrink();
   }
 
   /** How many mentions were offered, kept or not. */

@@ -11,6 +11,9 @@ import java.util.stream.Stream;
  * small source is fitted on as much as it would be alone.
  */
 public record TrainingSampleBySource(SourceClassifier sources, List<TrainingSample> samples) {
+  /** That leaves a thirtieth, which still holds a whole surname block. */
+  private static final int MAX_SHRINKS = 12;
+
   /** Empty samples of one of this many shares of a corpus. */
   public TrainingSampleBySource(SourceClassifier sources, int parts) {
     this(sources, Stream.generate(() -> new TrainingSample(parts)).limit(sources.count()).toList());
@@ -26,6 +29,18 @@ public record TrainingSampleBySource(SourceClassifier sources, List<TrainingSamp
   public void merge(byte[] part) {
     ByteReader in = new ByteReader(part);
     samples.forEach(sample -> sample.merge(in.bytes()));
+  }
+
+  /** Shrinks the samples until a fit, which takes one at a time, needs no more than this memory. */
+  public void shrinkToFit(long bytes) {
+    for (int shrinks = 0; shrinks < MAX_SHRINKS && bytesToFit() > bytes; shrinks++) {
+      samples.forEach(TrainingSample::shrink);
+    }
+  }
+
+  private long bytesToFit() {
+    return 2 * samples.stream().mapToLong(TrainingSample::bytes).sum()
+        + samples.stream().mapToLong(TrainingSample::bytesToFit).max().orElseThrow();
   }
 
   public byte[] toBytes() {

@@ -81,7 +81,8 @@ final class DistributorTerm {
                 BURST_WINDOW,
                 InferenceSettings.STANDARD
                     .withFullMentions(node.backlogPerShard())
-                    .withTaskBytes(SparkDriver.taskBytes(node)),
+                    .withTaskBytes(SparkDriver.taskBytes(node))
+.withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 3),
                 node.idleDelay(),
                 node.erasureDeadline()));
   }

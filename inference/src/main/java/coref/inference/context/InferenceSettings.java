@@ -10,6 +10,7 @@ import java.io.Serializable;
  * @param sliceMentions how many of a shard's mentions one epoch of a refit rescores
  * @param fullMentions how many mentions for each shard fill an epoch of a load
  * @param taskBytes how much one task may hold in memory; see {@link ShardOverflowException}
+ * @param fitBytes how much of the distributor's heap a fit may take. Its sample shrinks to suit
  */
 public record InferenceSettings(
     long seed,
@@ -18,7 +19,8 @@ public record InferenceSettings(
     int rounds,
     long sliceMentions,
     long fullMentions,
-    long taskBytes)
+    long taskBytes,
+    long fitBytes)
     implements Serializable {
 
   /** Sampling an entity takes about this many times the bytes of its row. */
@@ -38,7 +40,7 @@ public record InferenceSettings(
       new InferenceSettings(
           0, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 12, 50_000, 512 << 20);
 
-  /** With epochs of any size. */
+  /** With epochs and fits of any size. */
   public InferenceSettings(
       long seed,
       SamplerSettings samplerSettings,
@@ -46,7 +48,7 @@ public record InferenceSettings(
       int rounds,
       long sliceMentions,
       long taskBytes) {
-    this(seed, samplerSettings, placement, rounds, sliceMentions, Integer.MAX_VALUE, taskBytes);
+    this(seed, samplerSettings, placement, rounds, sliceMentions, Integer.MAX_VALUE, taskBytes, Long.MAX_VALUE);
   }
 
   /**
@@ -100,26 +102,31 @@ public record InferenceSettings(
 
   public InferenceSettings withFullMentions(long fullMentions) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
   }
 
   public InferenceSettings withSliceMentions(long sliceMentions) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
   }
 
   public InferenceSettings withTaskBytes(long taskBytes) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
+  }
+
+  public InferenceSettings withFitBytes(long fitBytes) {
+    return new InferenceSettings(
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
   }
 
   public InferenceSettings withSamplerSettings(SamplerSettings samplerSettings) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
   }
 
   public InferenceSettings withSeed(long seed) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes);
+        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
   }
 }

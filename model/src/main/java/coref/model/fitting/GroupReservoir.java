@@ -51,7 +51,7 @@ public final class GroupReservoir {
   private static final Comparator<Item> ORDER =
       Comparator.comparingLong(Item::rank).thenComparing(Item::bytes, Arrays::compare);
 
-  private final int capacity;
+  private int capacity;
   private final int perGroup;
   private final TreeMap<Long, ItemGroup> groups = new TreeMap<>();
   private int size;
@@ -86,6 +86,16 @@ public final class GroupReservoir {
     size -= kept.size();
     kept.offer(new Item(rank, bytes));
     size += kept.size();
+    dropExcess();
+  }
+
+  /** Goes on as if it had always had three quarters of its capacity. */
+  public void shrink() {
+    capacity -= capacity / 4;
+    dropExcess();
+  }
+
+  private void dropExcess() {
     while (size > capacity) {
       lowerLimit(groups.lastKey());
     }

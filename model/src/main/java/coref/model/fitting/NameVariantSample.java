@@ -64,6 +64,10 @@ public final class NameVariantSample {
         .toList();
   }
 
+  public void shrink() {
+    reservoir.shrink();
+  }
+
   public void writeTo(ByteWriter out) {
     reservoir.writeTo(out);
   }

@@ -110,7 +110,8 @@ public final class LocalService implements AutoCloseable {
                 Duration.ZERO,
                 STANDARD
                     .withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))
-                    .withTaskBytes(taskBytes(shards.size())),
+                    .withTaskBytes(taskBytes(shards.size()))
+.withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 5),
                 settings.idleDelay,
                 settings.erasureDeadline));
     parts.register(epochs::close);

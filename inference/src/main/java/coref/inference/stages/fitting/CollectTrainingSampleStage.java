@@ -19,7 +19,11 @@ public final class CollectTrainingSampleStage implements Stage {
 
   private final byte[] sources;
 
-  CollectTrainingSampleStage(SourceClassifier sources) {
+  private final int divisor;
+
+  /** The sample is smaller than usual by the divisor. */
+  CollectTrainingSampleStage(SourceClassifier sources, int divisor) {
+    this.divisor = divisor;
     ByteWriter out = new ByteWriter();
     sources.writeTo(out);
     this.sources = out.toBytes();
@@ -29,7 +33,7 @@ public final class CollectTrainingSampleStage implements Stage {
   public void run(Shard shard, Exchange exchange, Counters counters) {
     TrainingSampleBySource sample =
         new TrainingSampleBySource(
-            SourceClassifier.read(new ByteReader(sources)), shard.sharding().shards());
+            SourceClassifier.read(new ByteReader(sources)), shard.sharding().shards() * divisor);
     long[] bytes = {0};
     shard.scan(
         InferenceTables.MENTIONS,

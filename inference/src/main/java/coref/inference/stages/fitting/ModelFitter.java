@@ -20,20 +20,39 @@ import java.util.List;
 
 /** Fits a model to the shards' mentions, with the sampler as its search. */
 public final class ModelFitter {
+  /** While it is collected, a sample is held as the shards' notes, as rows, and as their index. */
+  private static final int COLLECTING_EXPANSION = 3;
+
   private ModelFitter() {}
 
   /** A first sample shows the sources. Only if there are several is each of them sampled anew. */
-  private static TrainingSampleBySource surveyStored(Workers workers, Counters counts) {
-    List<TrainingSample> pooled = collectSample(workers, SourceClassifier.ONE, counts).samples();
-    SourceClassifier sources = pooled.get(0).sources();
-    return sources.count() == 1
-        ? new TrainingSampleBySource(sources, pooled)
-        : collectSample(workers, sources, new Counters());
+  private static TrainingSampleBySource surveyStored(
+      Workers workers, Counters counts, long fitBytes) {
+    int divisor = divisorFor(TrainingSample.MAX_BYTES, fitBytes);
+    TrainingSampleBySource pooled = collectSample(workers, SourceClassifier.ONE, divisor, counts);
+    long wholeBytes = pooled.samples().get(0).bytes() * divisor;
+    pooled.shrinkToFit(fitBytes);
+    SourceClassifier sources = pooled.samples().get(0).sources();
+    if (sources.count() == 1) {
+      return new TrainingSampleBySource(sources, pooled.samples());
+    }
+    // A mention can be in two parts of a sample.
+    long bytes =
+        Math.min(sources.count() * wholeBytes, 2 * counts.get(CollectTrainingSampleStage.BYTES));
+    TrainingSampleBySource sample =
+        collectSample(workers, sources, divisorFor(bytes, fitBytes), new Counters());
+    sample.shrinkToFit(fitBytes);
+    return sample;
   }
 
-  /** Of the stored mentions. */
-  public static TrainingSampleBySource collectSample(Workers workers, Counters counts) {
-    TrainingSampleBySource sample = surveyStored(workers, counts);
+  private static int divisorFor(long sampleBytes, long fitBytes) {
+    return 1 + (int) (COLLECTING_EXPANSION * sampleBytes / fitBytes);
+  }
+
+  /** Of the stored mentions, and small enough to be fitted in so much memory. */
+  public static TrainingSampleBySource collectSample(
+      Workers workers, Counters counts, long fitBytes) {
+    TrainingSampleBySource sample = surveyStored(workers, counts, fitBytes);
     List<TrainingSample> thin = sample.samples().stream().filter(TrainingSample::isSparse).toList();
     if (!thin.isEmpty()) {
       WordCounts words = CountWordsStage.runOn(workers);
@@ -43,17 +62,19 @@ public final class ModelFitter {
   }
 
   /** Of the stored mentions and these, which are taken to be of the same kinds of source. */
-  public static TrainingSampleBySource collectSample(Workers workers, MentionInput unread) {
-    TrainingSampleBySource sample = surveyStored(workers, new Counters());
+  public static TrainingSampleBySource collectSample(
+      Workers workers, MentionInput unread, long fitBytes) {
+    TrainingSampleBySource sample = surveyStored(workers, new Counters(), fitBytes);
     WordCounts words = SampleUnreadMentionsStage.addTo(sample, unread, workers);
+    sample.shrinkToFit(fitBytes);
     sample.samples().stream().filter(TrainingSample::isSparse).forEach(own -> own.setWords(words));
     return sample;
   }
 
   private static TrainingSampleBySource collectSample(
-      Workers workers, SourceClassifier sources, Counters counts) {
-    TrainingSampleBySource sample = new TrainingSampleBySource(sources, 1);
-    Counters counters = workers.run(new CollectTrainingSampleStage(sources));
+      Workers workers, SourceClassifier sources, int divisor, Counters counts) {
+    TrainingSampleBySource sample = new TrainingSampleBySource(sources, divisor);
+    Counters counters = workers.run(new CollectTrainingSampleStage(sources, divisor));
     counters.payloads().forEach(sample::merge);
     counters.sums().forEach(counts::add);
     return sample;

@@ -1,5 +1,12 @@
 package coref.inference.stages.refit;
 
+import org.junit.jupiter.params.provider.ValueSource;
+import org.junit.jupiter.params.ParameterizedTest;
+import coref.inference.stages.fitting.RefitTrial;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.dataflow.FusingWorkers;
+import coref.inference.EpochResolver;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.TestPopulation;
@@ -12,6 +19,43 @@ import coref.inference.stages.refit.RefitController.ModelState;
 import org.junit.jupiter.api.Test;
 
 class RefitControllerTest {
+  /** The fit here needs 2 KiB for each mention of its sample. */
+  @ParameterizedTest
+  @ValueSource(ints = {1, 8})
+  void aPurgesRefitTakesASampleThatTheHeapHasRoomFor(int mebibytes) {
+    InferenceSettings settings = InferenceSettings.STANDARD.withFitBytes(mebibytes << 20);
+    InMemoryModelStore models = new InMemoryModelStore();
+    RefitController refits =
+        new RefitController(
+            models,
+            settings,
+            (old, sample) -> {
+              int mentions = sample.samples().get(0).uniformMentions().size();
+              if (mentions > 500 * mebibytes) {
+                throw new OutOfMemoryError("Java heap space");
+              }
+              return RefitTrial.of(old, sample);
+            });
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
+      FusingWorkers pipeline = new FusingWorkers(workers);
+      MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 5000, 1200));
+      ResolutionState stored =
+          new EpochResolver(models, settings, TestPopulation.MODEL)
+              .runEpoch(pipeline, ResolutionState.EMPTY, input, false)
+              .resolution();
+      pipeline.flush();
+      workers.endEpoch();
+
+      ModelState state = new ModelState(stored.model(), 0, stored.score(), RefitProgress.FOR_PURGE);
+      while (state.isFitting()) {
+        state = refits.afterSearch(workers, stored, state, new CorpusSize(5000, 0), false);
+      }
+
+      assertThat(state.model().refitGivenUp()).isNull();
+      assertThat(state.generation()).isOne();
+    }
+  }
+
   @Test
   void aFitThatOutgrowsTheHeapIsGivenUpAndNotBegunAgain() {
     RefitController refits =
