@@ -19,5 +19,16 @@ Two more ways cut the retention short in a purge that nobody had asked for: any 
 
 - **Showed:** a tester who compared the tests: a jump of 400 days forward was no longer tried, and an early purge was asserted as right, against P19.
 - **Fix:** only a new distributor reads the wall clock, once. A suspension is counted by Linux's uptime, which no setting of the clock moves.
-- **Still open:** a new distributor's clock that is ahead skips the hour. Without the wall clock it would either purge at every takeover at once, or never if it is restarted more often than hourly.
-  And a pause that only the wall clock shows is the same input as a jump. `PurgeScheduleTest` has an expected failure for each.
+
+## A pause that only the wall clock shows made a purge late
+
+- **Showed:** a known issue, from reading the code. A hypervisor can hide a pause from the uptime too, and the deadline was then missed by as long.
+- **Fix:** such a pause is the same input as a jump, so one of the two must be mistimed. A late purge breaks a legal duty, and an early one holds up nothing. So a wall clock that has said for a 720th of the deadline,
+  without a break, that the purge is due is believed. A jump that is put right within that hour begins nothing.
+- **Test:** `PurgeScheduleTest.soDoesAPauseThatOnlyTheWallClockShows...`.
+- **Cost:** a clock that stays 15 days ahead for an hour begins one purge early.
+
+## Given up
+
+A wall clock that is days ahead begins a purge early. No fix is possible: a service that was really down or paused for those days sees the same clocks and the same files, and must purge.
+Ignoring the clock would make that purge late. `PurgeScheduleTest.aNewDistributorWhoseClockIsAheadStillBeginsAPurgeEarly` is expected to fail.

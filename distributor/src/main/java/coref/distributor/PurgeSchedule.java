@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import java.util.Objects;
 import coref.store.snapshot.ErasureState;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -14,7 +15,10 @@ import java.util.function.LongSupplier;
  *
  * <p>Time is taken from the monotonic clock. That does not tell a new distributor for how long the
  * service was down, and its wall clock may be wrong. So it begins the purges that it inherits soon
- * after it has taken over. It looks at the wall clock once, to see whether even that is too long.
+ * after it has taken over. It looks at the wall clock to see whether even that is too long.
+ *
+ * <p>Nor does the monotonic clock show every pause of a virtual machine. An early purge is harmless
+ * and a late one is not, so a wall clock that keeps saying that it is due is believed.
  */
 final class PurgeSchedule {
   /** A step that fails, or kills its distributor, is repeated ever more seldom. */
@@ -35,6 +39,9 @@ final class PurgeSchedule {
   private long waitingSince;
   private long begunAt;
   private long failedAt;
+
+  /** Since when the wall clock has said at every call that a purge is due, or null. */
+  private Long dueByWallClockSince;
 
   PurgeSchedule(Duration deadline, LongSupplier nanos, LongSupplier wallMillis) {
     this.deadline = deadline;
@@ -59,22 +66,32 @@ final class PurgeSchedule {
     if (seen == null || state.purgeFailures() != seen.purgeFailures()) {
       failedAt = now;
     }
+    dueByWallClockSince =
+        state.needsPurge() && waitedByWallClock(state) >= deadline.toMillis() / 2
+            ? Objects.requireNonNullElse(dueByWallClockSince, now)
+            : null;
     seen = state;
     int failures = state.purgeFailures();
     return state.needsPurge()
         && (state.purge() != null
             || state.purgeRequested()
-            || now - waitingSince >= deadline.toNanos() / 2)
+            || now - waitingSince >= deadline.toNanos() / 2
+            || (dueByWallClockSince != null
+                && now - dueByWallClockSince >= deadline.toNanos() / GRACES_IN_DEADLINE))
         && (failures == 0
             || now - failedAt >= FIRST_BACKOFF.toNanos() << Math.min(failures - 1, MAX_DOUBLINGS));
   }
 
   /** None if it is due or the clock is plainly wrong, or frequent restarts could put it off. */
   private Duration grace(ErasureState state) {
-    long waited = wallMillis.getAsLong() - state.waitingSince();
+    long waited = waitedByWallClock(state);
     return waited < 0 || waited >= deadline.toMillis() / 2
         ? Duration.ZERO
         : deadline.dividedBy(GRACES_IN_DEADLINE);
+  }
+
+  private long waitedByWallClock(ErasureState state) {
+    return wallMillis.getAsLong() - state.waitingSince();
   }
 
   /**

@@ -87,14 +87,27 @@ final class PurgeScheduleTest {
     assertThat(suspended.isDue(ERASED)).isTrue();
   }
 
-  /** A known issue, which is expected to fail: it cannot be told from a clock that jumps. */
   @Test
-  void aPauseThatOnlyTheWallClockShowsStillPutsAPurgeOff() {
+  void soDoesAPauseThatOnlyTheWallClockShowsOnceThatClockHasKeptToItForAnHour() {
     assertThat(schedule.isDue(ErasureState.NONE)).isFalse();
     assertThat(schedule.isDue(ERASED)).isFalse();
     wall.addAndGet(Duration.ofDays(15).toMillis());
-    assertThatThrownBy(() -> assertThat(schedule.isDue(ERASED)).isTrue())
-        .isInstanceOf(AssertionError.class);
+    assertThat(schedule.isDue(ERASED)).isFalse();
+    nanos.addAndGet(Duration.ofHours(1).toNanos());
+    assertThat(schedule.isDue(ERASED)).isTrue();
+  }
+
+  @Test
+  void aJumpOfTheWallClockThatIsPutRightBeginsNoPurge() {
+    assertThat(schedule.isDue(ErasureState.NONE)).isFalse();
+    for (int jump = 0; jump < 3; jump++) {
+      wall.set(ERASED_AT + Duration.ofDays(400).toMillis());
+      assertThat(schedule.isDue(ERASED)).isFalse();
+      nanos.addAndGet(Duration.ofMinutes(59).toNanos());
+      assertThat(schedule.isDue(ERASED)).isFalse();
+      wall.set(ERASED_AT);
+      assertThat(schedule.isDue(ERASED)).isFalse();
+    }
   }
 
   /** The service may have been down for weeks that its clock has missed. */
