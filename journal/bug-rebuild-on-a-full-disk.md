@@ -11,10 +11,15 @@ So each attempt took the room from the next, in any epoch that failed for lack o
 
 **Cost.** During such a rebuild all queries get 503, and not only those that need the lost file. Exports go on. To go back from such an upgrade, the old version has to make its tables again.
 
-## What remains
+## A salvage made no room at all
 
-This stops the epochs until there is more disk. The status says why, and nothing is lost.
+In `serve` it now does, after an attempt has failed for lack of it. If the record is whole, as after the loss of a log, it deletes all old derived tables. Otherwise it deletes the query index, which its repair does not read:
+two fifths of them in `FullDiskTest`. The tests are `aSalvageTakesTheRoomOfTheOldQueryIndex` and `aSalvageThatHasTheWholeRecord...`. The cost is as above.
 
-- **A salvage** (`FullDiskTest.aSalvageWaitsForRoomForItsTablesBesideTheOldOnes`). The old entities are all that still knows the lost assignments, and which bodies were erased. Deleting them before the repaired record is published
-  would turn a kill into lost ids. And that record cannot be published alone, since a snapshot has to answer queries.
+## Given up
+
+What is left cannot be freed without risking data or answers, so it stops the epochs until there is more disk. The status says why, and nothing is lost.
+
+- **A salvage of the record** (`FullDiskTest.aSalvageWaitsForRoomForItsTablesBesideTheOldOnes`). The old entities are all that still knows the lost assignments, and which bodies were erased. Deleting them before the repaired record is published
+  would turn a kill into lost ids. And that record cannot be published alone, since a snapshot has an exact score and answers queries, and both come from the new tables.
 - **A rebuild or an upgrade in a cluster.** One full node is enough for the error, so deleting every node's tables could end all queries without making the room. The missing files may also come back with their nodes, and a cluster can be given another.

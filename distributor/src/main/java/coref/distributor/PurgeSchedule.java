@@ -1,11 +1,11 @@
 package coref.distributor;
 
-import java.util.Objects;
 import coref.store.snapshot.ErasureState;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.Objects;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.LongSupplier;
 

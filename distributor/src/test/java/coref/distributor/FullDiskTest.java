@@ -18,6 +18,7 @@ import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
+import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.lsm.SegmentCache;
@@ -192,26 +193,75 @@ final class FullDiskTest {
     requireWholeAndExact();
   }
 
-  /** A known issue, which is expected to fail: a repeated salvage needs the old tables again. */
+  @Test
+  void aSalvageTakesTheRoomOfTheOldQueryIndex() throws Exception {
+    DataLoss loss = loseASegmentOfTheRecord();
+    disk.leave(derivedBytes() * 6 / 5); // It needs room for a shard's record too, and for merges.
+
+    try {
+      snapshot = builder.salvager().salvage(snapshot, loss);
+    } catch (IOException | UncheckedIOException e) {
+      collector.discardAttempts();
+      snapshot = builder.salvager().salvage(snapshot, loss);
+    }
+
+    sent = (int) resolution().mentions();
+    publish();
+    requireWholeAndExact();
+  }
+
+  @Test
+  void aSalvageThatHasTheWholeRecordTakesThatOfAllOldTables() throws Exception {
+    send(DAY);
+    Cut cut = files.log().cut(snapshot.cut());
+    Segment lost =
+        snapshot.segments().get(0).stream()
+            .filter(it -> it.family() != TableFamily.RECORD)
+            .findFirst()
+            .orElseThrow();
+    disk.delete(lost.blob());
+    disk.leave(derivedBytes() / 2);
+    DataLoss loss =
+        new DataLoss(
+            snapshot.epoch(),
+            List.of(
+                new DataLoss.LostLedger(lost.blob(), DataLoss.Kind.DERIVED, 0, null, List.of()),
+                new DataLoss.LostLedger(
+                    cut.streams().lastKey(), DataLoss.Kind.LOG, null, (long) DAY, List.of())));
+
+    failsForLackOfRoom(loss);
+    snapshot = builder.salvager().salvage(snapshot, loss);
+
+    publish();
+    requireWholeAndExact();
+  }
+
+  /** A known issue, which is expected to fail: a repeated salvage needs the old entities again. */
   @Test
   void aSalvageWaitsForRoomForItsTablesBesideTheOldOnes() throws Exception {
+    DataLoss loss = loseASegmentOfTheRecord();
+    disk.leave(derivedBytes() / 20);
+
+    failsForLackOfRoom(loss);
+    failsForLackOfRoom(loss);
+  }
+
+  private DataLoss loseASegmentOfTheRecord() throws IOException {
     long lost =
         Segment.recordOf(snapshot.segments().get(0)).stream()
             .min(Comparator.comparingLong(Segment::bytes))
             .orElseThrow()
             .blob();
     disk.delete(lost);
-    disk.leave(derivedBytes() * 3 / 4);
-    DataLoss loss =
-        new DataLoss(
-            snapshot.epoch(),
-            List.of(new DataLoss.LostLedger(lost, DataLoss.Kind.RECORD, 0, null, List.of())));
+    return new DataLoss(
+        snapshot.epoch(),
+        List.of(new DataLoss.LostLedger(lost, DataLoss.Kind.RECORD, 0, null, List.of())));
+  }
 
-    for (int attempt = 0; attempt < 2; attempt++) {
-      assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss))
-          .hasStackTraceContaining("No space left");
-      collector.discardAttempts();
-    }
+  private void failsForLackOfRoom(DataLoss loss) throws Exception {
+    assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss))
+        .hasStackTraceContaining("No space left");
+    collector.discardAttempts();
   }
 
   private long derivedBytes() {

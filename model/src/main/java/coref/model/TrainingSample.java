@@ -1,6 +1,5 @@
 package coref.model;
 
-import java.util.stream.Stream;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -24,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.stream.Stream;
 
 /**
  * A bounded sample of a corpus, to fit a model on. It depends on the set of mentions offered, not

@@ -82,7 +82,7 @@ final class DistributorTerm {
                 InferenceSettings.STANDARD
                     .withFullMentions(node.backlogPerShard())
                     .withTaskBytes(SparkDriver.taskBytes(node))
-.withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 3),
+                    .withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 3),
                 node.idleDelay(),
                 node.erasureDeadline()));
   }

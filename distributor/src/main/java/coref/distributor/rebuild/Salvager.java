@@ -102,10 +102,16 @@ public final class Salvager {
     dropWaiting(orders, published.cut(), cut, dataLoss);
     Manifest base = published;
     if (dataLoss.count(Kind.RECORD) > 0) {
-      base = repairRecord(base, dataLoss, lostBlobs, orders, parts);
-    }
-    if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
-      base = rebuilder.rebuild(base, lostBlobs::contains);
+      base =
+          rebuilder.makingRoom(
+              published,
+              TableFamily.DIRECTORY::equals,
+              () ->
+                  rebuilder.rebuild(
+                      repairRecord(published, dataLoss, lostBlobs, orders, parts),
+                      lostBlobs::contains));
+    } else if (!lostBlobs.isEmpty() || base.needsUpgrade()) {
+      base = rebuilder.rebuildMakingRoom(base, lostBlobs::contains);
     }
     ResolutionState resolution = base.resolution();
 
@@ -228,7 +234,13 @@ public final class Salvager {
       if (broken.contains(TableFamily.RECORD)) {
         damaged.put(stacks.size(), Segment.recordOf(stack));
       }
-      stacks.add(stack.stream().filter(it -> !broken.contains(it.family())).toList());
+      // An earlier attempt may have taken the directory's room. In the first format it has history.
+      boolean keepsDirectory = published.provenance().format().equals(FormatVersions.FIRST);
+      stacks.add(
+          stack.stream()
+              .filter(it -> !broken.contains(it.family()))
+              .filter(it -> keepsDirectory || it.family() != TableFamily.DIRECTORY)
+              .toList());
     }
 
     Manifest readable = published.withSegments(stacks);

@@ -29,6 +29,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.LongPredicate;
+import java.util.function.Predicate;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -140,14 +141,24 @@ public final class SnapshotRebuilder {
     }
   }
 
+  Manifest rebuildMakingRoom(Manifest published, LongPredicate lost) throws IOException {
+    return makingRoom(
+        published,
+        family -> family != TableFamily.RECORD,
+        () -> rebuild(published, lost, published.resolution().settled()));
+  }
+
   /**
    * The old tables stay, for queries or for the way back from an upgrade, unless one process has
    * the only disk, and that cannot hold them beside the new ones. A cluster can be given another
    * node.
+   *
+   * @param unread the families that the job can be repeated without
    */
-  Manifest rebuildMakingRoom(Manifest published, LongPredicate lost) throws IOException {
+  Manifest makingRoom(Manifest published, Predicate<TableFamily> unread, RebuildJob job)
+      throws IOException {
     try {
-      return rebuild(published, lost, published.resolution().settled());
+      return job.run();
     } catch (IOException | RuntimeException e) {
       // After any other failure they stay, since a salvage may need them.
       if (DiskReserve.isLackOfSpace(e)
@@ -157,7 +168,7 @@ public final class SnapshotRebuilder {
         List<Long> old =
             published.segments().stream()
                 .flatMap(List::stream)
-                .filter(it -> it.family() != TableFamily.RECORD)
+                .filter(it -> unread.test(it.family()))
                 .map(Segment::blob)
                 .toList();
         environment.storage().blobs().deleteAll(old);

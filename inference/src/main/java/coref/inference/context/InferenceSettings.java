@@ -48,7 +48,15 @@ public record InferenceSettings(
       int rounds,
       long sliceMentions,
       long taskBytes) {
-    this(seed, samplerSettings, placement, rounds, sliceMentions, Integer.MAX_VALUE, taskBytes, Long.MAX_VALUE);
+    this(
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        Integer.MAX_VALUE,
+        taskBytes,
+        Long.MAX_VALUE);
   }
 
   /**

@@ -111,7 +111,7 @@ public final class LocalService implements AutoCloseable {
                 STANDARD
                     .withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))
                     .withTaskBytes(taskBytes(shards.size()))
-.withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 5),
+                    .withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 5),
                 settings.idleDelay,
                 settings.erasureDeadline));
     parts.register(epochs::close);

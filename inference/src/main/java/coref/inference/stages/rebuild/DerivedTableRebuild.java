@@ -206,7 +206,10 @@ public final class DerivedTableRebuild {
   /** The old model cannot be read, as after an upgrade, but the sketches show what it listed. */
   private ModelRef fit(ResolutionState previous, CorpusSize size, long shards) {
     Model model =
-        passes.run(workers -> ModelFitter.fit(ModelFitter.collectSample(workers, new Counters(), settings.fitBytes())));
+        passes.run(
+            workers ->
+                ModelFitter.fit(
+                    ModelFitter.collectSample(workers, new Counters(), settings.fitBytes())));
     if (previous.model() == null) { // An export has no sketches.
       ModelToCheck checked = new ModelToCheck(models, passes.run(workers -> models.save(model)));
       for (Slice slice = firstSlice(shards); slice != null; slice = slice.next()) {

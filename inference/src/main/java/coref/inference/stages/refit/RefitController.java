@@ -365,14 +365,16 @@ public final class RefitController {
       Workers workers, MentionInput input, CorpusSize stored, CommonValues common, int generation) {
     MentionInput unread = input.namePass() == null ? null : input.namePass().unread();
     if (unread != null) {
-      TrainingSampleBySource sample = ModelFitter.collectSample(workers, unread, settings.fitBytes());
+      TrainingSampleBySource sample =
+          ModelFitter.collectSample(workers, unread, settings.fitBytes());
       CorpusSize whole =
           new CorpusSize(
               sample.samples().stream().mapToLong(TrainingSample::offered).sum(),
               sample.samples().stream().mapToLong(own -> own.offered(Mention.Type.COMPANY)).sum());
       return save(withProlific(ModelFitter.fit(sample).with(common), workers, generation), whole);
     }
-    TrainingSampleBySource sample = ModelFitter.collectSample(workers, new Counters(), settings.fitBytes());
+    TrainingSampleBySource sample =
+        ModelFitter.collectSample(workers, new Counters(), settings.fitBytes());
     double ahead = Math.max(1, (double) input.expectedCorpus() / stored.mentions);
     sample.samples().forEach(own -> own.extrapolate(ahead));
     return save(withProlific(ModelFitter.fit(sample).with(common), workers, generation), stored);
@@ -408,7 +410,8 @@ public final class RefitController {
     if (fitting == null) {
       Model old = models.load(state.model.address());
       Counters survey = new Counters();
-      TrainingSampleBySource sample = ModelFitter.collectSample(workers, survey, settings.fitBytes());
+      TrainingSampleBySource sample =
+          ModelFitter.collectSample(workers, survey, settings.fitBytes());
       sampledCorpus = size;
       sampledBytes = survey.get(CollectTrainingSampleStage.BYTES);
       fitting = CompletableFuture.supplyAsync(() -> fitter.apply(old, sample));

@@ -1,22 +1,22 @@
 package coref.inference.stages.refit;
 
-import org.junit.jupiter.params.provider.ValueSource;
-import org.junit.jupiter.params.ParameterizedTest;
-import coref.inference.stages.fitting.RefitTrial;
-import coref.inference.stages.admission.MentionInput;
-import coref.inference.schema.ResolutionState.RefitProgress;
-import coref.inference.dataflow.FusingWorkers;
-import coref.inference.EpochResolver;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.EpochResolver;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.fitting.RefitTrial;
 import coref.inference.stages.refit.RefitController.CorpusSize;
 import coref.inference.stages.refit.RefitController.ModelState;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class RefitControllerTest {
   /** The fit here needs 2 KiB for each mention of its sample. */
