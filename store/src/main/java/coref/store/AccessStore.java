@@ -57,12 +57,12 @@ public interface AccessStore {
   void appendAudit(byte[] auditRecord) throws IOException;
 
   /**
-   * The next few MiB of records at most, in order, from this number on. The list is empty only if
-   * no such record was stored before this call began.
+   * The next few MiB of records at most, in order, from this number on. Only durable ones are given,
+   * and the list is empty only if no such record was confirmed or given before this call began.
    */
   List<AuditRecord> readAudit(long from) throws IOException;
 
-  /** A number above that of every record that was stored before this call began. */
+  /** A number above that of every record that was confirmed or given before this call began. */
   long auditEnd() throws IOException;
 
   /** The blobs to which old records were moved. */

@@ -56,6 +56,7 @@ import org.apache.bookkeeper.net.BookieId;
 import org.apache.bookkeeper.versioning.Versioned;
 import org.apache.zookeeper.CreateMode;
 import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.ZooDefs;
 import org.apache.zookeeper.ZooKeeper;
 
@@ -265,6 +266,10 @@ public final class LedgerClient implements AutoCloseable {
   /** Returns once all that ZooKeeper has committed is on {@linkplain ThreeDisks three disks}. */
   public void awaitThreeDisks() throws IOException {
     disks.await(zooKeeper);
+  }
+
+  void commitOnThreeDisks(Op write) throws IOException {
+    disks.commit(zooKeeper, write);
   }
 
   /**

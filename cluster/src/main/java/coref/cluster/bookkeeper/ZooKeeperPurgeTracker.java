@@ -56,7 +56,7 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
 
   @Override
   public void countErasureRequest() throws IOException {
-    ZooKeeperClients.call(() -> session().setData(ERASURE_REQUESTS, EMPTY, -1));
+    count(ERASURE_REQUESTS);
   }
 
   @Override
@@ -66,7 +66,11 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
 
   @Override
   public void requestPurge() throws IOException {
-    ZooKeeperClients.call(() -> session().setData(PURGE_REQUESTS, EMPTY, -1));
+    count(PURGE_REQUESTS);
+  }
+
+  private void count(String requests) throws IOException {
+    ZooKeeperClients.call(ledgers).commitOnThreeDisks(Op.setData(requests, EMPTY, -1));
   }
 
   @Override

@@ -38,6 +38,9 @@ import org.slf4j.LoggerFactory;
  * The table of users is one {@link ChunkedZnode}, and each new record of the audit trail is a
  * sequential znode. ZooKeeper keeps its tree in memory, so old records are moved to archives: blobs
  * that are never collected. One transaction names an archive and deletes its records' znodes.
+ *
+ * <p>With three voters a record can be committed on two disks, and be lost with them. So only those
+ * up to a {@link DurableMark} are shown or archived, and none is confirmed before that.
  */
 final class ClusterAccessStore implements AccessStore {
   private static final Logger LOG = LoggerFactory.getLogger(ClusterAccessStore.class);
@@ -47,6 +50,8 @@ final class ClusterAccessStore implements AccessStore {
 
   /** Each child is named by the number of an archive's last record, and holds its blob's id. */
   private static final String ARCHIVES = "/coref/audit/archives";
+
+  private static final String DURABLE = "/coref/audit/durable";
 
   private static final int ARCHIVE_BYTES = 2 << 20;
   private static final int ARCHIVE_RECORDS = 4096;
@@ -65,7 +70,6 @@ final class ClusterAccessStore implements AccessStore {
   private final EpochPointerReader latest;
   private final BlobStore blobs;
   private final AtomicBoolean archiving = new AtomicBoolean();
-  private volatile boolean parentsExist;
   private volatile ChunkedZnode lastRead = ChunkedZnode.absent(USERS);
 
   ClusterAccessStore(CuratorFramework curator, EpochPointerReader latest, BlobStore blobs) {
@@ -139,14 +143,27 @@ final class ClusterAccessStore implements AccessStore {
           "The audit trail takes no more entries until its old ones are moved to BookKeeper, which"
               + " needs three bookies that can write");
     }
-    awaitDurable(); // Or else each retry would leave another copy.
+    latest.disks().await(session()); // Or else each retry would leave another copy.
     append(auditRecord);
   }
 
   @Override
   public void awaitDurable() throws IOException {
-    createParents();
-    latest.disks().await(session());
+    catchUp();
+    markDurable();
+  }
+
+  /** Raises the mark above the records that this session has seen. */
+  private void markDurable() throws IOException {
+    Stat records = ZooKeeperClients.call(() -> curator.checkExists().forPath(RECORDS));
+    if (records == null) {
+      throw ThreeDisks.lost();
+    }
+    mark().raiseTo(records.getPzxid(), latest.disks());
+  }
+
+  private DurableMark mark() throws IOException {
+    return new DurableMark(session(), DURABLE);
   }
 
   private void append(byte[] auditRecord, Op... together) throws IOException {
@@ -159,7 +176,7 @@ final class ClusterAccessStore implements AccessStore {
     if (number % ARCHIVE_CHECK_INTERVAL == 0) {
       startArchiving();
     }
-    awaitDurable();
+    markDurable();
     List<AuditRecord> found = readZnodes(List.of(number));
     if ((found.isEmpty() ? readAudit(number) : found)
         .stream()
@@ -174,21 +191,29 @@ final class ClusterAccessStore implements AccessStore {
     }
   }
 
+  /** Each time, since they can be lost with two disks too. */
   private void createParents() throws IOException {
-    if (!parentsExist) {
+    if (ZooKeeperClients.call(() -> curator.checkExists().forPath(DURABLE)) == null) {
       ZooKeeperClients.ensure(curator, RECORDS);
       ZooKeeperClients.ensure(curator, ARCHIVES);
-      parentsExist = true;
+      mark().create();
     }
+  }
+
+  /** The transaction brings this session's voter up to date. */
+  private void catchUp() throws IOException {
+    createParents();
+    commit(List.of(Op.check(RECORDS, -1)));
   }
 
   @Override
   public List<AuditRecord> readAudit(long from) throws IOException {
-    createParents();
-    // The transaction brings this session's voter up to date.
-    commit(List.of(Op.check(RECORDS, -1)));
+    catchUp();
+    if (numbersIn(ARCHIVES, from).isEmpty()) {
+      markAbandoned();
+    }
     // Archives are listed last, so a record that is moved meanwhile is found in one of them.
-    List<AuditRecord> recent = readZnodes(numbersIn(RECORDS, from));
+    List<AuditRecord> recent = readZnodes(durableNumbers(from));
     List<Long> archives = numbersIn(ARCHIVES, from);
     if (archives.isEmpty()) {
       return recent;
@@ -196,11 +221,38 @@ final class ClusterAccessStore implements AccessStore {
     return readArchive(archives.get(0)).stream().filter(it -> it.number() >= from).toList();
   }
 
+  /** For records whose writers have given up or died. Without three disks, they stay hidden. */
+  private void markAbandoned() throws IOException {
+    List<Long> numbers = numbersIn(RECORDS, 0);
+    if (!numbers.isEmpty() && !isDurable(numbers.get(numbers.size() - 1), mark().zxid())) {
+      try {
+        markDurable();
+      } catch (IOException e) {
+        LOG.debug("The newest records of the audit trail cannot be shown yet: {}", e.toString());
+      }
+    }
+  }
+
+  /** Of the records in ZooKeeper, those that will last. */
+  private List<Long> durableNumbers(long from) throws IOException {
+    long mark = mark().zxid();
+    List<Long> numbers = numbersIn(RECORDS, from);
+    int end = numbers.size();
+    while (end > 0 && !isDurable(numbers.get(end - 1), mark)) {
+      end--;
+    }
+    return numbers.subList(0, end);
+  }
+
+  private boolean isDurable(long number, long mark) throws IOException {
+    Stat stat = ZooKeeperClients.call(() -> curator.checkExists().forPath(znode(RECORDS, number)));
+    return stat != null && stat.getCzxid() <= mark;
+  }
+
   @Override
   public long auditEnd() throws IOException {
-    createParents();
-    commit(List.of(Op.check(RECORDS, -1)));
-    List<Long> numbers = new ArrayList<>(numbersIn(RECORDS, 0));
+    catchUp();
+    List<Long> numbers = new ArrayList<>(durableNumbers(0));
     numbers.addAll(numbersIn(ARCHIVES, 0));
     return numbers.stream().mapToLong(number -> number + 1).max().orElse(0);
   }
@@ -300,7 +352,9 @@ final class ClusterAccessStore implements AccessStore {
 
   /** Moves the oldest records to a blob, if they fill one. Any number of nodes may try at once. */
   boolean archive() throws IOException {
-    List<AuditRecord> records = readZnodes(numbersIn(RECORDS, 0));
+    createParents();
+    markAbandoned();
+    List<AuditRecord> records = readZnodes(durableNumbers(0));
     if (!fillArchive(records)) {
       return false;
     }

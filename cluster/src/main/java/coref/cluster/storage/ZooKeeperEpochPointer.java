@@ -281,8 +281,7 @@ final class ZooKeeperEpochPointer implements EpochPointer {
 
   @Override
   public void consent(DataLoss.SalvageConsent consent) throws IOException {
-    ZooKeeperClients.call(
-        () -> curator.create().orSetData().forPath(EpochPointerState.CONSENT, consent.toBytes()));
+    writeDurably(EpochPointerState.CONSENT, consent.toBytes());
   }
 
   private Optional<byte[]> read(String znode) throws IOException {
@@ -297,14 +296,30 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   }
 
   private void writeAsLeader(String znode, byte[] bytes) throws IOException, DeposedException {
+    commitAsLeader(put(znode, bytes));
+  }
+
+  /** For an operator's request, which is then acknowledged. */
+  private void writeDurably(String znode, byte[] bytes) throws IOException {
+    try {
+      latest.disks().commit(session(), put(znode, bytes));
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof KeeperException.NodeExistsException)) {
+        throw e;
+      }
+      latest.disks().commit(session(), Op.setData(znode, bytes, -1));
+    }
+  }
+
+  private Op put(String znode, byte[] bytes) throws IOException {
     boolean exists = ZooKeeperClients.call(() -> curator.checkExists().forPath(znode)) != null;
-    commitAsLeader(exists ? Op.setData(znode, bytes, -1) : EpochPointerReader.create(znode, bytes));
+    return exists ? Op.setData(znode, bytes, -1) : EpochPointerReader.create(znode, bytes);
   }
 
   @Override
   public void requestRefit() throws IOException {
     latest.read();
-    ZooKeeperClients.call(() -> curator.setData().forPath(EpochPointerState.REFITS));
+    writeDurably(EpochPointerState.REFITS, new byte[0]);
   }
 
   /** It may lag, which only puts a refit off until the next call. */
@@ -318,7 +333,7 @@ final class ZooKeeperEpochPointer implements EpochPointer {
   @Override
   public void requestRetry() throws IOException {
     latest.read();
-    ZooKeeperClients.call(() -> curator.create().orSetData().forPath(EpochPointerState.RETRIES));
+    writeDurably(EpochPointerState.RETRIES, new byte[0]);
   }
 
   /** The first request creates the znode, and each later one raises its version. */

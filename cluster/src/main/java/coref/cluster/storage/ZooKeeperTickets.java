@@ -2,15 +2,12 @@ package coref.cluster.storage;
 
 import static coref.cluster.storage.EpochPointerState.TICKETS;
 import static java.util.Comparator.comparingLong;
-import static org.apache.zookeeper.CreateMode.EPHEMERAL;
-import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
-import java.util.UUID;
 import java.util.concurrent.ThreadLocalRandom;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
@@ -40,20 +37,9 @@ final class ZooKeeperTickets {
   }
 
   static long nextConfirmed(ZooKeeper session, ThreeDisks disks) throws IOException {
-    String witness = TICKETS + "/" + CONFIRMING + UUID.randomUUID();
-    List<Op> draw =
-        List.of(
-            Op.setData(TICKETS, EMPTY, -1), Op.create(witness, EMPTY, OPEN_ACL_UNSAFE, EPHEMERAL));
-    try {
-      OpResult drawn = ZooKeeperClients.call(() -> session.multi(draw)).get(0);
-      disks.await(session);
-      if (!exists(session, witness)) {
-        throw ThreeDisks.lost();
-      }
-      return ((OpResult.SetDataResult) drawn).getStat().getVersion();
-    } finally {
-      session.delete(witness, -1, (code, path, context) -> {}, null);
-    }
+    OpResult drawn =
+        disks.commit(session, Op.setData(TICKETS, EMPTY, -1), TICKETS + "/" + CONFIRMING);
+    return ((OpResult.SetDataResult) drawn).getStat().getVersion();
   }
 
   static long nextProvisional(ZooKeeper session) throws IOException {

@@ -5,6 +5,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static org.apache.zookeeper.CreateMode.EPHEMERAL;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
@@ -15,6 +16,7 @@ import coref.cluster.rpc.StatusClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.TimeoutException;
@@ -80,6 +82,31 @@ public final class ThreeDisks {
             throw new IOException("ZooKeeper: " + e.getCause().getMessage());
           }
         });
+  }
+
+  /**
+   * Makes a write that cannot be read back, such as raising a count, and returns once it is on
+   * three disks. It goes with a <em>witness</em>: a znode that is lost if and only if the write is.
+   *
+   * @param witnessPrefix the witness's path, but for a random end
+   */
+  public OpResult commit(ZooKeeper session, Op write, String witnessPrefix) throws IOException {
+    String witness = witnessPrefix + UUID.randomUUID();
+    List<Op> both = List.of(write, Op.create(witness, EMPTY, OPEN_ACL_UNSAFE, EPHEMERAL));
+    try {
+      OpResult result = ZooKeeperClients.call(() -> session.multi(both)).get(0);
+      await(session);
+      if (ZooKeeperClients.call(() -> session.exists(witness, false)) == null) {
+        throw lost();
+      }
+      return result;
+    } finally {
+      session.delete(witness, -1, (code, path, context) -> {}, null);
+    }
+  }
+
+  public void commit(ZooKeeper session, Op write) throws IOException {
+    var unused = commit(session, write, "/coref/witness-");
   }
 
   public static IOException lost() {

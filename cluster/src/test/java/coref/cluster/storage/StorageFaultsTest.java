@@ -133,6 +133,12 @@ class StorageFaultsTest {
       IngestLog.Appender appender = storage.log().appender();
       write(storage, appender);
       Manifest next = ClusterStorageTest.after(storage.pointer().latest());
+      StorageTestCluster.retry(
+          () -> {
+            access.appendAudit(new byte[1]);
+            return null;
+          });
+      int confirmed = StorageTestCluster.retry(() -> access.readAudit(0)).size();
 
       long voter = fixture.pid(2, "voter");
       StorageTestCluster.signal("STOP", voter);
@@ -147,10 +153,16 @@ class StorageFaultsTest {
             }
             return Arrays.equals(access.readUsers().bytes(), users);
           });
+      AccessStore elsewhere = fixture.storage(1).access();
+      assertThat(StorageTestCluster.retry(() -> elsewhere.readAudit(0))).hasSize(confirmed);
+      assertThat(StorageTestCluster.retry(elsewhere::auditEnd)).isEqualTo(confirmed);
+      assertThatIOException().isThrownBy(storage.pointer().purges()::requestPurge);
+      assertThatIOException().isThrownBy(storage.pointer()::requestRefit);
       assertThatIOException().isThrownBy(() -> storage.pointer().publish(next));
       assertThatThrownBy(unconfirmed::get).hasCauseInstanceOf(IOException.class);
       StorageTestCluster.signal("CONT", voter);
       fixture.awaitVoters(3);
+      StorageTestCluster.await("the change's record", () -> access.readAudit(confirmed).size() == 1);
 
       // What node 2 has if the pointer's move reached only the others.
       CuratorFramework curator = fixture.curator(0);
@@ -163,6 +175,7 @@ class StorageFaultsTest {
       StorageTestCluster.retry(awaitDisks);
       fixture.kill(2);
       assertThat(StorageTestCluster.retry(fixture.storage(1).pointer()::latest).epoch()).isZero();
+      assertThat(StorageTestCluster.retry(() -> elsewhere.readAudit(0))).hasSize(confirmed + 1);
 
       fixture.kill(0, 1);
       DurableFiles.deleteTree(Path.of(fixture.node(0).dir()));
