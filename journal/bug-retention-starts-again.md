@@ -9,3 +9,8 @@
 **Test.** `EpochLoopTest.newDistributorsGoOnCountingTheRetention`.
 
 **Cost.** One small write every five seconds while an old epoch is retained.
+
+## Given up
+
+The time without a distributor, by which a 410 is still late. Only a wall clock could tell the next distributor how long that was, and one that is ahead would end an epoch within its retention, under a client that is paging through it.
+Late is the safe side: the epoch that is served meanwhile is whole and exact, and nobody could have retired it during that time anyway.

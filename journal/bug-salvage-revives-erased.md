@@ -15,22 +15,33 @@ The tester of the operator's tools found that an upgrade copied only what the ol
 
 The distributor now [copies all that it publishes](bug-salvage-forgets-unanswered-erasure.md).
 
-**Open** (`salvage-without-the-trail`): with the entities lost too, the list only has a line `orders`. Why no fix is possible:
+With the trail and the entities lost too, it still undid them (`salvage-without-the-trail`). So each manifest now has the newest 32 KiB of orders as well, about a thousand (`RecentOrders`). There is no salvage without the newest manifest.
+
+Reading the code found that a salvage's copies could be lost while its first record stayed, which made the next salvage drop all earlier decisions although it could read them.
+A second record now follows the copies, and they replace the earlier decisions only if no gap lies between the two. Otherwise a decision that the first salvage deleted can stand again, once its mentions have been sent again: nobody had revoked it.
+
+**Test.** `SalvageTest.erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed` and `ordersOutlastTheLogAndAWaitingFeedHearsThatItsMentionsDidNot`; `theNewestOrdersOutlastTheTrailAndEverySegmentOfTheirShardTwice`; `OrdersTest`.
+
+**Cost.** One more durable write for each erasure and decision. A salvage reads the whole trail, and the distributor holds all orders in memory meanwhile.
+Each manifest and each outline is up to 32 KiB larger, so ZooKeeper's 16 MiB hold as few as 250 epochs before they are archived.
+
+**No bugs,** although reading suggested them:
+
+- A restore or an upgrade that fails after its copy appends it again. An order counts once however often it is read, so that costs only room, and less than the attempt has written anyway.
+- If coref's [own revocation](bug-salvage-revives-a-late-decision.md) fails to reach the log, and the mention is sent again meanwhile, the decision is `held`. No snapshot has shown it revoked, and it was acknowledged, so that is right.
+  If the append arrives after all, the next epoch revokes it, as the first attempt would have.
+
+## Given up
+
+Orders that are older than the manifest's, if the trail, their segment and the shard's entities are all lost (`SalvageTest.olderOnesDoNot`). The list then only has a line `orders`.
+The attempt above covers a small service wholly. For a large one no fix is possible:
 
 1. Take two services that differ only in which mention was erased. Once the later segments and the trail are lost, their disks say the same of both mentions.
 2. So a salvage serves both, and undoes an erasure; or withholds both, and so every mention beneath the hole, which loses acknowledged data that can be read. Refusing to salvage serves the old epoch for good, and erases nothing more.
-3. A further copy can be lost like the first two. Only the newest manifest cannot, since there is no salvage without it. But it would have to name every erased id for good, as sources are sent again,
-   and it is written whole by each epoch and held by each node: its size must not grow with the data.
+3. A further copy can be lost like the first two. Only the newest manifest cannot. But it would have to name every erased id for good, as sources are sent again.
+   With one in 10,000 of 3 billion mentions erased that is 9 MB, which each epoch would write to ZooKeeper and each node would fetch.
 
 Failing safe does not get round this. Once the name of the erased id is lost, any id of that shard may be the one, also an id that a feed sends next year.
-
-- A count or a digest of the orders in the manifest only shows *that* one is missing, which the line `orders` says already. To be safe the service would then have to withhold every mention of the shard that it cannot vouch for, and take no new one there, for good.
-- A filter of fixed size fills up, and then erases mentions that nobody asked to erase.
-- The ids themselves do work, and so would the revocations. But with one in 10,000 of 3 billion mentions erased they take some 9 MB, which each epoch would write to ZooKeeper and each node would fetch.
-- **Not tried:** only the newest few thousand orders in the manifest. That would cover a small service wholly, and leave a large one as it is.
+A count or a digest only shows *that* one is missing, and a filter of fixed size fills up, and then erases mentions that nobody asked to erase.
 
 In a cluster this takes every copy of a segment, of its shard's entities and of an archive of the trail. Until they are archived, the orders are in ZooKeeper with the manifest.
-
-**Test.** `SalvageTest.erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed` and `ordersOutlastTheLogAndAWaitingFeedHearsThatItsMentionsDidNot`.
-
-**Cost.** One more durable write for each erasure and decision. A salvage reads the whole trail, and the distributor holds all orders in memory meanwhile.

@@ -159,9 +159,9 @@ final class EpochBuilder {
     return new SnapshotRebuilder(environment, factory, search);
   }
 
-  /** Has to precede the publishing of what {@link #build} has made. */
-  void keepOrders(Manifest published, Manifest next) throws IOException {
-    new OrderKeeper(environment.storage(), factory, search)
+  /** Makes what {@link #build} has made fit to be published. */
+  Manifest keepOrders(Manifest published, Manifest next) throws IOException {
+    return new OrderKeeper(environment.storage(), factory, search)
         .keep(published, next, LogMentionInput.between(published.cut(), next.cut()));
   }
 

@@ -283,8 +283,7 @@ public final class EpochLoop implements AutoCloseable {
                           rebuild.isEmpty() ? state.purge() : null,
                           state.purgeFailures() + (purgeFailed ? 1 : 0))));
     }
-    builder.keepOrders(published, next);
-    loadAndPublish(withErasuresCounted(next, requests));
+    loadAndPublish(withErasuresCounted(builder.keepOrders(published, next), requests));
     debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();
     justPublished = true;

@@ -11,6 +11,7 @@ import coref.model.codec.ByteWriter;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Provenance;
+import coref.store.snapshot.RecentOrders;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -29,7 +30,8 @@ import java.util.TreeSet;
  * order has ids and no text.
  *
  * <p>A restore or a salvage may never be published, so its copies bear its salt. Those of a salvage
- * replace the decisions from before it began, since it deletes some.
+ * replace the decisions from before it began, since it deletes some, unless part of them is lost.
+ * The newest orders are also among a snapshot's {@link RecentOrders}.
  *
  * @param erasures the ids of mentions
  * @param requestedErasures those that the trail's entries name, whatever became of the request
@@ -92,8 +94,19 @@ public record Orders(
     return records;
   }
 
-  /** The record with which a salvage begins, before it reads the orders. */
-  public static byte[] startOfSalvage(long salt) {
+  /** The reverse of {@link #partsOf}. */
+  public static List<LogEntry> entriesIn(List<byte[]> parts) {
+    List<LogEntry> entries = new ArrayList<>();
+    for (byte[] part : parts) {
+      for (ByteReader in = new ByteReader(part); in.hasMore(); ) {
+        entries.add(new LogEntry(1, in.bytes()));
+      }
+    }
+    return entries;
+  }
+
+  /** A salvage appends this twice: before it reads the orders, and after its copies. */
+  public static byte[] boundOfSalvage(long salt) {
     return asBlanks(header(salt).toBytes());
   }
 
@@ -122,18 +135,38 @@ public record Orders(
     return record.bytes().length > 0 && DIGITS.indexOf(record.bytes()[0]) >= 0;
   }
 
-  /** Reads the whole trail, for those that apply to the snapshot. */
+  private static boolean isGap(AuditRecord record) {
+    return Arrays.equals(record.bytes(), AuditRecord.inPlaceOfLost(record.number()).bytes());
+  }
+
+  /** Reads the whole trail, for those that apply to the snapshot, and adds the snapshot's own. */
   public static Orders read(AccessStore store, Provenance snapshot) throws IOException {
     Orders orders =
         new Orders(
             new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
     long restored = snapshot.restore() == null ? OWN : snapshot.restore().salt();
     long salvaged = snapshot.salvage() == null ? OWN : snapshot.salvage().salt();
+    byte[] bound = boundOfSalvage(salvaged);
+    // How many decisions precede the salvage, while none of its copies is known to be lost.
+    int replaced = -1;
     for (List<AuditRecord> some = store.readAudit(0);
         !some.isEmpty();
         some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
-      some.forEach(record -> orders.add(record, restored, salvaged));
+      for (AuditRecord record : some) {
+        if (isGap(record)) {
+          orders.gaps.add(record.number());
+          replaced = -1;
+        } else if (!Arrays.equals(record.bytes(), bound)) {
+          orders.add(record, restored, salvaged);
+        } else if (replaced < 0) {
+          replaced = orders.decisions.size();
+          orders.requestedDecisions.clear();
+        } else {
+          orders.decisions.subList(0, replaced).clear();
+        }
+      }
     }
+    snapshot.orders().entries().forEach(orders::add);
     orders.decisions.forEach(event -> orders.requestedDecisions.remove(event.decision().id()));
     // An erasure has deleted those.
     orders
@@ -151,22 +184,19 @@ public record Orders(
     if (isOrder(record)) {
       ByteReader in = new ByteReader(fromBlanks(record.bytes()));
       long salt = in.varint();
-      if (!in.hasMore() && salt == salvaged) {
-        decisions.clear();
-        requestedDecisions.clear();
-      }
       while (in.hasMore() && (salt == OWN || salt == restored || salt == salvaged)) {
-        new LogEntry(1, in.bytes())
-            .forEach(tombstone -> erasures.add(tombstone.id()), decisions::add);
+        add(new LogEntry(1, in.bytes()));
       }
-    } else if (Arrays.equals(record.bytes(), AuditRecord.inPlaceOfLost(record.number()).bytes())) {
-      gaps.add(record.number());
     } else {
       new String(record.bytes(), UTF_8)
           .lines()
           .filter(line -> line.contains("\"erase\"") || line.contains("\"decision\""))
           .forEach(this::addRequest);
     }
+  }
+
+  private void add(LogEntry order) {
+    order.forEach(tombstone -> erasures.add(tombstone.id()), decisions::add);
   }
 
   private void addRequest(String line) {

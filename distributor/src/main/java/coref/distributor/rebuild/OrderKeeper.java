@@ -19,6 +19,7 @@ import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
+import coref.store.snapshot.RecentOrders;
 import coref.store.worker.EpochWorkers;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -36,30 +37,35 @@ public record OrderKeeper(
    * of its record's.
    *
    * @param log what lies between the two snapshots' cuts
+   * @return the next snapshot with its {@link RecentOrders}
    */
-  public void keep(Manifest published, Manifest next, MentionInput log) throws IOException {
+  public Manifest keep(Manifest published, Manifest next, MentionInput log) throws IOException {
     Provenance source = next.provenance();
     Map<String, Long> totals = next.report().totals();
+    RecentOrders recent = published.provenance().orders();
     if (source.salvage() != null && source.salvage().epoch() == next.epoch()) {
-      copy(next, new ListRecordStage(), source.salvage().salt());
+      recent = recent.replacedBy(copy(next, new ListRecordStage(), source.salvage().salt()));
+      storage.access().appendAudit(Orders.boundOfSalvage(source.salvage().salt()));
     } else if (source.restore() != null && source.restore().epoch() == next.epoch()) {
-      copy(next, new ListRecordStage(), source.restore().salt());
+      recent = recent.replacedBy(copy(next, new ListRecordStage(), source.restore().salt()));
     } else if (!source.format().equals(published.provenance().format())) {
-      copy(next, new ListRecordStage(), Orders.OWN);
+      recent = recent.replacedBy(copy(next, new ListRecordStage(), Orders.OWN));
     } else if (totals.getOrDefault(CounterNames.ERASED, 0L) > 0
         || totals.getOrDefault(DecisionStages.DECISION_EVENTS, 0L) > 0) {
-      copy(next, new ListLogStage(log), Orders.OWN);
+      recent = recent.plus(copy(next, new ListLogStage(log), Orders.OWN));
     }
     if (totals.getOrDefault(DecisionStages.ORPHANED, 0L) > 0) {
-      orderOwnRevocations(next);
+      recent = recent.plus(orderOwnRevocations(next));
     }
+    return next.with(source.with(recent));
   }
 
   /**
    * Like a gateway's, they go to the log first. So they take effect, as their copies say, even if
    * this snapshot is never published and the next attempt finds the mention sent again.
    */
-  private void orderOwnRevocations(Manifest next) throws IOException {
+  private List<LogEntry> orderOwnRevocations(Manifest next) throws IOException {
+    List<LogEntry> revocations = new ArrayList<>();
     try (EpochWorkers running = workers.begin(next, settings.sliceMentions());
         IngestLog.Appender log = storage.log().appender()) {
       for (byte[] row : running.run(new ListOrphanedStage()).payloads()) {
@@ -67,15 +73,19 @@ public record OrderKeeper(
         LogEntry entry = LogEntry.of(new DecisionEvent(state.decision(), true, state.revoked()));
         log.append(entry).join();
         storage.access().appendAudit(Orders.recordOf(entry));
+        revocations.add(entry);
       }
     }
+    return revocations;
   }
 
-  private void copy(Manifest next, Stage listing, long salt) throws IOException {
+  private List<LogEntry> copy(Manifest next, Stage listing, long salt) throws IOException {
     try (EpochWorkers running = workers.begin(next, settings.sliceMentions())) {
-      for (byte[] record : Orders.recordsOf(running.run(listing).payloads(), salt)) {
+      List<byte[]> parts = running.run(listing).payloads();
+      for (byte[] record : Orders.recordsOf(parts, salt)) {
         storage.access().appendAudit(record);
       }
+      return Orders.entriesIn(parts);
     }
   }
 

@@ -23,6 +23,7 @@ import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.store.BlobStore;
+import coref.store.Orders;
 import coref.store.export.ExportFile;
 import coref.store.local.LocalStorage;
 import coref.store.log.IngestLog;
@@ -32,6 +33,8 @@ import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.segment.RowCursor;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
+import coref.store.snapshot.RecentOrders;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import java.io.InputStream;
@@ -401,6 +404,11 @@ class SalvageTest {
     appendUnanswered(event(made, false, 1000));
     appendUnanswered(event(Decision.withId(revoked).orElseThrow(), true, 1001));
     assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+    Orders inTheTrail = Orders.read(fixture.files.access(), Provenance.NEW);
+    assertThat(inTheTrail.erasures()).contains(erased);
+    assertThat(inTheTrail.decisions())
+        .extracting(event -> event.attribution().ticket())
+        .contains(1000L, 1001L);
 
     loseTheRecordOf(0);
     salvage();
@@ -450,6 +458,8 @@ class SalvageTest {
     salvage();
     appendUnanswered(event(late, false, 1000));
     assertThat(statusOf(late.id())).isEqualTo("revoked");
+    assertThat(Orders.read(fixture.files.access(), Provenance.NEW).decisions())
+        .anyMatch(event -> event.revokes() && event.decision().equals(late));
     fixture.resolve(everything());
 
     loseTheRecordOf(0);
@@ -472,12 +482,16 @@ class SalvageTest {
 
   /** Of a service that is running, once it has published all. */
   private void loseTheRecordOf(int shard) throws Exception {
+    stopOncePublished();
+    lose(shard, segment -> segment.family() == TableFamily.RECORD);
+  }
+
+  private void stopOncePublished() throws Exception {
     fixture.resolve(people("m", 1, 3));
     fixture.close();
     try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
       newest = files.pointer().latest();
     }
-    lose(shard, segment -> segment.family() == TableFamily.RECORD);
   }
 
   @Test
@@ -489,9 +503,7 @@ class SalvageTest {
     fixture.resolve(people("m", 1, 3));
     newest = fixture.files.pointer().latest();
     fixture.close();
-    try (Stream<Path> trail = Files.list(folder.resolve("data/access"))) {
-      trail.filter(it -> it.toString().endsWith(".audit")).forEach(it -> it.toFile().delete());
-    }
+    loseTheTrail();
 
     loseAllSinceTheFirstEpoch(1);
     lose(1, segment -> false);
@@ -499,6 +511,60 @@ class SalvageTest {
 
     assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
     assertThat(assignment()).hasSize(before.size() - 1);
+  }
+
+  private void loseTheTrail() throws Exception {
+    try (Stream<Path> trail = Files.list(folder.resolve("data/access"))) {
+      trail.filter(it -> it.toString().endsWith(".audit")).forEach(it -> it.toFile().delete());
+    }
+  }
+
+  @Test
+  void theNewestOrdersOutlastTheTrailAndEverySegmentOfTheirShardTwice() throws Exception {
+    String erased = idsOnShard(0).get(0);
+    List<String> kept = idsOnShard(1);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    fixture.client().erase(erased);
+    String made = decide("different", kept.get(0), kept.get(10));
+    String revoked = decide("same", kept.get(20), kept.get(30));
+    fixture.client().delete("/v1/decisions/" + revoked);
+
+    for (int round = 0; round < 2; round++) {
+      loseTheTrailAndTheShard(0);
+      assertThat(lines(salvage(), "orders")).hasSize(1);
+
+      fixture.resolve(everything());
+      assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+      assertThat(statusOf(made)).isEqualTo("held");
+      assertThat(statusOf(revoked)).isEqualTo("revoked");
+    }
+  }
+
+  /** A known issue, which is expected to fail: nothing that is left knows of that erasure. */
+  @Test
+  void olderOnesDoNot() throws Exception {
+    String erased = idsOnShard(0).get(0);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    fixture.client().erase(erased);
+    fixture.resolve(people("m", 1, 3));
+    List<Mention> later =
+        IntStream.range(0, RecentOrders.MAX_BYTES / 200)
+            .mapToObj(i -> Mention.tombstone("x".repeat(200) + i))
+            .toList();
+    appendUnanswered(LogEntry.of(later).get(0));
+
+    loseTheTrailAndTheShard(0);
+    assertThat(lines(salvage(), "orders")).hasSize(1);
+
+    fixture.resolve(everything());
+    int status = fixture.get("/v1/mentions/" + erased).status();
+    assertThatThrownBy(() -> assertThat(status).isEqualTo(410)).isInstanceOf(AssertionError.class);
+  }
+
+  private void loseTheTrailAndTheShard(int shard) throws Exception {
+    stopOncePublished();
+    loseTheTrail();
+    lose(shard, segment -> true);
   }
 
   @Test

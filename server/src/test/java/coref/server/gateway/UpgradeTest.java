@@ -85,7 +85,7 @@ class UpgradeTest {
     }
     assertThat(merged).as("retired ids").isPositive();
     Orders kept =
-        Orders.read(gateway.files.access(), gateway.files.pointer().latest().provenance());
+        Orders.read(gateway.files.access(), Provenance.NEW);
     assertThat(kept.decisions()).as("for a salvage").anyMatch(event -> event.revokes());
     assertThat(kept.erasures().contains("erased"))
         .isEqualTo(gateway.get("/v1/mentions/erased").status() == 410);

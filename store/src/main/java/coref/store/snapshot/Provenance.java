@@ -9,7 +9,7 @@ import java.security.SecureRandom;
  * @param salvage the last one, or null
  */
 public record Provenance(
-    FormatVersions format, RestoreInfo restore, SalvageInfo salvage, ErasureState erasures) {
+    FormatVersions format, RestoreInfo restore, SalvageInfo salvage, ErasureState erasures, RecentOrders orders) {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
 
@@ -53,21 +53,26 @@ public record Provenance(
       long decisions,
       long salt) {}
 
-  /** A manifest of an older version has no erasures. */
+  /** A manifest of an older version has no erasures and no orders. */
   public Provenance {
     erasures = erasures == null ? ErasureState.NONE : erasures;
+    orders = orders == null ? RecentOrders.NONE : orders;
   }
 
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, restore, null, null);
+    this(format, restore, null, null, null);
   }
 
   public Provenance after(SalvageInfo last) {
-    return new Provenance(format, restore, last, erasures);
+    return new Provenance(format, restore, last, erasures, orders);
   }
 
   public Provenance with(ErasureState state) {
-    return new Provenance(format, restore, salvage, state);
+    return new Provenance(format, restore, salvage, state, orders);
+  }
+
+  public Provenance with(RecentOrders newest) {
+    return new Provenance(format, restore, salvage, erasures, newest);
   }
 
   /** The epoch that this one replaces as the newest. */
@@ -102,6 +107,6 @@ public record Provenance(
 
   /** The same, once this build has written the derived tables. */
   public Provenance upgraded() {
-    return new Provenance(FormatVersions.CURRENT, restore, salvage, erasures);
+    return new Provenance(FormatVersions.CURRENT, restore, salvage, erasures, orders);
   }
 }
