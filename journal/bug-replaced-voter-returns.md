@@ -17,8 +17,18 @@ The model leaves out old copies, lists that lag, and the steps within an electio
 
 **Cost.** Two empty disks of three with no list of their own, or three of five, need the operator. The first read of each epoch waits for one fsync, for at most 0.2 s.
 
-**Open:** the same with an old *copy* in place of one empty disk, or of both (`old-copies-of-the-founders`). Two of three voters can change the list while the third is away.
+## Given up
+
+The same with an old *copy* in place of one empty disk, or of both (`old-copies-of-the-founders`). Two of three voters can change the list while the third is away.
 If those two then go back to before the change, the three disks are byte for byte what a loss of power at that moment would have left, and none of them names a newer node. So no rule can refuse the one and return from the other.
 Only two rules avoid the choice, and each breaks another promise. If three voters waited for the operator after a loss of power, a cluster would not return by itself.
 If the list changed only with all three, a dead machine could not be replaced by starting another, and the cluster would take no writes meanwhile (`replaced-voter-returns` requires that it is).
 A change of four or five voters is on three disks, so it takes three stale ones to forget it.
+
+Three more ways out were weighed later, and fail too:
+
+- **Noticing that a folder is a copy,** by its inodes. An image of a disk keeps those. And two old copies beside one current disk are a fault from which three nodes have to return by themselves, so noticing would not tell the two scenes apart.
+- **Announcing a change on all three first.** The voter that is replaced is the one that cannot be told, and the two that can are those that go back.
+- **Waiting a while for newer nodes.** That only moves the bug, since they may be off for any time.
+
+What is missing is a memory outside the three disks. The newer nodes are one, and end the past as soon as they are heard.

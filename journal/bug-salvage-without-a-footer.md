@@ -11,8 +11,15 @@ Moving the dictionary to the front lost to copying it: one bad bit there would c
 Segments that the previous version wrote have no landmarks, and the oldest might never have been merged. So an upgrade ends by writing the record anew (`UpgradeTest.afterAnUpgradeNoSegmentOfTheRecordIsLostWithItsLastByte`).
 That costs one more reading and writing of the record, and room for it. Without the room it is left out with a warning: doing it in any case stopped an upgrade that otherwise fitted.
 
-**Open** (`UpgradeTest.beforeThatItIs`): an old segment that loses its end before it is replaced. No block of text can be decoded without the dictionary there.
+Until then, a salvage finds what is left of such a segment's list of tables (`CutContents`). Its checksum is lost with the end, so a header counts only if the next one fits its index, or the list's length follows.
+That leaves one risk: a second, separate damage within a dictionary of the same file, in every copy, could go unnoticed.
 
-**Test.** `SurvivingRowRewriterTest.aSegmentThatIsCutShortKeepsEveryBlockBeforeTheCut`, and the case `salvage-without-a-footer`.
+**Test.** `SurvivingRowRewriterTest.aSegmentThatIsCutShortKeepsEveryBlockBeforeTheCut`, `aSegmentWithoutLandmarksKeepsTheTablesThatAreStillListedAndNoWrongRow`, `UpgradeTest.beforeThatItOutlastsTheLossOfItsFooter`, and the case `salvage-without-a-footer`.
 
 **Cost.** Each file of the record has its dictionaries twice, at most 64 KiB for each table of text, and about 150 bytes more for each table. That doubles the text of a small delta, and is about 1% of a full file of 8 MiB.
+
+## Given up
+
+An old segment that loses more of its end before it is replaced: the dictionary of its mentions, or the header after that (`UpgradeTest.butNotThatOfItsListOfTables`). In a cluster, where a lost entry takes the whole list, that is the usual case.
+Each block is compressed against that dictionary. In a small table the rows *are* the dictionary, and the blocks only point into it, so the text is in no byte that is left.
+A large table may share its dictionary with another segment, but nothing that is left says with which, nor with which key its rows begin; and a block decodes without an error under a wrong one.

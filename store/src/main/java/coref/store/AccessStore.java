@@ -57,8 +57,9 @@ public interface AccessStore {
   void appendAudit(byte[] auditRecord) throws IOException;
 
   /**
-   * The next few MiB of records at most, in order, from this number on. Only durable ones are given,
-   * and the list is empty only if no such record was confirmed or given before this call began.
+   * The next few MiB of records at most, in order, from this number on. Only durable ones are
+   * given, and the list is empty only if no such record was confirmed or given before this call
+   * began.
    */
   List<AuditRecord> readAudit(long from) throws IOException;
 

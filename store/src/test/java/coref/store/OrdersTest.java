@@ -51,7 +51,9 @@ class OrdersTest {
             Orders.recordOf(event(4)));
     try (LocalStorage files = LocalStorage.open(folder, 1)) {
       for (int i = 0; i < records.size(); i++) {
-        files.access().appendAudit(i == lost ? AuditRecord.inPlaceOfLost(i).bytes() : records.get(i));
+        files
+            .access()
+            .appendAudit(i == lost ? AuditRecord.inPlaceOfLost(i).bytes() : records.get(i));
       }
       Provenance salvaged = Provenance.NEW.after(new Provenance.SalvageInfo(2, 0, 0, 0, 0, SALT));
 

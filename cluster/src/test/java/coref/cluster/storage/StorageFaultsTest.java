@@ -162,7 +162,8 @@ class StorageFaultsTest {
       assertThatThrownBy(unconfirmed::get).hasCauseInstanceOf(IOException.class);
       StorageTestCluster.signal("CONT", voter);
       fixture.awaitVoters(3);
-      StorageTestCluster.await("the change's record", () -> access.readAudit(confirmed).size() == 1);
+      StorageTestCluster.await(
+          "the change's record", () -> access.readAudit(confirmed).size() == 1);
 
       // What node 2 has if the pointer's move reached only the others.
       CuratorFramework curator = fixture.curator(0);

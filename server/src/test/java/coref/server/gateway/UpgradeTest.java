@@ -7,6 +7,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.inference.schema.InferenceTables;
 import coref.model.Decision;
+import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
 import coref.server.client.CorefClient;
 import coref.server.client.ExportClient;
@@ -31,6 +32,7 @@ import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
 import java.util.Arrays;
 import java.util.List;
+import java.util.function.ToIntFunction;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
 import java.util.zip.ZipInputStream;
@@ -84,8 +86,7 @@ class UpgradeTest {
           .isEqualTo(200);
     }
     assertThat(merged).as("retired ids").isPositive();
-    Orders kept =
-        Orders.read(gateway.files.access(), Provenance.NEW);
+    Orders kept = Orders.read(gateway.files.access(), Provenance.NEW);
     assertThat(kept.decisions()).as("for a salvage").anyMatch(event -> event.revokes());
     assertThat(kept.erasures().contains("erased"))
         .isEqualTo(gateway.get("/v1/mentions/erased").status() == 410);
@@ -113,24 +114,42 @@ class UpgradeTest {
     gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 200);
 
-    assertOutlastsItsLastBytes(gateway.files);
+    assertOutlastsTheLossOf(bytes -> 1, gateway.files);
+    assertOutlastsTheLossOf(UpgradeTest::listOfTables, gateway.files);
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void beforeThatItOutlastsTheLossOfItsFooter(Path fixture) throws Exception {
+    unpack(fixture);
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      assertOutlastsTheLossOf(bytes -> 1, files);
+      assertOutlastsTheLossOf(bytes -> 4, files);
+    }
   }
 
   /** A known issue, which is expected to fail: nothing else has the dictionaries of its blocks. */
   @Test
-  void beforeThatItIs() throws Exception {
+  void butNotThatOfItsListOfTables() throws Exception {
     unpack(FIXTURES.resolve("format-4.4.28.zip"));
     try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
-      assertThatThrownBy(() -> assertOutlastsItsLastBytes(files))
+      assertThatThrownBy(() -> assertOutlastsTheLossOf(UpgradeTest::listOfTables, files))
           .isInstanceOf(AssertionError.class);
     }
   }
 
-  private void assertOutlastsItsLastBytes(Storage files) throws IOException {
+  /** How many bytes it takes, with the footer. */
+  private static int listOfTables(byte[] segment) {
+    return 8 + new ByteReader(segment).seek(segment.length - 8).fixed32();
+  }
+
+  private void assertOutlastsTheLossOf(ToIntFunction<byte[]> lastBytes, Storage files)
+      throws IOException {
     for (List<Segment> stack : files.pointer().latest().segments()) {
       for (Segment segment : Segment.recordOf(stack)) {
         byte[] bytes = files.blobs().read(segment.blob());
-        Path cut = Files.write(folder.resolve("cut"), Arrays.copyOf(bytes, bytes.length - 1));
+        int length = bytes.length - lastBytes.applyAsInt(bytes);
+        Path cut = Files.write(folder.resolve("cut"), Arrays.copyOf(bytes, length));
         try (DamagedSegment left =
             new DamagedSegment(new FileBytes(cut), segment.firstKey(), segment.lastKey())) {
           assertThat(left.holes(InferenceTables.MENTIONS.id())).isEmpty();

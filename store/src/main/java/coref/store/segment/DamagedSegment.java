@@ -12,7 +12,7 @@ import java.util.TreeMap;
 /**
  * The blocks of a segment that pass their checks. The others are <em>holes</em>: keys of which it
  * is not known what the segment said. Without its list of tables, its {@link Landmarks} stand in,
- * and a table of which they do not tell is one hole.
+ * or its {@link CutContents}, and a table of which they do not tell is one hole.
  */
 public final class DamagedSegment implements Layer, AutoCloseable {
   /** From the first key of a hole to its last, by table. */
@@ -33,7 +33,8 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     if (listed != null) {
       reader = listed;
     } else {
-      Landmarks found = Landmarks.find(file);
+      Landmarks marks = Landmarks.find(file);
+      Landmarks found = marks.headers().isEmpty() ? CutContents.find(file).orElse(marks) : marks;
       reader = new SegmentReader(file, found);
       for (int table = 0; table < Table.MAX_TABLES; table++) {
         if ((found.unknown() & 1L << table) != 0) {

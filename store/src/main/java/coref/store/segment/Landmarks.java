@@ -105,7 +105,7 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown) {
     return RowBlock.crc(body, 0, body.length) ^ (int) offset;
   }
 
-  private static long bitsOf(List<TableHeader> headers) {
+  static long bitsOf(List<TableHeader> headers) {
     return headers.stream().mapToLong(it -> 1L << it.table().id()).reduce(0, (a, b) -> a | b);
   }
 }

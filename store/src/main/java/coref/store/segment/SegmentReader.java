@@ -19,7 +19,7 @@ public final class SegmentReader implements Layer {
   static final int OLDEST_VERSION = 6;
 
   private static final int FOOTER_BYTES = 8;
-  private static final int HEADER_BYTES = 12;
+  static final int HEADER_BYTES = 12;
 
   private final long cleared;
   private final List<Table> tables;
@@ -56,7 +56,7 @@ public final class SegmentReader implements Layer {
     return new SegmentReader(SegmentBytes.wrap(segment));
   }
 
-  private static int version(SegmentBytes bytes) {
+  static int version(SegmentBytes bytes) {
     ByteReader head = new ByteReader(bytes.copy(0, HEADER_BYTES));
     if (head.fixed64() != SegmentWriter.MAGIC) {
       throw new CorruptSegmentException("it does not begin like a segment");

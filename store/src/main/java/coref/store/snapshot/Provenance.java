@@ -9,7 +9,11 @@ import java.security.SecureRandom;
  * @param salvage the last one, or null
  */
 public record Provenance(
-    FormatVersions format, RestoreInfo restore, SalvageInfo salvage, ErasureState erasures, RecentOrders orders) {
+    FormatVersions format,
+    RestoreInfo restore,
+    SalvageInfo salvage,
+    ErasureState erasures,
+    RecentOrders orders) {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
 

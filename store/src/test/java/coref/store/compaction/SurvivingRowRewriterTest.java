@@ -10,10 +10,13 @@ import coref.store.lsm.LayerStack;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.segment.DamagedSegment;
+import coref.store.segment.FileBytes;
 import coref.store.segment.Layer;
 import coref.store.segment.RowCursor;
+import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -22,6 +25,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.LongStream;
@@ -89,6 +93,45 @@ class SurvivingRowRewriterTest {
       bytes[bytes.length / 2] ^= 1;
       Files.write(cachedCopyOf(merged, dir), bytes);
       assertThat(salvage(merged, List.of())).isEqualTo(rows);
+    }
+  }
+
+  /** As version 0.1 wrote it. Its end is zeros or noise, or one bit of its last bytes flips. */
+  @Test
+  void aSegmentWithoutLandmarksKeepsTheTablesThatAreStillListedAndNoWrongRow(@TempDir Path dir)
+      throws IOException {
+    Table text = new Table(0, "mentions", Table.Kind.TEXT);
+    Table older = new Table(1, "superseded", Table.Kind.TEXT);
+    Map<Long, String> rows = new TreeMap<>();
+    LongStream.range(5, 15).forEach(key -> rows.put(key * key, "the row of " + key * 7919));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    SegmentWriter writer = new SegmentWriter(out, true);
+    writer.write(text, cursor(rows));
+    writer.write(older, cursor(rows));
+    writer.finish();
+
+    Random random = new Random(1);
+    for (int from = 0; from < out.size(); from++) {
+      for (String damage : List.of("zeros", "noise", "bit")) {
+        byte[] bytes = out.toByteArray();
+        for (int at = from; at < (damage.equals("bit") ? from : bytes.length); at++) {
+          bytes[at] = damage.equals("zeros") ? 0 : (byte) random.nextInt();
+        }
+        bytes[from] ^= (byte) (damage.equals("bit") ? 1 : 0);
+        Path file = Files.write(dir.resolve("damaged"), bytes);
+        try (DamagedSegment left = new DamagedSegment(new FileBytes(file), 0, Long.MAX_VALUE)) {
+          for (Table table : List.of(text, older)) {
+            for (long key : rows.keySet()) {
+              if (!left.isHole(table.id(), key)) {
+                assertThat(left.get(table.id(), key).row()).asString().isEqualTo(rows.get(key));
+              }
+            }
+          }
+          if (damage.equals("zeros") && from > bytes.length - 50) {
+            assertThat(left.holes(text.id())).isEmpty();
+          }
+        }
+      }
     }
   }
 
