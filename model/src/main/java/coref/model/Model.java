@@ -44,10 +44,8 @@ public final class Model {
   private final long corpusSize;
   private final SourceClassifier sources;
 
-  /** By source. */
-  private final List<Weights> persons;
-
-  private final List<Weights> companies;
+  private final TypeWeights persons;
+  private final TypeWeights companies;
   private final CommonValues common;
   private final ProlificEntities prolific;
   private volatile String version;
@@ -55,8 +53,8 @@ public final class Model {
   private Model(
       long corpusSize,
       SourceClassifier sources,
-      List<Weights> persons,
-      List<Weights> companies,
+      TypeWeights persons,
+      TypeWeights companies,
       CommonValues common,
       ProlificEntities prolific) {
     this.corpusSize = corpusSize;
@@ -88,12 +86,12 @@ public final class Model {
         ProlificEntities.NONE);
   }
 
-  private static List<Weights> bySource(
+  private static TypeWeights bySource(
       List<Model> alone, SourceClassifier sources, Mention.Type type) {
     List<Weights> bySource =
         alone.stream().limit(sources.count(type)).map(model -> model.weights(type).get(0)).toList();
     Weights.numberFieldsAlike(bySource);
-    return bySource;
+    return new TypeWeights(bySource);
   }
 
   /** Hard EM: resolves the sample, estimates the weights as if that were true, and repeats. */
@@ -111,20 +109,20 @@ public final class Model {
               companies.estimate(model.resolve(companies, model.companies, clusterer)));
     }
     return ofOneSource(
-        sample, sample.refine(model.persons.get(0)), sample.refine(model.companies.get(0)));
+        sample, sample.refine(model.persons.bySource().get(0)), sample.refine(model.companies.bySource().get(0)));
   }
 
   private static Model ofOneSource(TrainingSample sample, Weights persons, Weights companies) {
     return new Model(
         sample.offered(),
         SourceClassifier.ONE,
-        List.of(persons),
-        List.of(companies),
+        new TypeWeights(List.of(persons)),
+        new TypeWeights(List.of(companies)),
         CommonValues.NONE,
         ProlificEntities.NONE);
   }
 
-  private int[] resolve(WeightEstimator fit, List<Weights> weights, Clusterer clusterer) {
+  private int[] resolve(WeightEstimator fit, TypeWeights weights, Clusterer clusterer) {
     List<Summary> mentions =
         fit.observations().stream()
             .map(SampledMention::features)
@@ -136,12 +134,12 @@ public final class Model {
   /** The summary of one mention, with its keys. */
   public Summary summarize(Mention mention) {
     Features all = Features.of(mention);
-    List<Weights> bySource = weights(mention.type());
+    TypeWeights type = ofType(mention.type());
     int source = sources.of(mention);
-    Weights own = bySource.get(source);
+    Weights own = type.bySource().get(source);
     Features kept = prolific.reduce(all, own, common);
     Summary summary =
-        Summary.of(kept, bySource, source, common).omitting(all.tokens() - kept.tokens());
+        Summary.of(kept, type, source, common).omitting(all.tokens() - kept.tokens());
     return mention.isPlaceholder() ? summary.asPlaceholder() : summary;
   }
 
@@ -172,6 +170,10 @@ public final class Model {
   }
 
   private List<Weights> weights(Mention.Type type) {
+    return ofType(type).bySource();
+  }
+
+  private TypeWeights ofType(Mention.Type type) {
     return type == Mention.Type.PERSON ? persons : companies;
   }
 
@@ -251,8 +253,8 @@ public final class Model {
   public byte[] toBytes() {
     ByteWriter out = new ByteWriter().fixed32(MAGIC).fixed32(FORMAT).varint(corpusSize);
     sources.writeTo(out);
-    persons.forEach(weights -> weights.writeTo(out));
-    companies.forEach(weights -> weights.writeTo(out));
+    persons.bySource().forEach(weights -> weights.writeTo(out));
+    companies.bySource().forEach(weights -> weights.writeTo(out));
     common.writeTo(out);
     prolific.writeTo(out);
     return out.fixed64(Hashes.of(out.toBytes())).toBytes();
@@ -277,8 +279,8 @@ public final class Model {
     try {
       long corpusSize = in.varint();
       SourceClassifier sources = SourceClassifier.read(in);
-      List<Weights> persons = readWeights(in, sources, Mention.Type.PERSON);
-      List<Weights> companies = readWeights(in, sources, Mention.Type.COMPANY);
+      TypeWeights persons = readWeights(in, sources, Mention.Type.PERSON);
+      TypeWeights companies = readWeights(in, sources, Mention.Type.COMPANY);
       return new Model(
           corpusSize,
           sources,
@@ -291,10 +293,10 @@ public final class Model {
     }
   }
 
-  private static List<Weights> readWeights(
+  private static TypeWeights readWeights(
       ByteReader in, SourceClassifier sources, Mention.Type type) {
-    return Stream.generate(() -> Weights.read(in, type == Mention.Type.PERSON))
+    return new TypeWeights(Stream.generate(() -> Weights.read(in, type == Mention.Type.PERSON))
         .limit(sources.count(type))
-        .toList();
+        .toList());
   }
 }

@@ -19,7 +19,6 @@ import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import java.util.Arrays;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -52,7 +51,10 @@ public final class Summary {
 
   private final MultiValuedFactor multiValued;
 
-  /** The weights of the mentions' type and commonest source; null before the first mention. */
+  /** Null before the first mention. */
+  private TypeWeights type;
+
+  /** The weights of the commonest source; null before the first mention. */
   private Weights weights;
 
   /** Null if the type has only one source. */
@@ -74,16 +76,18 @@ public final class Summary {
   private long score;
 
   Summary() {
-    this(null, 0, new MultiValuedFactor());
+    this(null, null, 0, new MultiValuedFactor());
   }
 
-  private Summary(Weights weights, long size, MultiValuedFactor multiValued) {
+  private Summary(TypeWeights type, Weights weights, long size, MultiValuedFactor multiValued) {
+    this.type = type;
     this.weights = weights;
     this.size = size;
     this.multiValued = multiValued;
   }
 
-  static Summary of(Features features, List<Weights> bySource, int source, CommonValues common) {
+  static Summary of(Features features, TypeWeights type, int source, CommonValues common) {
+    List<Weights> bySource = type.bySource();
     Weights weights = bySource.get(source);
     WeightedValue name =
         common.capWeight(
@@ -93,7 +97,7 @@ public final class Summary {
             weights.uniqueIdf());
     Summary summary =
         new Summary(
-            weights,
+ type,           weights,
             1,
             TokenWeighting.of(features.fields(), weights.ambiguity(name), weights, bySource));
     summary.sources = bySource.size() == 1 ? null : SourcePriorFactor.of(bySource, source, name);
@@ -105,7 +109,7 @@ public final class Summary {
               && common.ignoresIdentifier(features, weights.person());
       if (value != null && !ignored) {
         summary.singleValued[field.ordinal()] =
-            new SingleValuedFactor(weights.disagreementCosts().get(field.ordinal()), value);
+            new SingleValuedFactor(type.costs().get(field.ordinal()), value.from(source));
       }
     }
     summary.topics = TfIdfVector.of(features, name, weights);
@@ -227,6 +231,7 @@ public final class Summary {
    */
   public void add(Summary other) {
     if (size == 0) {
+      type = other.type;
       weights = other.weights;
       sources = null;
       Arrays.fill(singleValued, null);
@@ -263,9 +268,6 @@ public final class Summary {
     }
     if (other.size == 0 || !sameType(other) || (constraints != null && other.constraints != null)) {
       return mustStayApartFrom(other) ? FORBIDDEN_GAIN : gain(other);
-    }
-    if (!hasSameMainSource(other)) {
-      return gain(other);
     }
     long gain =
         prior(size + other.size, sourcesWith(other, 1))
@@ -330,7 +332,6 @@ public final class Summary {
     sources = sourcesWith(other, sign);
     if (sources != null) {
       weights = sources.mainSource();
-      Arrays.setAll(singleValued, t -> has(t) ? factorUnder(weights, t) : null);
     }
     multiValued.add(other.multiValued, sign);
     if (other.topics != null) {
@@ -348,9 +349,9 @@ public final class Summary {
     for (int t = 0; t < FIELDS; t++) {
       if (other.has(t)) {
         if (singleValued[t] == null) {
-          singleValued[t] = new SingleValuedFactor(weights.disagreementCosts().get(t));
+          singleValued[t] = new SingleValuedFactor(type.costs().get(t));
         }
-        singleValued[t].add(has(t) ? other.singleValued[t] : other.factorUnder(weights, t), sign);
+        singleValued[t].add(other.singleValued[t], sign);
       }
     }
     addUpScore();
@@ -373,9 +374,7 @@ public final class Summary {
     if (mentions <= 1) {
       return 0;
     }
-    SourcePriorFactor mixed = sourcesWith(other, sign);
-    Weights commonest = mixed == null ? weights : mixed.mainSource();
-    long sum = prior(mentions, mixed) + multiValued.scoreWith(other.multiValued, sign);
+    long sum = prior(mentions, sourcesWith(other, sign)) + multiValued.scoreWith(other.multiValued, sign);
     sum += topicScoreWith(other, sign) + documentScoreWith(other, sign);
     sum +=
         constraints == null || other.constraints == null
@@ -383,10 +382,10 @@ public final class Summary {
             : constraints.scoreWith(other.constraints, sign);
     for (int t = 0; t < FIELDS; t++) {
       if (has(t)) {
-        SingleValuedFactor factor = mixed == null ? singleValued[t] : factorUnder(commonest, t);
+        SingleValuedFactor factor = singleValued[t];
         sum += other.has(t) ? factor.scoreWith(other.singleValued[t], sign) : factor.score();
       } else if (other.has(t)) {
-        sum += (mixed == null ? other.singleValued[t] : other.factorUnder(commonest, t)).score();
+        sum += other.singleValued[t].score();
       }
     }
     return sum;
@@ -426,16 +425,6 @@ public final class Summary {
       return sources == null ? other.sources : sources;
     }
     return sources.with(other.sources, sign);
-  }
-
-  private SingleValuedFactor factorUnder(Weights source, int field) {
-    return singleValued[field].withCosts(source.disagreementCosts().get(field));
-  }
-
-  /** Whether both have one commonest source. Their sum then has it too. */
-  @SuppressWarnings("ReferenceEquality") // A model has each of its weights once.
-  private boolean hasSameMainSource(Summary other) {
-    return sources == null || weights == other.weights;
   }
 
   private boolean has(int field) {
@@ -524,9 +513,7 @@ public final class Summary {
 
   /** Reads what {@link #writeSubset} wrote. This must not have changed since it was read itself. */
   public Summary readSubset(ByteReader in) {
-    List<Weights> bySource =
-        sources == null ? Collections.singletonList(weights) : sources.weights();
-    return read(in, bySource, bySource, this);
+    return read(in, type, type, this);
   }
 
   private void writeTo(ByteWriter out, Summary whole) {
@@ -570,20 +557,21 @@ public final class Summary {
   }
 
   static Summary read(
-      ByteReader in, List<Weights> persons, List<Weights> companies, Summary whole) {
+      ByteReader in, TypeWeights persons, TypeWeights companies, Summary whole) {
     long size = in.varint();
     if (size == 0) {
       return new Summary();
     }
     int flags = in.count();
-    List<Weights> bySource = (flags & 1) == 1 ? persons : companies;
+    TypeWeights type = (flags & 1) == 1 ? persons : companies;
+    List<Weights> bySource = type.bySource();
     MultiValuedFactor multiValued =
         MultiValuedFactor.read(in, size, whole == null ? null : whole.multiValued);
     long omitted = (flags & HAS_OMITTED) == 0 ? 0 : in.varint();
     SourcePriorFactor sources =
         bySource.size() == 1 ? null : SourcePriorFactor.read(in, size, bySource);
     Weights weights = sources == null ? bySource.get(0) : sources.mainSource();
-    Summary summary = new Summary(weights, size, multiValued);
+    Summary summary = new Summary(type, weights, size, multiValued);
     summary.sources = sources;
     summary.omitted = omitted;
     if ((flags & HAS_TOPICS) != 0) {
@@ -598,7 +586,7 @@ public final class Summary {
         summary.singleValued[t] =
             SingleValuedFactor.read(
                 in,
-                weights.disagreementCosts().get(t),
+                type.costs().get(t),
                 size == 1,
                 whole == null ? null : whole.singleValued[t]);
       }

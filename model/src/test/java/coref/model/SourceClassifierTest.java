@@ -90,6 +90,36 @@ class SourceClassifierTest {
     TestRegister.assertExactUnderRandomMoves(MIXED, outside);
   }
 
+  /** As if analysts had ruled that unlike people are the same, in each mixture of the sources. */
+  @Test
+  void noStrangerGainsByJoiningAnEntityWhoseMentionsDisagree() {
+    for (int inRegister = 1; inRegister <= 4; inRegister++) {
+      for (int inJournals = 0; inJournals <= 4; inJournals++) {
+        Summary entity = MIXED.empty();
+        for (int i = 0; i < inRegister; i++) {
+          entity.add(MIXED.summarize(REGISTER.get(16 * i)));
+        }
+        for (int i = 0; i < inJournals; i++) {
+          entity.add(MIXED.summarize(AUTHORS.get(3 * i)));
+        }
+        for (int first = 15; first < AUTHORS.size(); first += 3) {
+          for (int papers = 1; papers <= 3; papers++) {
+            Summary stranger = TestRegister.sum(MIXED, AUTHORS.subList(first, first + papers));
+            assertThat(entity.gain(stranger)).isNegative();
+          }
+        }
+      }
+    }
+  }
+
+  @Test
+  void twoSourcesAgreeOnAGenderAndASuffix() {
+    Summary both = MIXED.empty();
+    both.add(MIXED.summarize(person("Mr Zan Vexley Jr", "city", "Ely", "postcode", "P123456")));
+    both.add(MIXED.summarize(person("Mr Zan Vexley Jr", "journal", "Acta1", "paper", "Bees")));
+    assertThat(both.terms()).containsEntry("gender", 0L).containsEntry("name_suffix", 0L);
+  }
+
   @Test
   void aSourceIsUnfamiliarUntilAFitHasSeenIt() {
     Model before = fit(REGISTER);

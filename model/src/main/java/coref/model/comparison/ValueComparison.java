@@ -2,12 +2,12 @@ package coref.model.comparison;
 
 /**
  * The result of comparing one value with another, also called a <i>link</i>. A search makes tens of
- * millions, so each is packed into nineteen bits of an int: its {@link ComparisonLevel}; the worst
+ * millions, so each is packed into 22 bits of an int: its {@link ComparisonLevel}; the worst
  * level on the path from the other value to the commonest one; whether relatives would have as much
- * in common; and the evidence that the two have in common, in {@link WeightedValue#UNIT}s.
+ * in common; the evidence that the two have in common, in {@link WeightedValue#UNIT}s; and the source whose costs apply.
  */
 public final class ValueComparison {
-  static final int BITS = 19;
+  static final int BITS = 22;
 
   /** Of the commonest value, which needs none. */
   public static final int NONE = (1 << BITS) - 1;
@@ -15,6 +15,7 @@ public final class ValueComparison {
   public static final int CONFLICT = of(ComparisonLevel.CONFLICT, 0);
 
   private static final int HOUSEHOLD_ONLY = 1 << 8;
+  private static final int SOURCE_SHIFT = 19;
   private static final int MAX_EVIDENCE = 1022;
   private static final ComparisonLevel[] LEVELS = ComparisonLevel.values();
 
@@ -46,7 +47,16 @@ public final class ValueComparison {
   }
 
   public static int evidence(int link) {
-    return link >> 9;
+    return link >> 9 & 1023;
+  }
+
+  /** The same link, at the costs of this source. */
+  public static int under(int source, int link) {
+    return link | source << SOURCE_SHIFT;
+  }
+
+  public static int source(int link) {
+    return link >> SOURCE_SHIFT;
   }
 
   /** Whether its path to the commonest value includes a conflict. */

@@ -10,7 +10,7 @@ import java.util.Arrays;
  * The words of a {@link WeightedValue} and their weights, and how they are packed.
  *
  * <pre>
- * two bytes  the weight of the whole, times four, plus its {@link NameForm}
+ * two bytes  three bits for the source, eleven for the weight of the whole, two for its {@link NameForm}
  * each word  how many bytes its characters take; those; its weight in one byte
  * if it has an alias, a zero and then that
  * </pre>
@@ -25,6 +25,8 @@ public final class ValueWords {
   private static final int DIGIT_PAIRS = 128;
   private static final int MAX_LENGTH = 127;
   private static final int MAX_WEIGHT = 255;
+  private static final int MAX_WHOLE_WEIGHT = 2047;
+  private static final int SOURCE_SHIFT = 5;
 
   private static final NameForm[] SHAPES = NameForm.values();
 
@@ -51,7 +53,7 @@ public final class ValueWords {
     }
     this.words = words;
     this.weights = weights;
-    this.weight = Math.max(0, weight);
+    this.weight = Math.max(0, Math.min(MAX_WHOLE_WEIGHT, weight));
     this.shape = shape;
     this.alias = alias;
   }
@@ -164,7 +166,18 @@ public final class ValueWords {
   }
 
   static int weight(byte[] packed) {
-    return (packed[0] & 0xff) << 6 | (packed[1] & 0xff) >> 2;
+    return (packed[0] << 6 | (packed[1] & 0xff) >> 2) & MAX_WHOLE_WEIGHT;
+  }
+
+  static int source(byte[] packed) {
+    return (packed[0] & 0xff) >> SOURCE_SHIFT;
+  }
+
+  /** Of what {@link #pack} wrote, which is of source 0. */
+  static byte[] withSource(byte[] packed, int source) {
+    byte[] copy = packed.clone();
+    copy[0] |= (byte) (source << SOURCE_SHIFT);
+    return copy;
   }
 
   /** Higher for more words, then for longer ones, then for a complete name. */

@@ -47,6 +47,19 @@ public final class WeightedValue implements Comparable<WeightedValue> {
     return value;
   }
 
+  /** The same as given by this source. A value that is made from words is of source 0. */
+  public WeightedValue from(int source) {
+    if (source == 0) {
+      return this;
+    }
+    byte[] marked = ValueWords.withSource(packed, source);
+    return new WeightedValue(marked, Hashes.of(marked));
+  }
+
+  public int source() {
+    return ValueWords.source(packed);
+  }
+
   public static int units(double nats) {
     return (int) (nats * PER_NAT + 0.5);
   }

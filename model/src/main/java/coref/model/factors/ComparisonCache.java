@@ -21,7 +21,7 @@ final class ComparisonCache {
   private final WeightedValue[] compared = new WeightedValue[3 * COMPARISONS];
 
   /** The single-valued field and the model of each link. */
-  private final DisagreementCosts[] comparedUnder = new DisagreementCosts[COMPARISONS];
+  private final CostsBySource[] comparedUnder = new CostsBySource[COMPARISONS];
 
   private ComparisonCache() {}
 
@@ -34,16 +34,16 @@ final class ComparisonCache {
    * equal.
    */
   @SuppressWarnings("ReferenceEquality") // Comparing two models would take far longer.
-  int compare(WeightedValue value, WeightedValue leader, DisagreementCosts disagreementCosts) {
+  int compare(WeightedValue value, WeightedValue leader, CostsBySource costs) {
     int at = 3 * ((int) (value.fingerprint + (leader.fingerprint >>> 32)) & (COMPARISONS - 1));
     if (comparisons[at] != value.fingerprint
         || comparisons[at + 1] != leader.fingerprint
-        || comparedUnder[at / 3] != disagreementCosts
+        || comparedUnder[at / 3] != costs
         || !value.equals(compared[at])
         || !leader.equals(compared[at + 1])) {
       comparisons[at + 2] =
-          disagreementCosts.field().compare(value, leader, disagreementCosts.vocabulary());
-      comparedUnder[at / 3] = disagreementCosts;
+          costs.compare(value, leader);
+      comparedUnder[at / 3] = costs;
       comparisons[at] = value.fingerprint;
       comparisons[at + 1] = leader.fingerprint;
       compared[at] = value;

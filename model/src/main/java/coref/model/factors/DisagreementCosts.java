@@ -21,7 +21,7 @@ import java.util.stream.IntStream;
  * @param householdCredit what a nat in common earns a value that could be a relative's. In a corpus
  *     with relatives it is little, as they have the family name in common too
  * @param repeatedIdentifierCredit see {@link #repeatedIdentifierCredit(WeightedValue, long)}
- * @param unrelatedValueCost see {@link #unrelatedValueCost(long)}
+ * @param unrelatedValueCost see {@link #unrelatedValueCost(long, long)}
  * @param unique the weight of a value that one entity alone has
  */
 public record DisagreementCosts(
@@ -72,7 +72,7 @@ public record DisagreementCosts(
         ValueComparison.level(link).isTypicalOfRelatives()
             ? Math.round(fullCompetingValueCost(link, count))
             : 0;
-    repeats += ValueComparison.isUnrelated(link) ? unrelatedValueCost(count) : 0;
+    repeats += ValueComparison.isUnrelated(link) ? Math.round(unrelatedValueCost * logFactorialOf(count)) : 0;
     return repeats
         + score(link)
         - (count - 1) * repeat[ValueComparison.worst(link).ordinal()]
@@ -115,9 +115,11 @@ public record DisagreementCosts(
    * equally common ones each mention pays in proportion to log k: twice what the {@link
    * #repeatedIdentifierCredit} of a shared identifier earns it. No identifier can then hold many
    * unrelated names together, and no merge lowers this cost.
+   *
+   * @param rates the sum of those mentions' rates, which differ by source
    */
-  long unrelatedValueCost(long unrelated) {
-    return Math.round(unrelatedValueCost * logFactorialOf(unrelated));
+  static long unrelatedValueCost(long unrelated, long rates) {
+    return unrelated == 0 ? 0 : Math.round((double) rates / unrelated * logFactorialOf(unrelated));
   }
 
   /**

@@ -93,12 +93,12 @@ public final class EntitySignature {
     return factor != null
         && factor.topValue() != null
         && factor.conflictingMentions() == 0
-        && factor.disagreementCosts.first()[ComparisonLevel.CONFLICT.ordinal()]
+        && factor.costs.of(factor.topValue()).first()[ComparisonLevel.CONFLICT.ordinal()]
             >= MIN_CONFLICT_COST;
   }
 
   private static int initials(SingleValuedFactor names) {
-    boolean person = names.disagreementCosts.vocabulary().person();
+    boolean person = names.costs.of(names.topValue()).vocabulary().person();
     int initials = 0;
     for (int rank = 0; rank < names.topValues(); rank++) {
       for (ValueWords name = names.value(rank).words(); name != null; name = name.alias) {

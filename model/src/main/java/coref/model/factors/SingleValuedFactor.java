@@ -22,7 +22,7 @@ public final class SingleValuedFactor {
   /** More than any merge gains. */
   private static final long UNBOUNDED_GAIN = 1L << 48;
 
-  final DisagreementCosts disagreementCosts;
+  final CostsBySource costs;
 
   /** The commonest value; null if there is none. */
   private WeightedValue topValue;
@@ -44,12 +44,15 @@ public final class SingleValuedFactor {
   /** How many mentions give a value that is {@linkplain ValueComparison#isUnrelated unrelated}. */
   private long unrelated;
 
-  public SingleValuedFactor(DisagreementCosts disagreementCosts) {
-    this.disagreementCosts = disagreementCosts;
+  /** The sum of their {@link DisagreementCosts#unrelatedValueCost()}. */
+  private long unrelatedRates;
+
+  public SingleValuedFactor(CostsBySource costs) {
+    this.costs = costs;
   }
 
-  public SingleValuedFactor(DisagreementCosts disagreementCosts, WeightedValue value) {
-    this.disagreementCosts = disagreementCosts;
+  public SingleValuedFactor(CostsBySource costs, WeightedValue value) {
+    this.costs = costs;
     topValue = value;
     mentions = 1;
   }
@@ -80,7 +83,7 @@ public final class SingleValuedFactor {
   /** The score if the other's values were added (sign 1) or taken away (sign -1). */
   public long scoreWith(SingleValuedFactor other, int sign) {
     return isUnanimousWith(other)
-        ? disagreementCosts.term(topValue, ValueComparison.NONE, mentions + sign * other.mentions)
+        ? costs.term(topValue, ValueComparison.NONE, mentions + sign * other.mentions)
         : ComparisonCache.get().scratchDelta.score(this, other, sign);
   }
 
@@ -96,8 +99,8 @@ public final class SingleValuedFactor {
     long refund =
         valueCounts == null && other.valueCounts == null
             ? 0
-            : disagreementCosts.first()[ComparisonLevel.TYPO.ordinal()];
-    return disagreementCosts.gainOfAgreeing(heavier, mentions, other.mentions) + refund;
+            : costs.of(topValue).first()[ComparisonLevel.TYPO.ordinal()];
+    return costs.of(heavier).gainOfAgreeing(heavier, mentions, other.mentions) + refund;
   }
 
   /** By how much a merge falls short of {@link #maxGain}, if the sides' values plainly conflict. */
@@ -115,11 +118,11 @@ public final class SingleValuedFactor {
     for (int i = 0; i < topValues(); i++) {
       for (int j = 0; j < other.topValues() && isIndependentValue(i); j++) {
         if (other.isIndependentValue(j)) {
-          int link = cache.compare(other.value(j), value(i), disagreementCosts);
+          int link = cache.compare(other.value(j), value(i), costs);
           if (!ValueComparison.conflictsWithTopValue(link)) {
             return 0;
           }
-          best = Math.max(best, disagreementCosts.score(link));
+          best = Math.max(best, costs.of(link).score(link));
         }
       }
     }
@@ -144,26 +147,12 @@ public final class SingleValuedFactor {
       score = other.score;
       conflictingMentions = other.conflictingMentions;
       unrelated = other.unrelated;
+      unrelatedRates = other.unrelatedRates;
     } else if (isUnanimousWith(other)) {
       agree(topValue, mentions + sign * other.mentions);
     } else {
       findTopValues(other, sign);
     }
-  }
-
-  /** The same values at another source's costs. Unless those are this factor's, it is a copy. */
-  @SuppressWarnings("ReferenceEquality") // A model has each of its costs once.
-  public SingleValuedFactor withCosts(DisagreementCosts costs) {
-    if (costs == disagreementCosts) {
-      return this;
-    }
-    SingleValuedFactor copy = new SingleValuedFactor(costs);
-    for (int i = 0; i < distinct() && !isEmpty(); i++) {
-      SingleValuedFactor one = new SingleValuedFactor(costs);
-      one.agree(value(i), count(i));
-      copy.add(one, 1);
-    }
-    return copy;
   }
 
   private boolean isUnanimousWith(SingleValuedFactor other) {
@@ -173,7 +162,7 @@ public final class SingleValuedFactor {
   private void agree(WeightedValue value, long count) {
     topValue = count == 0 ? null : value;
     mentions = count;
-    terms = disagreementCosts.term(value, ValueComparison.NONE, count);
+    terms = costs.term(value, ValueComparison.NONE, count);
     score = terms;
   }
 
@@ -189,6 +178,7 @@ public final class SingleValuedFactor {
     terms = delta.terms;
     conflictingMentions = delta.conflictingMentions;
     unrelated = delta.unrelated;
+    unrelatedRates = delta.unrelatedRates;
     topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
     valueCounts = valueCounts.distinct > 1 ? valueCounts : null;
   }
@@ -239,6 +229,10 @@ public final class SingleValuedFactor {
     return unrelated;
   }
 
+  long unrelatedRates() {
+    return unrelatedRates;
+  }
+
   long terms() {
     return terms;
   }
@@ -273,13 +267,13 @@ public final class SingleValuedFactor {
 
   public static SingleValuedFactor read(
       ByteReader in,
-      DisagreementCosts disagreementCosts,
+      CostsBySource costs,
       boolean single,
       SingleValuedFactor whole) {
     if (single) {
-      return new SingleValuedFactor(disagreementCosts, readValue(in, whole));
+      return new SingleValuedFactor(costs, readValue(in, whole));
     }
-    SingleValuedFactor factor = new SingleValuedFactor(disagreementCosts);
+    SingleValuedFactor factor = new SingleValuedFactor(costs);
     long agreeing = in.varint();
     if (agreeing > 0) {
       factor.agree(readValue(in, whole), agreeing);
@@ -294,13 +288,16 @@ public final class SingleValuedFactor {
     topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
     for (int i = 0; i < valueCounts.distinct; i++) {
       mentions += count(i);
-      terms += disagreementCosts.term(value(i), comparison(i), count(i));
+      terms += costs.term(value(i), comparison(i), count(i));
       conflictingMentions += ValueComparison.conflictsWithTopValue(comparison(i)) ? count(i) : 0;
-      unrelated += ValueComparison.isUnrelated(comparison(i)) ? count(i) : 0;
+      if (ValueComparison.isUnrelated(comparison(i))) {
+        unrelated += count(i);
+        unrelatedRates += count(i) * costs.of(comparison(i)).unrelatedValueCost();
+      }
     }
-    score = terms - disagreementCosts.unrelatedValueCost(unrelated);
+    score = terms - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
     for (int rank = 1; rank < valueCounts.topValues; rank++) {
-      score -= disagreementCosts.competingValueCost(comparison(rank), count(rank), mentions);
+      score -= costs.of(comparison(rank)).competingValueCost(comparison(rank), count(rank), mentions);
     }
   }
 }

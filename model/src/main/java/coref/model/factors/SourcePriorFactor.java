@@ -47,7 +47,7 @@ public final class SourcePriorFactor {
   }
 
   /**
-   * The weights of the source that most mentions have. Its error rates apply to the whole entity.
+   * The weights of the source that most mentions have.
    */
   public Weights mainSource() {
     int commonest = 0;
@@ -55,11 +55,6 @@ public final class SourcePriorFactor {
       commonest = mentions[source] > mentions[commonest] ? source : commonest;
     }
     return weights.get(commonest);
-  }
-
-  /** The weights of each source of the mentions' type. */
-  public List<Weights> weights() {
-    return weights;
   }
 
   public long prior() {

@@ -13,7 +13,7 @@ import coref.model.comparison.WeightedValue;
  */
 final class ValueCountsDelta {
   private final ComparisonCache cache;
-  private DisagreementCosts disagreementCosts;
+  private CostsBySource costs;
 
   private WeightedValue[] values = new WeightedValue[16];
   private long[] before = new long[16];
@@ -35,6 +35,7 @@ final class ValueCountsDelta {
   long terms;
   long conflictingMentions;
   long unrelated;
+  long unrelatedRates;
 
   ValueCountsDelta(ComparisonCache cache) {
     this.cache = cache;
@@ -42,7 +43,7 @@ final class ValueCountsDelta {
 
   /** The factor's score if the other's values were added (sign 1) or taken away (sign -1). */
   long score(SingleValuedFactor factor, SingleValuedFactor other, int sign) {
-    disagreementCosts = factor.disagreementCosts;
+    costs = factor.costs;
     total = factor.mentions() + sign * other.mentions();
     long needed = ValueCounts.minTopCount(total);
     count(factor, other, sign, factor.contenders(needed));
@@ -65,10 +66,10 @@ final class ValueCountsDelta {
           rank < unchanged
               ? comparisons[row]
               : rank == 0 ? ValueComparison.NONE : bestComparison(row, rank);
-      rivalry += disagreementCosts.competingValueCost(comparisons[row], after[row], total);
+      rivalry += costs.of(comparisons[row]).competingValueCost(comparisons[row], after[row], total);
     }
     addUp(factor, anew);
-    return terms - rivalry - disagreementCosts.unrelatedValueCost(unrelated);
+    return terms - rivalry - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
   }
 
   private void count(SingleValuedFactor factor, SingleValuedFactor other, int sign, int first) {
@@ -133,17 +134,21 @@ final class ValueCountsDelta {
     terms = anew ? 0 : factor.terms();
     conflictingMentions = anew ? 0 : factor.conflictingMentions();
     unrelated = anew ? 0 : factor.unrelated();
+    unrelatedRates = anew ? 0 : factor.unrelatedRates();
     for (int row = 0; row < rows; row++) {
       long counted = anew ? 0 : before[row];
       if (after[row] != counted) {
         if (counted == 0 && !isTop[row]) {
           comparisons[row] = bestComparison(row, topValues);
         }
-        terms += disagreementCosts.term(values[row], comparisons[row], after[row]);
-        terms -= disagreementCosts.term(values[row], comparisons[row], counted);
+        terms += costs.term(values[row], comparisons[row], after[row]);
+        terms -= costs.term(values[row], comparisons[row], counted);
         conflictingMentions +=
             ValueComparison.conflictsWithTopValue(comparisons[row]) ? after[row] - counted : 0;
-        unrelated += ValueComparison.isUnrelated(comparisons[row]) ? after[row] - counted : 0;
+        if (ValueComparison.isUnrelated(comparisons[row])) {
+          unrelated += after[row] - counted;
+          unrelatedRates += (after[row] - counted) * costs.of(comparisons[row]).unrelatedValueCost();
+        }
       }
     }
   }
@@ -151,7 +156,7 @@ final class ValueCountsDelta {
   /** A row's best link to one of the first few top values. */
   private int bestComparison(int row, int few) {
     for (int rank = 0; rank < few; rank++) {
-      int link = cache.compare(values[row], values[ranked[rank]], disagreementCosts);
+      int link = cache.compare(values[row], values[ranked[rank]], costs);
       if (ValueComparison.level(link) == ComparisonLevel.PART
           && ValueComparison.evidence(link) >= values[row].weight
           && !ValueComparison.conflictsWithTopValue(comparisons[ranked[rank]])) {
@@ -159,11 +164,11 @@ final class ValueCountsDelta {
       }
       options[rank] = link;
     }
-    int best = ValueComparison.CONFLICT;
+    int best = ValueComparison.under(values[row].source(), ValueComparison.CONFLICT);
     long most = Long.MIN_VALUE;
     for (int rank = 0; rank < few; rank++) {
       int link = ValueComparison.after(options[rank], comparisons[ranked[rank]]);
-      long score = disagreementCosts.score(link);
+      long score = costs.of(link).score(link);
       if (score > most
           && !(ValueComparison.level(link) == ComparisonLevel.REFINEMENT && isTaken(rank, few))) {
         best = link;
@@ -180,7 +185,7 @@ final class ValueCountsDelta {
   private boolean isTaken(int vague, int few) {
     for (int rank = 0; rank < few; rank++) {
       if (ValueComparison.level(options[rank]).isTypicalOfRelatives()) {
-        int link = cache.compare(values[ranked[rank]], values[ranked[vague]], disagreementCosts);
+        int link = cache.compare(values[ranked[rank]], values[ranked[vague]], costs);
         if (!ValueComparison.level(link).isNoise()) {
           return true;
         }

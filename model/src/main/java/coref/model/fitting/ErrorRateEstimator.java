@@ -4,6 +4,7 @@ import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.NameVocabulary;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;
+import coref.model.factors.CostsBySource;
 import coref.model.factors.DisagreementCosts;
 import coref.model.factors.SingleValuedFactor;
 import coref.model.factors.ValueWeighting;
@@ -43,7 +44,7 @@ final class ErrorRateEstimator {
       Weights weights) {
     double[] rates =
         ComparisonLevel.ALL.stream().mapToDouble(ErrorRateEstimator::assumedRate).toArray();
-    DisagreementCosts assumed = costs.of(field, rates, nameConflict);
+    CostsBySource assumed = new CostsBySource(costs.of(field, rates, nameConflict));
     double trials = 0;
     double[] seen = new double[rates.length];
     for (List<SampledMention> entity : examples) {

@@ -24,8 +24,8 @@ class SingleValuedFactorTest {
       LongStream.range(0, ComparisonLevel.ALL.size())
           .map(relation -> relation * FixedPoint.NAT)
           .toArray();
-  private static final DisagreementCosts NOISE =
-      new DisagreementCosts(
+  private static final CostsBySource NOISE =
+      new CostsBySource(new DisagreementCosts(
           SingleValuedField.IDENTIFIER,
           NameVocabulary.empty(true),
           COSTS,
@@ -34,7 +34,7 @@ class SingleValuedFactorTest {
           0,
           0,
           0,
-          10L * FixedPoint.NAT);
+          10L * FixedPoint.NAT));
 
   /** A ballot of many values has an index. */
   @ParameterizedTest
