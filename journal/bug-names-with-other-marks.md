@@ -5,4 +5,4 @@
 - **Fix:** it knows the others, drops the optional marks of Arabic, Hebrew, Greek and Cyrillic, and reads three Chinese characters alike however they are spaced.
 - **Test:** `SearchTokenizerTest.marksAndPunctuationDoNotCount`.
 - **Cost:** the query index has a new fingerprint, and is rebuilt by the upgrade. Arabic and Hebrew with vowel points no longer lend their vowels to the Latin spelling.
-- **Still open:** `surname-set-apart`, found by a tester of this fix. Version 0.1 read `李 建国` as three syllables, and so missed `李建国`; now it is the other way round for the rarer spelling. Joining three separate characters too was tried, and [lost others](bug-names-split-otherwise.md). Next: index both readings.
+- **It caused** [`surname-set-apart`](bug-surname-set-apart.md) and [`names-split-otherwise`](bug-names-split-otherwise.md).

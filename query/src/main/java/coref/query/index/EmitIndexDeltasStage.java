@@ -17,7 +17,6 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.query.names.NameSpelling;
-import coref.query.names.SearchName;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
@@ -187,10 +186,10 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass, long 
 
     private void send(long entity, ProfileDelta mentions) {
       mentions.writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
-      long list =
-          NamePostingList.keyOf(SearchName.of(mentions.spelling()), mentions.spelling().type());
+      for (long list : NamePostingList.keysOf(mentions.spelling())) {
       NamePostingDelta.of(entity, mentions)
           .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, list));
+}
     }
   }
 }

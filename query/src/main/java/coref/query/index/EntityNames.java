@@ -5,7 +5,6 @@ import coref.inference.schema.MessageChannels;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.query.names.NameSpelling;
-import coref.query.names.SearchName;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
@@ -59,10 +58,11 @@ final class EntityNames {
     LongSet joined = new LongLinkedOpenHashSet();
     bySpelling.forEach(
         (spelling, mentions) -> {
-          long list = NamePostingList.keyOf(SearchName.of(spelling), spelling.type());
+          for (long list : NamePostingList.keysOf(spelling)) {
           after.merge(list, mentions, Long::sum);
           if (mentions > 0 && !counts.containsKey(list)) {
             joined.add(list);
+}
           }
         });
     after.values().removeIf(mentions -> mentions <= 0);

@@ -39,7 +39,7 @@ public final class FuzzyNameIndex {
 
   /** Reports that so many more mentions have a spelling, or fewer. */
   static void send(NameSpelling spelling, int mentions, Sharding sharding, Exchange exchange) {
-    SearchName name = SearchName.of(spelling);
+    for (SearchName name : SearchName.readings(spelling)) {
     for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
       String rest = indexKey.rest(name);
       for (int place : indexKey.prefixes(name)) {
@@ -47,6 +47,7 @@ public final class FuzzyNameIndex {
             .send(MessageChannels.INDEXED_NAMES, indexKey.key(place, name.key(spelling.type())))
             .string(rest)
             .signed(mentions);
+}
       }
     }
   }

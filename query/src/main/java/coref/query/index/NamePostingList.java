@@ -8,6 +8,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
+import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
 import java.util.ArrayList;
 import java.util.Collections;
@@ -74,6 +75,10 @@ public final class NamePostingList {
 
   public static long keyOf(SearchName name, Mention.Type type) {
     return Sharding.key(name.key(type));
+  }
+
+  static long[] keysOf(NameSpelling spelling) {
+    return SearchName.readings(spelling).stream().mapToLong(name -> keyOf(name, spelling.type())).toArray();
   }
 
   boolean isIndexed() {

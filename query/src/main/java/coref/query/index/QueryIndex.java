@@ -69,7 +69,7 @@ public final class QueryIndex {
 
   /** Reads the mention as {@link #update} would, to find out whether that throws. */
   public static void read(Mention mention) {
-    var unused = SearchName.of(ProfileDelta.adding(mention).spelling());
+    var unused = SearchName.readings(ProfileDelta.adding(mention).spelling());
   }
 
   /**

@@ -58,12 +58,19 @@ public final class SearchName {
     return words;
   }
 
-  public static SearchName of(NameSpelling spelling) {
-    return of(spelling.text(), spelling.type());
+  /** A spelling is indexed and sought under each of these. Nearly all have one. */
+  public static List<SearchName> readings(NameSpelling spelling) {
+    return SearchTokenizer.readings(spelling.text()).stream()
+        .map(words -> of(words, spelling.text(), spelling.type()))
+        .toList();
   }
 
+  /** The first of its {@link #readings}. */
   public static SearchName of(String spelling, Mention.Type type) {
-    List<String> words = SearchTokenizer.of(spelling);
+    return of(SearchTokenizer.of(spelling), spelling, type);
+  }
+
+  private static SearchName of(List<String> words, String spelling, Mention.Type type) {
     if (words.isEmpty()) {
       return new SearchName(List.of(spelling.replaceAll("\\s", "")));
     }

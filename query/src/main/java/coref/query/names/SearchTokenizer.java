@@ -47,19 +47,28 @@ public final class SearchTokenizer {
 
   private SearchTokenizer() {}
 
+  /** The first of its {@link #readings}. */
   public static List<String> of(String text) {
+    return readings(text).get(0);
+  }
+
+  /**
+   * The ways to split it. Only a Chinese name with its surname set apart has two: as if it had no
+   * space, and by syllables.
+   */
+  static List<List<String>> readings(String text) {
     if (isAscii(text)) {
-      return split(text);
+      return List.of(split(text));
     }
     List<String> words = normalWords(text);
     if (words.size() == 2
         && words.stream().allMatch(SearchTokenizer::isHan)
         && String.join("", words).length() == 3) {
-      // A Chinese name with its surname, the shorter part, set apart.
+      // The surname is the shorter part.
       words.sort(Comparator.comparingInt(String::length));
-      words = List.of(String.join("", words));
+      return List.of(inLatin(List.of(String.join("", words))), inLatin(words));
     }
-    return inLatin(words);
+    return List.of(inLatin(words));
   }
 
   private static List<String> normalWords(String text) {

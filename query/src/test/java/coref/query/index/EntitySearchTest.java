@@ -51,6 +51,13 @@ class EntitySearchTest {
           Георгий Жуков                        | Georgiy Zhukov         | true
           Wang Wei                             | 王伟                    | true
           邓晓兰                                | Xiaolan Deng           | true
+          李 建国                               | Li Jian-guo            | true
+          李 建国                               | Li Jianguo             | true
+          李 建国                               | 李 建 国                | true
+          李 建国                               | Mr Li Jian Guo         | false
+          Wang Xiao Ming                       | 王 小明                 | true
+          Xiaoming Wang                        | 王 小明                 | true
+          Wang Xiao Mign                       | 王 小明                 | false
           Νίκος Παππάς                         | nikos pappas           | true
           Philips N.V.                         | philips nv             | true
           ???                                  | ???                    | true
