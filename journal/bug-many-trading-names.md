@@ -10,5 +10,14 @@
 
 **Cost.** B-cubed F1 is the same to three digits on the six public sets and on `generated_skewed`. In such an entity, taking a top value out has all values compared anew.
 
-**Still open** (`EntityLimitTest.herFilingsUnderAFormerNameStillStayApart`). Add 12 filings under a former name, and they stay a second entity, though they join if there are no aliases.
-Their name is the commonest value, so all 300 would pay for differing from it. More top values would not change that. The cure is to count and rank by main name, which changes every row and score, and has not been tried.
+## With a former name too
+
+**How it showed.** The fix's author added 12 filings under a former name. They stayed a second entity, though they join if there are no aliases.
+
+**Cause.** Their name was the commonest value, so all the others would have paid for differing from it.
+
+**Fix.** Where mentions declare other names, the value that is taken for true is the commonest one of the commonest *main* name (`ValueCountsDelta.putFirst`). No row changes its layout.
+
+**Tests.** `EntityLimitTest.herFilingsUnderAFormerNameJoinThose`, and `SingleValuedFactorTest.soDoNamesWithAliases` for exactness.
+
+**Cost.** In an entity with aliases of which no main name has a majority, each change takes time in the number of its distinct names.

@@ -9,3 +9,13 @@
 **Test.** `EntityLimitTest.everNewOtherNamesDoNotCostAProlificEntityItsMainName`.
 
 **Cost.** None.
+
+## With ever new main names
+
+**How it showed.** By reading the code. A company whose filings add a branch to its name lost every name, the steady one too. In the test, each later filing became an entity of its own.
+
+**Fix.** Such a name is cut to its *stem*: the words that a third of the entity's sampled names have (`ProlificEntities.stemsUnder`). Only stems that recur are cut to, so a stranger with the identifier keeps the whole name.
+
+**Test.** `EntityLimitTest.norDoEverNewFormsOfItsMainName`.
+
+**Cost.** A few more hashes in the model. Names are still left out if they are ever new and have no word in common.

@@ -171,19 +171,50 @@ final class EntityLimitTest {
   }
 
   @Test
+  void norDoEverNewFormsOfItsMainName() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
+      resolver.limitTaskBytes(1 << 20);
+      resolver.resolve(
+          send(
+              new TestPopulation(1)
+                  .mentions("m", 3000, 700).stream()
+                      .map(m -> new Mention(m.id(), null, Type.COMPANY, m.name(), m.attrs(), null))
+                      .toList()));
+      for (int day = 0; day < 4; day++) {
+        List<Mention> filings = new ArrayList<>();
+        for (int i = 0; i < 500; i++) {
+          Map<String, String> attrs = new HashMap<>(HOUSED);
+          attrs.put("associates", words(15, "; "));
+          String branch = i % 2 == 0 ? " " + words(2, " ").replaceAll("\\d", "k") : "";
+          String name = "Quorra Zyxwell" + branch;
+          filings.add(new Mention(day + "-" + i, null, Type.COMPANY, name, attrs, null));
+        }
+        resolver.resolve(send(filings));
+      }
+      assertThat(resolver.model().hasProlificEntities()).isTrue();
+      assertThat(entitiesOf("-", resolver)).hasSize(1);
+      Map<String, String> address = Map.of("address", HOUSED.get("address"));
+      resolver.resolve(
+          send(
+              List.of(
+                  new Mention("letter-", null, Type.COMPANY, "Quorra Zyxwell", address, null))));
+      assertThat(entitiesOf("-", resolver)).hasSize(1);
+    }
+  }
+
+  @Test
   void aPersonIsOneEntityThoughEachFilingDeclaresAnotherName() {
     assertThat(entitiesAfter(List.of(withEverNewAliases()), InferenceSettings.STANDARD)).isOne();
   }
 
-  /** A known issue, which is expected to fail: the former name counts as her commonest. */
-  @Test
-  void herFilingsUnderAFormerNameStillStayApart() {
+  @ParameterizedTest
+  @ValueSource(ints = {12, 150})
+  void herFilingsUnderAFormerNameJoinThose(int former) {
     List<Mention> filings = withEverNewAliases();
-    for (int i = 0; i < 12; i++) {
+    for (int i = 0; i < former; i++) {
       filings.add(new Mention("old" + i, null, Type.PERSON, "Maria Lindqvist", HOUSED, null));
     }
-    long entities = entitiesAfter(List.of(filings), InferenceSettings.STANDARD);
-    assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
+    assertThat(entitiesAfter(List.of(filings), InferenceSettings.STANDARD)).isOne();
   }
 
   private List<Mention> withEverNewAliases() {

@@ -109,7 +109,9 @@ public final class Model {
               companies.estimate(model.resolve(companies, model.companies, clusterer)));
     }
     return ofOneSource(
-        sample, sample.refine(model.persons.bySource().get(0)), sample.refine(model.companies.bySource().get(0)));
+        sample,
+        sample.refine(model.persons.bySource().get(0)),
+        sample.refine(model.companies.bySource().get(0)));
   }
 
   private static Model ofOneSource(TrainingSample sample, Weights persons, Weights companies) {
@@ -138,8 +140,7 @@ public final class Model {
     int source = sources.of(mention);
     Weights own = type.bySource().get(source);
     Features kept = prolific.reduce(all, own, common);
-    Summary summary =
-        Summary.of(kept, type, source, common).omitting(all.tokens() - kept.tokens());
+    Summary summary = Summary.of(kept, type, source, common).omitting(all.tokens() - kept.tokens());
     return mention.isPlaceholder() ? summary.asPlaceholder() : summary;
   }
 
@@ -295,8 +296,9 @@ public final class Model {
 
   private static TypeWeights readWeights(
       ByteReader in, SourceClassifier sources, Mention.Type type) {
-    return new TypeWeights(Stream.generate(() -> Weights.read(in, type == Mention.Type.PERSON))
-        .limit(sources.count(type))
-        .toList());
+    return new TypeWeights(
+        Stream.generate(() -> Weights.read(in, type == Mention.Type.PERSON))
+            .limit(sources.count(type))
+            .toList());
   }
 }

@@ -1,5 +1,8 @@
 package coref.model;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -11,6 +14,7 @@ import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
@@ -29,10 +33,17 @@ public final class ProlificEntities {
   public static final long NO_KEY = -1;
 
   // What a row lists beside the fields.
-  private static final long NAME = 1;
+  public static final long NAME = 1;
   private static final long IDENTIFIER = 2;
   private static final long DOCUMENT = 3;
   private static final long OTHER_NAMES = 4;
+
+  // The kinds of entry for names.
+  private static final long STEM_WORD = 5;
+  private static final long STEM = 6;
+
+  /** A word of a stem is in one of this many names, or more. */
+  private static final int STEM_WORD_SHARE = 3;
 
   private final LongSet listed;
 
@@ -41,7 +52,7 @@ public final class ProlificEntities {
     void accept(long field, long value);
   }
 
-  /** Each entry is a mention's key, or {@link #fieldUnder} one. */
+  /** Each entry is a mention's key, {@link #fieldUnder} one, or of {@link #stemsUnder} one. */
   public ProlificEntities(long[] entries) {
     this.listed = new LongOpenHashSet(entries);
   }
@@ -64,6 +75,47 @@ public final class ProlificEntities {
   /** The entry by which the mentions with this key lose this field, even if it is steady. */
   public static long fieldUnder(long key, long field) {
     return Hashes.of(key, field);
+  }
+
+  /**
+   * The entries by which the mentions with this key keep only the <i>stem</i> of an ever new name:
+   * its words that many of these sampled names have. A stem that does not recur is not listed, so a
+   * stranger who gave the identifier by mistake keeps the whole name.
+   */
+  public static List<Long> stemsUnder(long key, List<List<String>> names) {
+    Map<String, Long> words =
+        names.stream()
+            .flatMap(name -> name.stream().distinct())
+            .collect(groupingBy(word -> word, counting()));
+    words.values().removeIf(count -> count * STEM_WORD_SHARE < names.size());
+    Map<List<String>, Long> stems =
+        names.stream()
+            .collect(
+                groupingBy(name -> name.stream().filter(words::containsKey).toList(), counting()));
+    stems.values().removeIf(count -> count == 1);
+    return Stream.concat(
+            words.keySet().stream().map(word -> wordUnder(key, word)),
+            stems.keySet().stream().map(stem -> stemUnder(key, stem)))
+        .toList();
+  }
+
+  private static long wordUnder(long key, String word) {
+    return Hashes.of(fieldUnder(key, STEM_WORD), Hashes.of(word));
+  }
+
+  private static long stemUnder(long key, List<String> stem) {
+    return Hashes.of(fieldUnder(key, STEM), Hashes.of(String.join(" ", stem)));
+  }
+
+  private ParsedName shortened(ParsedName name, long key) {
+    List<String> stem =
+        name.words().stream().filter(word -> listed.contains(wordUnder(key, word))).toList();
+    if (stem.equals(name.words()) || !listed.contains(stemUnder(key, stem))) {
+      return name;
+    }
+    return stem.isEmpty()
+        ? ParsedName.MISSING
+        : new ParsedName(stem, name.qualifier(), name.gender(), ParsedName.NameForm.PLAIN);
   }
 
   public static void forEachValue(Features features, ValueConsumer consumer) {
@@ -106,7 +158,7 @@ public final class ProlificEntities {
     }
     LongPredicate keeps = field -> !listed.contains(fieldUnder(key, field));
     return new Features(
-        !byIdentifier || keeps.test(NAME) ? all.name() : ParsedName.MISSING,
+        !byIdentifier || keeps.test(NAME) ? all.name() : shortened(all.name(), key),
         keeps.test(OTHER_NAMES) ? all.otherNames() : List.of(),
         all.birthDate(),
         byIdentifier || keeps.test(IDENTIFIER) ? all.identifier() : null,

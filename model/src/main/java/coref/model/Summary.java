@@ -97,7 +97,8 @@ public final class Summary {
             weights.uniqueIdf());
     Summary summary =
         new Summary(
- type,           weights,
+            type,
+            weights,
             1,
             TokenWeighting.of(features.fields(), weights.ambiguity(name), weights, bySource));
     summary.sources = bySource.size() == 1 ? null : SourcePriorFactor.of(bySource, source, name);
@@ -374,7 +375,8 @@ public final class Summary {
     if (mentions <= 1) {
       return 0;
     }
-    long sum = prior(mentions, sourcesWith(other, sign)) + multiValued.scoreWith(other.multiValued, sign);
+    long sum =
+        prior(mentions, sourcesWith(other, sign)) + multiValued.scoreWith(other.multiValued, sign);
     sum += topicScoreWith(other, sign) + documentScoreWith(other, sign);
     sum +=
         constraints == null || other.constraints == null
@@ -556,8 +558,7 @@ public final class Summary {
     }
   }
 
-  static Summary read(
-      ByteReader in, TypeWeights persons, TypeWeights companies, Summary whole) {
+  static Summary read(ByteReader in, TypeWeights persons, TypeWeights companies, Summary whole) {
     long size = in.varint();
     if (size == 0) {
       return new Summary();
@@ -585,10 +586,7 @@ public final class Summary {
       if ((flags & 2 << t) != 0) {
         summary.singleValued[t] =
             SingleValuedFactor.read(
-                in,
-                type.costs().get(t),
-                size == 1,
-                whole == null ? null : whole.singleValued[t]);
+                in, type.costs().get(t), size == 1, whole == null ? null : whole.singleValued[t]);
       }
     }
     summary.addUpScore();

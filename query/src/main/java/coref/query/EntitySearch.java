@@ -61,8 +61,9 @@ final class EntitySearch {
     this.query = query;
     for (Mention.Type type :
         query.type() == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(query.type())) {
-      for (SearchName name : SearchName.readings(new NameSpelling(type, NameSpelling.shorten(query.name())))) {
-      readings.computeIfAbsent(name.words(), key -> EnumSet.noneOf(Mention.Type.class)).add(type);
+      for (SearchName name :
+          SearchName.readings(new NameSpelling(type, NameSpelling.shorten(query.name())))) {
+        readings.computeIfAbsent(name.words(), key -> EnumSet.noneOf(Mention.Type.class)).add(type);
       }
     }
     this.terms = AttributeTerms.required(query.attrs());

@@ -40,7 +40,10 @@ public enum SingleValuedField {
       case NAME -> NameAlignment.compare(value.words(), leader.words(), vocabulary);
       case BIRTH_DATE -> CodeComparison.compareDates(value.words(), leader.words());
       case IDENTIFIER -> CodeComparison.compareIdentifiers(value.words(), leader.words());
-      case GENDER, QUALIFIER -> value.words().first().equals(leader.words().first()) ? ValueComparison.of(ComparisonLevel.PART, 0) : ValueComparison.CONFLICT;
+      case GENDER, QUALIFIER ->
+          value.words().first().equals(leader.words().first())
+              ? ValueComparison.of(ComparisonLevel.PART, 0)
+              : ValueComparison.CONFLICT;
     };
   }
 }

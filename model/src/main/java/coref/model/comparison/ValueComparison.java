@@ -2,9 +2,10 @@ package coref.model.comparison;
 
 /**
  * The result of comparing one value with another, also called a <i>link</i>. A search makes tens of
- * millions, so each is packed into 22 bits of an int: its {@link ComparisonLevel}; the worst
- * level on the path from the other value to the commonest one; whether relatives would have as much
- * in common; the evidence that the two have in common, in {@link WeightedValue#UNIT}s; and the source whose costs apply.
+ * millions, so each is packed into 22 bits of an int: its {@link ComparisonLevel}; the worst level
+ * on the path from the other value to the commonest one; whether relatives would have as much in
+ * common; the evidence that the two have in common, in {@link WeightedValue#UNIT}s; and the source
+ * whose costs apply.
  */
 public final class ValueComparison {
   static final int BITS = 22;

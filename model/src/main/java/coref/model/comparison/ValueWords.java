@@ -191,6 +191,15 @@ public final class ValueWords {
     return words << 16 | packed.length << 1 | (packed[1] & 1);
   }
 
+  /** How many of the bytes come before the aliases. */
+  static int mainLength(byte[] packed) {
+    int at = HEADER;
+    while (at < packed.length && packed[at] != 0) {
+      at += (packed[at] & MAX_LENGTH) + 2;
+    }
+    return at;
+  }
+
   /** A number for the first six characters of a word of digits. */
   static long firstDigits(byte[] packed) {
     long number = 0;

@@ -60,6 +60,29 @@ public final class WeightedValue implements Comparable<WeightedValue> {
     return ValueWords.source(packed);
   }
 
+  /** Whether it is a name that declares other names. */
+  public boolean hasAliases() {
+    return ValueWords.mainLength(packed) < packed.length;
+  }
+
+  public WeightedValue withoutAliases() {
+    if (!hasAliases()) {
+      return this;
+    }
+    byte[] main = Arrays.copyOf(packed, ValueWords.mainLength(packed));
+    return new WeightedValue(main, Hashes.of(main));
+  }
+
+  public boolean equalsButForAliases(WeightedValue other) {
+    return Arrays.equals(
+        packed,
+        0,
+        ValueWords.mainLength(packed),
+        other.packed,
+        0,
+        ValueWords.mainLength(other.packed));
+  }
+
   public static int units(double nats) {
     return (int) (nats * PER_NAT + 0.5);
   }

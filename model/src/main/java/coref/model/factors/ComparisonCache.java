@@ -41,8 +41,7 @@ final class ComparisonCache {
         || comparedUnder[at / 3] != costs
         || !value.equals(compared[at])
         || !leader.equals(compared[at + 1])) {
-      comparisons[at + 2] =
-          costs.compare(value, leader);
+      comparisons[at + 2] = costs.compare(value, leader);
       comparedUnder[at / 3] = costs;
       comparisons[at] = value.fingerprint;
       comparisons[at + 1] = leader.fingerprint;

@@ -72,7 +72,10 @@ public record DisagreementCosts(
         ValueComparison.level(link).isTypicalOfRelatives()
             ? Math.round(fullCompetingValueCost(link, count))
             : 0;
-    repeats += ValueComparison.isUnrelated(link) ? Math.round(unrelatedValueCost * logFactorialOf(count)) : 0;
+    repeats +=
+        ValueComparison.isUnrelated(link)
+            ? Math.round(unrelatedValueCost * logFactorialOf(count))
+            : 0;
     return repeats
         + score(link)
         - (count - 1) * repeat[ValueComparison.worst(link).ordinal()]

@@ -17,6 +17,9 @@ import java.util.function.Consumer;
  * DisagreementCosts} of their difference. Comparing all pairs would be quadratic, so values are
  * compared only with the <i>top values</i>: the few commonest. A change that leaves those as they
  * are takes time only in the values that it touches.
+ *
+ * <p>A name with its aliases is one value. The true one is the commonest value of the commonest
+ * main name.
  */
 public final class SingleValuedFactor {
   /** More than any merge gains. */
@@ -46,6 +49,12 @@ public final class SingleValuedFactor {
 
   /** The sum of their {@link DisagreementCosts#unrelatedValueCost()}. */
   private long unrelatedRates;
+
+  /** With {@link #valueCounts}: how many mentions declare aliases. */
+  private long withAliases;
+
+  /** With {@link #valueCounts}: how many give the {@link #topValue}, whatever their aliases. */
+  private long withTopName;
 
   public SingleValuedFactor(CostsBySource costs) {
     this.costs = costs;
@@ -146,6 +155,8 @@ public final class SingleValuedFactor {
       terms = other.terms;
       score = other.score;
       conflictingMentions = other.conflictingMentions;
+      withAliases = other.withAliases;
+      withTopName = other.withTopName;
       unrelated = other.unrelated;
       unrelatedRates = other.unrelatedRates;
     } else if (isUnanimousWith(other)) {
@@ -177,6 +188,8 @@ public final class SingleValuedFactor {
     mentions = delta.total;
     terms = delta.terms;
     conflictingMentions = delta.conflictingMentions;
+    withAliases = delta.withAliases;
+    withTopName = delta.withTopName;
     unrelated = delta.unrelated;
     unrelatedRates = delta.unrelatedRates;
     topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
@@ -233,6 +246,14 @@ public final class SingleValuedFactor {
     return unrelatedRates;
   }
 
+  long withAliases() {
+    return valueCounts != null ? withAliases : topValue.hasAliases() ? mentions : 0;
+  }
+
+  long withTopName() {
+    return valueCounts != null ? withTopName : mentions;
+  }
+
   long terms() {
     return terms;
   }
@@ -266,10 +287,7 @@ public final class SingleValuedFactor {
   }
 
   public static SingleValuedFactor read(
-      ByteReader in,
-      CostsBySource costs,
-      boolean single,
-      SingleValuedFactor whole) {
+      ByteReader in, CostsBySource costs, boolean single, SingleValuedFactor whole) {
     if (single) {
       return new SingleValuedFactor(costs, readValue(in, whole));
     }
@@ -288,6 +306,8 @@ public final class SingleValuedFactor {
     topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
     for (int i = 0; i < valueCounts.distinct; i++) {
       mentions += count(i);
+      withAliases += value(i).hasAliases() ? count(i) : 0;
+      withTopName += value(i).equalsButForAliases(topValue) ? count(i) : 0;
       terms += costs.term(value(i), comparison(i), count(i));
       conflictingMentions += ValueComparison.conflictsWithTopValue(comparison(i)) ? count(i) : 0;
       if (ValueComparison.isUnrelated(comparison(i))) {
@@ -297,7 +317,8 @@ public final class SingleValuedFactor {
     }
     score = terms - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
     for (int rank = 1; rank < valueCounts.topValues; rank++) {
-      score -= costs.of(comparison(rank)).competingValueCost(comparison(rank), count(rank), mentions);
+      score -=
+          costs.of(comparison(rank)).competingValueCost(comparison(rank), count(rank), mentions);
     }
   }
 }

@@ -46,9 +46,7 @@ public final class SourcePriorFactor {
     return sum;
   }
 
-  /**
-   * The weights of the source that most mentions have.
-   */
+  /** The weights of the source that most mentions have. */
   public Weights mainSource() {
     int commonest = 0;
     for (int source = 1; source < mentions.length; source++) {

@@ -9,9 +9,10 @@ import java.util.Arrays;
 
 /**
  * The distinct values of a single-valued field, each with its count and its {@link
- * ValueComparison}. The <i>top values</i> come first, by rank; then the other <i>contenders</i>,
- * which could become one; then the rest, whose counts are at most {@link #threshold}. So the
- * commonest can be found again after a change without looking at them all.
+ * ValueComparison}. The <i>top values</i> come first: the one that is taken for true, and the
+ * others by rank; then the other <i>contenders</i>, which could become one; then the rest, whose
+ * counts are at most {@link #threshold}. So the commonest can be found again after a change without
+ * looking at them all.
  */
 final class ValueCounts {
   static final int MAX_TOP_VALUES = 8;
@@ -178,9 +179,10 @@ final class ValueCounts {
       total += valueCounts.counts[i];
     }
     long needed = minTopCount(total);
+    boolean noneCommon = Math.max(valueCounts.counts[0], valueCounts.counts[1]) <= needed;
+    valueCounts.topValues = 1;
     while (valueCounts.topValues < Math.min(MAX_TOP_VALUES, distinct)
-        && (valueCounts.counts[valueCounts.topValues] > needed
-            || valueCounts.counts[0] <= needed)) {
+        && (valueCounts.counts[valueCounts.topValues] > needed || noneCommon)) {
       valueCounts.topValues++;
     }
     valueCounts.threshold = needed / 2;

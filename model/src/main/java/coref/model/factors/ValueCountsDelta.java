@@ -5,6 +5,7 @@ import static coref.model.factors.ValueCounts.MAX_TOP_VALUES;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.ValueComparison;
 import coref.model.comparison.WeightedValue;
+import it.unimi.dsi.fastutil.objects.Object2LongOpenHashMap;
 
 /**
  * Computes what a {@link SingleValuedFactor} would be after a change, without changing it or
@@ -32,6 +33,8 @@ final class ValueCountsDelta {
   private int topValues;
 
   long total;
+  long withAliases;
+  long withTopName;
   long terms;
   long conflictingMentions;
   long unrelated;
@@ -46,17 +49,24 @@ final class ValueCountsDelta {
     costs = factor.costs;
     total = factor.mentions() + sign * other.mentions();
     long needed = ValueCounts.minTopCount(total);
+    withAliases = factor.withAliases() + sign * other.withAliases();
     count(factor, other, sign, factor.contenders(needed));
+    withTopName = factor.withTopName() + changeOfName(factor.topValue());
     rank(needed);
-    int unchanged = 0;
-    while (unchanged < Math.min(topValues, factor.topValues()) && ranked[unchanged] == unchanged) {
-      unchanged++;
+    boolean anew = mayMissTop(factor, needed);
+    if (withAliases > 0 && 2 * withTopName > total) {
+      anew |= mayMissTrueValue(factor, needed);
+      putFirst(factor.topValue(), needed);
+    } else if (withAliases > 0) {
+      rankAll(factor, other, sign, needed);
     }
-    boolean anew =
-        unchanged != topValues || topValues != factor.topValues() || mayMissTop(factor, needed);
+    anew |= unchanged(factor) != topValues || topValues != factor.topValues();
     if (anew && copied < factor.distinct()) {
-      count(factor, other, sign, factor.distinct());
-      rank(needed);
+      rankAll(factor, other, sign, needed);
+    }
+    int unchanged = unchanged(factor);
+    if (unchanged == 0 && topValues > 0) {
+      withTopName = mentionsOfName(values[ranked[0]]);
     }
     long rivalry = 0;
     for (int rank = 0; rank < topValues; rank++) {
@@ -89,6 +99,86 @@ final class ValueCountsDelta {
     }
   }
 
+  /** How many of the first top values are the factor's. */
+  private int unchanged(SingleValuedFactor factor) {
+    int unchanged = 0;
+    while (unchanged < Math.min(topValues, factor.topValues()) && ranked[unchanged] == unchanged) {
+      unchanged++;
+    }
+    return unchanged;
+  }
+
+  private void rankAll(SingleValuedFactor factor, SingleValuedFactor other, int sign, long needed) {
+    count(factor, other, sign, factor.distinct());
+    rank(needed);
+    if (withAliases > 0) {
+      putFirst(2 * withTopName > total ? factor.topValue() : commonestName(), needed);
+    }
+  }
+
+  private long changeOfName(WeightedValue name) {
+    long change = 0;
+    for (int row = 0; row < rows; row++) {
+      if (after[row] != before[row] && values[row].equalsButForAliases(name)) {
+        change += after[row] - before[row];
+      }
+    }
+    return change;
+  }
+
+  private long mentionsOfName(WeightedValue name) {
+    long mentions = 0;
+    for (int row = 0; row < rows; row++) {
+      mentions += values[row].equalsButForAliases(name) ? after[row] : 0;
+    }
+    return mentions;
+  }
+
+  /** A value with the main name that most mentions give. All values have to be rows. */
+  private WeightedValue commonestName() {
+    Object2LongOpenHashMap<WeightedValue> votes = new Object2LongOpenHashMap<>(rows);
+    for (int row = 0; row < rows; row++) {
+      votes.addTo(values[row].withoutAliases(), after[row]);
+    }
+    int best = 0;
+    long most = 0;
+    for (int row = 0; row < rows; row++) {
+      long count = after[row] == 0 ? 0 : votes.getLong(values[row].withoutAliases());
+      if (count > most || (count == most && outranks(row, best))) {
+        best = row;
+        most = count;
+      }
+    }
+    return values[best];
+  }
+
+  /** Makes the best row with this main name the first top value. */
+  private void putFirst(WeightedValue name, long needed) {
+    int best = 0;
+    boolean found = false;
+    for (int row = 0; row < rows; row++) {
+      boolean common = after[row] > needed;
+      if ((!found || (common == (after[best] > needed) ? outranks(row, best) : common))
+          && values[row].equalsButForAliases(name)) {
+        best = row;
+        found = true;
+      }
+    }
+    int at = 0;
+    while (at < topValues && ranked[at] != best) {
+      at++;
+    }
+    topValues = Math.min(MAX_TOP_VALUES, Math.max(topValues, at + 1));
+    System.arraycopy(ranked, 0, ranked, 1, Math.min(at, topValues - 1));
+    ranked[0] = best;
+  }
+
+  /** Whether a value that is no row may now be the best of the factor's commonest main name. */
+  private boolean mayMissTrueValue(SingleValuedFactor factor, long needed) {
+    return after[0] <= needed
+        && (after[0] < before[0] || before[0] > ValueCounts.minTopCount(factor.mentions()));
+  }
+
   /**
    * Where no value is common, one that is no row may outrank the rows, unless the factor's top
    * values were the first of all and have lost nothing.
@@ -98,11 +188,11 @@ final class ValueCountsDelta {
       return false;
     }
     for (int row = 0; row < factor.topValues(); row++) {
-      if (after[row] < before[row]) {
+      if (after[row] < before[row] || before[row] > ValueCounts.minTopCount(factor.mentions())) {
         return true;
       }
     }
-    return before[0] > ValueCounts.minTopCount(factor.mentions());
+    return false;
   }
 
   private void rank(long needed) {
@@ -147,7 +237,8 @@ final class ValueCountsDelta {
             ValueComparison.conflictsWithTopValue(comparisons[row]) ? after[row] - counted : 0;
         if (ValueComparison.isUnrelated(comparisons[row])) {
           unrelated += after[row] - counted;
-          unrelatedRates += (after[row] - counted) * costs.of(comparisons[row]).unrelatedValueCost();
+          unrelatedRates +=
+              (after[row] - counted) * costs.of(comparisons[row]).unrelatedValueCost();
         }
       }
     }

@@ -187,9 +187,9 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass, long 
     private void send(long entity, ProfileDelta mentions) {
       mentions.writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
       for (long list : NamePostingList.keysOf(mentions.spelling())) {
-      NamePostingDelta.of(entity, mentions)
-          .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, list));
-}
+        NamePostingDelta.of(entity, mentions)
+            .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, list));
+      }
     }
   }
 }

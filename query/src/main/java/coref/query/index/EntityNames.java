@@ -59,10 +59,10 @@ final class EntityNames {
     bySpelling.forEach(
         (spelling, mentions) -> {
           for (long list : NamePostingList.keysOf(spelling)) {
-          after.merge(list, mentions, Long::sum);
-          if (mentions > 0 && !counts.containsKey(list)) {
-            joined.add(list);
-}
+            after.merge(list, mentions, Long::sum);
+            if (mentions > 0 && !counts.containsKey(list)) {
+              joined.add(list);
+            }
           }
         });
     after.values().removeIf(mentions -> mentions <= 0);

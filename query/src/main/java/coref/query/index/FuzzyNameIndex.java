@@ -40,14 +40,14 @@ public final class FuzzyNameIndex {
   /** Reports that so many more mentions have a spelling, or fewer. */
   static void send(NameSpelling spelling, int mentions, Sharding sharding, Exchange exchange) {
     for (SearchName name : SearchName.readings(spelling)) {
-    for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
-      String rest = indexKey.rest(name);
-      for (int place : indexKey.prefixes(name)) {
-        exchange
-            .send(MessageChannels.INDEXED_NAMES, indexKey.key(place, name.key(spelling.type())))
-            .string(rest)
-            .signed(mentions);
-}
+      for (NameIndexKey indexKey : NameIndexKey.keysToIndex(name, sharding)) {
+        String rest = indexKey.rest(name);
+        for (int place : indexKey.prefixes(name)) {
+          exchange
+              .send(MessageChannels.INDEXED_NAMES, indexKey.key(place, name.key(spelling.type())))
+              .string(rest)
+              .signed(mentions);
+        }
       }
     }
   }

@@ -78,7 +78,9 @@ public final class NamePostingList {
   }
 
   static long[] keysOf(NameSpelling spelling) {
-    return SearchName.readings(spelling).stream().mapToLong(name -> keyOf(name, spelling.type())).toArray();
+    return SearchName.readings(spelling).stream()
+        .mapToLong(name -> keyOf(name, spelling.type()))
+        .toArray();
   }
 
   boolean isIndexed() {

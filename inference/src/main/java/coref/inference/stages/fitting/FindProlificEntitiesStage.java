@@ -52,10 +52,10 @@ public record FindProlificEntitiesStage(long interval, int generation, long[] pl
   /** Its mentions with a key are listed if so many of their values are. */
   private static final int SAMPLED_UNDER_KEY = 3;
 
-  /** One value, and the keys of a mention that has it. */
-  private record Sample(long value, long field, long identifier, long name) {
+  /** One value, and the keys of a mention that has it. Of a main name, also its words. */
+  private record Sample(long value, long field, long identifier, long name, String words) {
     static Sample read(ByteReader in) {
-      return new Sample(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64());
+      return new Sample(in.fixed64(), in.fixed64(), in.fixed64(), in.fixed64(), in.string());
     }
   }
 
@@ -111,6 +111,8 @@ public record FindProlificEntitiesStage(long interval, int generation, long[] pl
           if (value % interval == 0 && sent.add(value)) {
             ByteWriter out = exchange.send(MessageChannels.SAMPLED_VALUES, entity);
             out.fixed64(value).fixed64(field).fixed64(identifier).fixed64(name);
+            out.string(
+                field == ProlificEntities.NAME ? String.join(" ", features.name().words()) : "");
           }
         });
   }
@@ -135,9 +137,18 @@ public record FindProlificEntitiesStage(long interval, int generation, long[] pl
     private static List<Long> entriesFor(List<Sample> samples) {
       Set<Long> fields = frequent(samples, Sample::field, SAMPLED_OF_FIELD);
       Set<Long> keys = frequent(samples, Sample::identifier, SAMPLED_UNDER_KEY);
+      List<Long> entries = new ArrayList<>();
+      if (fields.contains(ProlificEntities.NAME)) {
+        List<List<String>> names =
+            samples.stream()
+                .filter(sample -> sample.field == ProlificEntities.NAME)
+                .map(sample -> List.of(sample.words.split(" ", -1)))
+                .toList();
+        keys.forEach(key -> entries.addAll(ProlificEntities.stemsUnder(key, names)));
+      }
       samples.removeIf(sample -> keys.contains(sample.identifier));
       keys.addAll(frequent(samples, Sample::name, SAMPLED_UNDER_KEY));
-      List<Long> entries = new ArrayList<>(keys);
+      entries.addAll(keys);
       for (long key : keys) {
         fields.forEach(field -> entries.add(ProlificEntities.fieldUnder(key, field)));
       }
