@@ -4,12 +4,18 @@
 
 **Cause.** Version 0.1's tokens say nothing of their secret, so the upgrade bound them to the one that it found.
 
-**Fix.** They end if the folder shows that the secret has changed. A node compares the key that version derived (`EarlierSecret`). `serve` compares its file `token` with `COREF_TOKEN`, and notes if it has to make a new one.
+**Fix.** They end if the folder shows that the secret has changed. A node compares the key that version derived (`EarlierSecret`). With `node-tls=off` or an operator's certificates, it compares the name of the last Spark application
+in its worker's log, which has 32 bits that follow from the secret. A node that joins during the upgrade has no trace, so it leaves the tokens to the others. `serve` compares its file `token` with `COREF_TOKEN`, and notes if it has to make a new one.
 
-**Still open** where that version left no trace: with `node-tls=off` or an operator's certificates, with a `serve` that only ever had `COREF_TOKEN`, or if the file `token` is overwritten.
-A folder of `serve` is then the same whether or not the token has changed, so the only way left is to end every personal token at every upgrade, and users must go on working.
-A cluster's logs and Spark's znodes have 32 bits that follow from the secret, but may be gone or be of an earlier one. A new node that joins during the upgrade has no trace either, and may bind the tokens first.
+**Test.** `UsersTest.aSecretThatChangedWithTheUpgradeEndsTheOlderVersionsTokensForGood` and `aNewNodeLeavesTheOlderVersionsTokensToTheOthers`, `ServeCommandTest`, `NodeCertificatesTest`. The case shows what is open.
 
-**Test.** `UsersTest.aSecretThatChangedWithTheUpgradeEndsTheOlderVersionsTokensForGood`, `ServeCommandTest`, `NodeCertificatesTest`. The case shows what is open.
+**Cost.** A small file in an upgraded folder. A node that joins during the upgrade answers 503 to personal tokens until its end. A stale file `token` beside another `COREF_TOKEN` ends the older tokens although nothing has changed; [the upgrade's page](../docs/upgrading.md) says so.
+So may a node that has been down since before an earlier change of the secret, if it is started before the upgrade ends. The tokens from before that change should have ended then, and nothing tells them from the others. Once the tokens are bound, no node changes that.
 
-**Cost.** A small file in an upgraded folder. A stale file `token` beside another `COREF_TOKEN` ends the older tokens although nothing has changed; [the upgrade's page](../docs/upgrading.md) says so.
+## Given up
+
+Version 0.1's `serve` derives nothing from its admin token that it stores. Take two copies of one folder, which ran under the tokens A and B, and start the new version on both with B. The disks and the commands are the same.
+P145 needs the personal tokens to end at the first, and P75 and "start it with the same command" need them to work at the second. The same holds if the file `token` is overwritten, and for a node with neither trace.
+
+Failing safe, by suspending the tokens until an operator says that nothing has changed, cannot be kept to the rare case: every folder of `serve` might have had its file overwritten. Every upgrade would lock out all analysts and feeds,
+whose ingest has to go on meanwhile. Nor do requests tell: an old shared token cannot be told from a stranger's guess. So the upgrade's page says to change the token afterwards, which ends every personal one.

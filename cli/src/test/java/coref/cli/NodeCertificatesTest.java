@@ -85,6 +85,24 @@ class NodeCertificatesTest {
   }
 
   @Test
+  void withoutSuchAKeyTheLastApplicationInTheWorkersLogTells() throws IOException {
+    NodeConfig node = newCluster(Map.of("node-tls", "off")).get(0);
+    Path file = Path.of(node.secretFile());
+    String secret = Files.readString(file);
+    String line = "INFO  Worker: Asked to launch executor app-1/0 for coref-%s\n";
+    String name = node.secret().deriveUnstretched("spark/name").substring(0, 8);
+    Files.createDirectories(node.path("logs"));
+    Files.writeString(node.path("logs/worker.log"), line.formatted("00000000") + line.formatted(name));
+    Files.writeString(node.path("voters"), "");
+    for (String next : List.of("0123456789abcdef".repeat(4), secret)) {
+      Files.writeString(file, next);
+      NodeTls.renew(node);
+      assertThat(EarlierSecret.differs(node)).isEqualTo(!next.equals(secret));
+      Files.writeString(node.path("logs/worker.log"), line.formatted("11111111"));
+    }
+  }
+
+  @Test
   void anExpiredCertificateIsRefusedByNameAndDateAndChangesNothing() throws Exception {
     Map<String, String> expired = authority.issue("old", Duration.ofDays(-1));
     assertRefused(expired, "old.pem: the certificate of CN=old expired at 2");

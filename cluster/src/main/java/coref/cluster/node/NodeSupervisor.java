@@ -22,6 +22,7 @@ import coref.cluster.process.Watchdog;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.rpc.StatusServer;
 import coref.cluster.spark.SparkPages;
+import coref.cluster.tls.EarlierSecret;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.ClusterDiscovery;
@@ -115,6 +116,7 @@ public final class NodeSupervisor {
         LoggerFactory.getLogger(NodeSupervisor.class)
             .warn("The secret does not look random. Replace it with `openssl rand -hex 32`");
       }
+      EarlierSecret.keep(config);
       if (tls.isPresent()) {
         tls.get().save();
         warnHourlyOfExpiry(tls.get());

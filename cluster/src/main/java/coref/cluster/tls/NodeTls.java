@@ -77,7 +77,7 @@ public final class NodeTls {
     return value.equals("on");
   }
 
-  private static Path file(NodeConfig node) {
+  static Path file(NodeConfig node) {
     return node.path("tls.pem");
   }
 
@@ -139,6 +139,7 @@ public final class NodeTls {
   /** Checks what the settings ask for now, and saves it. */
   public static void renew(NodeConfig node) throws IOException {
     Optional<NodeTls> tls = check(node);
+    EarlierSecret.keep(node);
     if (tls.isPresent()) {
       tls.get().save();
     }
@@ -146,7 +147,6 @@ public final class NodeTls {
 
   /** From now on {@link #of} gives this one, in every process of the node. */
   public void save() throws IOException {
-    EarlierSecret.keep(node, file(node));
     try {
       DurableFiles.replace(file(node), identity.toPem().getBytes(US_ASCII));
     } catch (GeneralSecurityException e) {

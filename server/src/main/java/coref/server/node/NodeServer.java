@@ -147,7 +147,11 @@ public final class NodeServer implements Deployment {
     // On a loop of its own, so that the gateway goes on if this node's disk stands still.
     new RpcServer(new EventLoop(), node, this::answer)
         .listen(node.address().socket(NodePort.SHARD_SERVER));
-    AccessTokens tokens = new AccessTokens(node.secret().adminToken(), EarlierSecret.differs(node));
+    String admin = node.secret().adminToken();
+    AccessTokens tokens =
+        EarlierSecret.usedFolder(node)
+            ? new AccessTokens(admin, EarlierSecret.differs(node))
+            : AccessTokens.ofNewNode(admin);
     URI url = gateway.listen(loop, listener(node), tokens);
     LOG.info("Serving at {}", url);
     ThreadPriority.SERVER_COMPILER.applyToCompiler();

@@ -493,6 +493,33 @@ class UsersTest {
   }
 
   @Test
+  void aNewNodeLeavesTheOlderVersionsTokensToTheOthers() throws Exception {
+    String old = tokenOfNewUser("ana", "read");
+    stopAsOlderVersion();
+    try (var service =
+        new LocalService(
+            folder,
+            ListenAddress.loopback(),
+            AccessTokens.ofNewNode(ADMIN),
+            LocalService.Settings.DEFAULT)) {
+      var client = new CorefClient(List.of(service.url()), old, Duration.ZERO);
+      assertThatThrownBy(() -> client.get("/v1/me")).hasMessageContaining("answered 503");
+    }
+    start();
+    GatewayFixture.await(() -> !trail(Map.of("action", "upgrade_tokens")).isEmpty());
+
+    // Once they are judged, not even a node that returns from the time of another secret counts.
+    for (AccessTokens late : List.of(AccessTokens.ofNewNode(ADMIN), new AccessTokens(ADMIN, true))) {
+      try (EventLoop loop = new EventLoop();
+          Gateway other = new Gateway(fixture, GatewayLimits.DEFAULT)) {
+        URI url = other.listen(loop, ListenAddress.loopback(), late);
+        assertThat(new CorefClient(List.of(url), old, Duration.ZERO).get("/v1/me").path("user").asText())
+            .isEqualTo("ana");
+      }
+    }
+  }
+
+  @Test
   void aNewSecretEndsPersonalTokensAlsoThoseOfAnOlderVersion() throws Exception {
     String old = tokenOfNewUser("ana", "read");
     stopAsOlderVersion();

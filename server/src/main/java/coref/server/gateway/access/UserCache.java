@@ -70,6 +70,9 @@ public final class UserCache implements AutoCloseable {
    */
   public void useSecret(AccessTokens secret, BooleanSupplier isUpgraded) {
     this.secret = secret;
+    if (secret.issuerOfOldTokens() == null) {
+      return;
+    }
     if (isUpgraded.getAsBoolean()) {
       bindOldTokens();
     } else {

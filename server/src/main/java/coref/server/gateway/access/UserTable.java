@@ -68,7 +68,12 @@ public record UserTable(
       String issuer) {
     /** Whether it was made before the service's secret was changed. */
     public boolean isOfAnotherSecret(AccessTokens secret) {
-      return !secret.fingerprint().equals(issuer == null ? secret.issuerOfOldTokens() : issuer);
+      return isJudgedBy(secret) && !secret.fingerprint().equals(issuer == null ? secret.issuerOfOldTokens() : issuer);
+    }
+
+    /** Whether a gateway with this secret can tell that. */
+    boolean isJudgedBy(AccessTokens secret) {
+      return issuer != null || secret.issuerOfOldTokens() != null;
     }
   }
 

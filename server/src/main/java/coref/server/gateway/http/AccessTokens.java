@@ -18,7 +18,7 @@ import javax.crypto.spec.SecretKeySpec;
 public final class AccessTokens {
   private final Map<TokenRole, byte[]> tokens = new EnumMap<>(TokenRole.class);
   private final String fingerprint;
-  private final boolean changedWithUpgrade;
+  private final String issuerOfOldTokens;
 
   public AccessTokens(String adminToken) {
     this(adminToken, /* changedWithUpgrade= */ false);
@@ -29,9 +29,19 @@ public final class AccessTokens {
    *     admin token
    */
   public AccessTokens(String adminToken, boolean changedWithUpgrade) {
-    this.changedWithUpgrade = changedWithUpgrade;
+    this(adminToken, Optional.of(changedWithUpgrade));
+  }
+
+  /** For a folder that version 0.1 has not used, which leaves its tokens to the other nodes. */
+  public static AccessTokens ofNewNode(String adminToken) {
+    return new AccessTokens(adminToken, Optional.empty());
+  }
+
+  private AccessTokens(String adminToken, Optional<Boolean> changedWithUpgrade) {
     byte[] admin = adminToken.getBytes(UTF_8);
     fingerprint = derive(admin, "key").substring(0, 20);
+    issuerOfOldTokens =
+        changedWithUpgrade.map(changed -> changed ? "earlier" : fingerprint).orElse(null);
     for (TokenRole role : TokenRole.values()) {
       tokens.put(
           role, role == TokenRole.ADMIN ? admin : derive(admin, role.label()).getBytes(UTF_8));
@@ -59,9 +69,9 @@ public final class AccessTokens {
     return fingerprint;
   }
 
-  /** What stands for the fingerprint of the personal tokens of version 0.1, which have none. */
+  /** What stands for the fingerprint of the personal tokens of version 0.1, which have none. It is null at a {@linkplain #ofNewNode new node}. */
   public String issuerOfOldTokens() {
-    return changedWithUpgrade ? "earlier" : fingerprint;
+    return issuerOfOldTokens;
   }
 
   public String of(TokenRole role) {
