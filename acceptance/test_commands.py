@@ -345,6 +345,15 @@ def test_the_midnights_of_a_zone_and_of_utc_never_share_an_id(service: Service, 
     assert [client.mention(mention.id).mention.attrs for mention in last] == [mention.attrs for mention in last]
 
 
+def test_a_day_without_a_midnight_is_the_same_from_a_frame(service: Service, client: Client, tmp_path: Path) -> None:
+    day = pd.DatetimeIndex(["2018-11-04 01:00"], tz="America/Sao_Paulo")
+    frame = pd.DataFrame({"type": "person", "name": "Iracema Veloso", "id": day, "born": day})
+    frame.to_parquet(tmp_path / "skipped.parquet")
+    service.run("ingest", tmp_path / "skipped.parquet", "--wait")
+    [mention] = frames.mentions(frame)
+    assert client.mention(mention.id).mention.attrs == mention.attrs == {"born": "2018-11-04"}
+
+
 def test_parquet_is_read_in_each_of_its_compressions(service: Service, client: Client, tmp_path: Path) -> None:
     codecs, context = ["none", "snappy", "gzip", "brotli", "lz4", "zstd"], "the information of the government " * 999
     for codec in codecs:

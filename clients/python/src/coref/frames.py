@@ -4,7 +4,7 @@ import math
 import re
 import unicodedata
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from datetime import UTC, datetime, time
+from datetime import UTC, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any, cast
 
@@ -170,15 +170,21 @@ def _text(value: Any, in_id: bool = False) -> str:
         return format(value, "f")
     if isinstance(value, datetime):
         # As a date, a zone's midnight would get the id that version 0.1 gave the midnight of UTC.
-        is_instant = in_id and value.utcoffset() and value.time() == time()
-        return _instant(value.astimezone(UTC) if is_instant else value)
+        return _instant(value.astimezone(UTC) if in_id and value.tzinfo and _begins_day(value) else value)
     if isinstance(value, time):
         return _TRAILING_ZEROS.sub(r"\1", value.isoformat())
     return str(value)
 
 
+def _begins_day(value: datetime) -> bool:
+    """Where summer time skips midnight, that day begins at one."""
+    if value.tzinfo and value.time() == time(1):
+        return (value.astimezone(UTC) - timedelta(seconds=1)).astimezone(value.tzinfo).date() != value.date()
+    return value.time() == time()
+
+
 def _instant(value: datetime) -> str:
-    if value.time() == time():
+    if _begins_day(value):
         return value.date().isoformat()
     if value.utcoffset():
         return _TRAILING_ZEROS.sub(r"\1", value.isoformat())

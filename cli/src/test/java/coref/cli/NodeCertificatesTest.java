@@ -92,7 +92,8 @@ class NodeCertificatesTest {
     String line = "INFO  Worker: Asked to launch executor app-1/0 for coref-%s\n";
     String name = node.secret().deriveUnstretched("spark/name").substring(0, 8);
     Files.createDirectories(node.path("logs"));
-    Files.writeString(node.path("logs/worker.log"), line.formatted("00000000") + line.formatted(name));
+    Files.writeString(
+        node.path("logs/worker.log"), line.formatted("00000000") + line.formatted(name));
     Files.writeString(node.path("voters"), "");
     for (String next : List.of("0123456789abcdef".repeat(4), secret)) {
       Files.writeString(file, next);

@@ -57,7 +57,8 @@ public final class EarlierSecret {
 
   private static Optional<String> lastApplication(NodeConfig node) throws IOException {
     for (String name : List.of("logs/worker.log", "logs/worker.log.1")) {
-      String log = Files.isReadable(node.path(name)) ? Files.readString(node.path(name), ISO_8859_1) : "";
+      String log =
+          Files.isReadable(node.path(name)) ? Files.readString(node.path(name), ISO_8859_1) : "";
       Optional<MatchResult> last = APPLICATION.matcher(log).results().reduce((one, next) -> next);
       if (last.isPresent()) {
         return Optional.of(last.get().group(1));

@@ -509,11 +509,16 @@ class UsersTest {
     GatewayFixture.await(() -> !trail(Map.of("action", "upgrade_tokens")).isEmpty());
 
     // Once they are judged, not even a node that returns from the time of another secret counts.
-    for (AccessTokens late : List.of(AccessTokens.ofNewNode(ADMIN), new AccessTokens(ADMIN, true))) {
+    for (AccessTokens late :
+        List.of(AccessTokens.ofNewNode(ADMIN), new AccessTokens(ADMIN, true))) {
       try (EventLoop loop = new EventLoop();
           Gateway other = new Gateway(fixture, GatewayLimits.DEFAULT)) {
         URI url = other.listen(loop, ListenAddress.loopback(), late);
-        assertThat(new CorefClient(List.of(url), old, Duration.ZERO).get("/v1/me").path("user").asText())
+        assertThat(
+                new CorefClient(List.of(url), old, Duration.ZERO)
+                    .get("/v1/me")
+                    .path("user")
+                    .asText())
             .isEqualTo("ana");
       }
     }

@@ -68,7 +68,8 @@ public record UserTable(
       String issuer) {
     /** Whether it was made before the service's secret was changed. */
     public boolean isOfAnotherSecret(AccessTokens secret) {
-      return isJudgedBy(secret) && !secret.fingerprint().equals(issuer == null ? secret.issuerOfOldTokens() : issuer);
+      return isJudgedBy(secret)
+          && !secret.fingerprint().equals(issuer == null ? secret.issuerOfOldTokens() : issuer);
     }
 
     /** Whether a gateway with this secret can tell that. */

@@ -69,7 +69,10 @@ public final class AccessTokens {
     return fingerprint;
   }
 
-  /** What stands for the fingerprint of the personal tokens of version 0.1, which have none. It is null at a {@linkplain #ofNewNode new node}. */
+  /**
+   * What stands for the fingerprint of the personal tokens of version 0.1, which have none. It is
+   * null at a {@linkplain #ofNewNode new node}.
+   */
   public String issuerOfOldTokens() {
     return issuerOfOldTokens;
   }
