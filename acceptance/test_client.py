@@ -1,6 +1,7 @@
 """The Python client, against the service, and through a proxy that fails in every way that the API allows."""
 
 import http.client
+import ssl
 import threading
 from collections.abc import Iterator
 from contextlib import contextmanager
@@ -170,3 +171,20 @@ def test_a_node_that_keeps_answering_429_is_left(service: Service) -> None:
         for _ in range(12):
             Client([full, service.url], service.token).snapshot()
     assert len(faults) >= 100 - 12
+
+
+def test_a_node_with_a_bad_certificate_is_left(service: Service, monkeypatch: pytest.MonkeyPatch) -> None:
+    def refuse(connection: http.client.HTTPSConnection) -> None:
+        raise ssl.SSLCertVerificationError
+
+    monkeypatch.setattr(http.client.HTTPSConnection, "connect", refuse)
+    for _ in range(20):
+        Client(["https://127.0.0.1:1", service.url], service.token).snapshot()
+    with pytest.raises(Unavailable, match="not trusted"):
+        Client("https://127.0.0.1:1", service.token).snapshot()
+
+
+def test_the_mentions_of_a_frame_can_be_sent_again() -> None:
+    mentions = frames.mentions(pd.DataFrame({"id": ["a", "b"], "name": ["Ada", "Bo"]}), type="person")
+    assert next(iter(mentions)).id == "a"
+    assert [mention.id for mention in mentions] == ["a", "b"]

@@ -245,12 +245,12 @@ def test_a_frame_and_its_parquet_give_the_same_mentions(service: Service, tmp_pa
             "type": ["person"],
             "name": [{"first": "Ysolde", "last": "Marchbanks"}],
             "attrs": [{"city": "Leeds", "phone": None}],
-            "work": [{"city": "York"}],
+            "work": [{"city": "York", "identifier": "SC1"}],
             "birth_date": pd.to_datetime(["1971-04-09"]).tz_localize("Europe/Berlin"),
             "#": [b"7"],
         }
     )
-    expected = {"city": "Leeds", "work_city": "York", "birth_date": "1971-04-09", "#": "7"}
+    expected = {"city": "Leeds", "work_city": "York", "work_identifier": "SC1", "birth_date": "1971-04-09", "#": "7"}
     [mention] = frames.mentions(frame)
     assert (mention.name, mention.attrs) == ("Ysolde Marchbanks", expected)
 
@@ -380,6 +380,27 @@ def test_a_purge_is_awaited_also_on_a_service_of_an_older_version() -> None:
         Service(f"http://127.0.0.1:{server.server_port}", "token").run("purge", "--wait")
         server.shutdown()
     assert not pending
+
+
+def test_purge_waits_until_its_request_is_taken() -> None:
+    taken = [0, 0, 1]
+
+    class Busy(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            answer: dict[str, object] = {"status": "requested"}
+            if self.command == "GET":
+                answer = {"erasures_pending": 0, "purge": {"requests": 1, "requests_taken": taken.pop(0)}}
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(json.dumps(answer).encode())
+
+        do_POST = do_GET
+
+    with HTTPServer(("127.0.0.1", 0), Busy) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        Service(f"http://127.0.0.1:{server.server_port}", "token").run("purge", "--wait")
+        server.shutdown()
+    assert not taken
 
 
 def test_slices_have_to_be_of_one_epoch(service: Service, client: Client, tmp_path: Path) -> None:

@@ -8,7 +8,10 @@ class CorefError(Exception):
 
 
 class Unavailable(CorefError):
-    """No node could answer in time. A write may or may not have been stored; repeating it does no harm."""
+    """No node could answer in time. A write may or may not have been stored; repeating it does no harm.
+
+    A generator that was given to `ingest` is partly used up, and has to be made anew.
+    """
 
 
 class Refused(CorefError):

@@ -3,7 +3,7 @@
 import math
 import re
 import unicodedata
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any, cast
@@ -15,6 +15,8 @@ from .earlier import with_earlier_reading
 from .records import Change, Decision, Entity, Mention, Type
 
 _FIELDS = ("id", "type", "name", "doc", "context", "revision")
+# A dict in a column of any other name may be about somebody else, so its keys begin with that name.
+_OWN_FACTS = "attrs attributes properties props fields details info data meta metadata extra".split()
 _TRAILING_ZEROS = re.compile(r"(\.\d+?)0+\b")
 # What the commands strip from a cell: not the spaces that do not break.
 _SPACES = "".join(c for c in map(chr, range(0x3001)) if c.isspace() and c not in "\x85\xa0\u2007\u202f")
@@ -29,14 +31,15 @@ def mentions(
     # Lets a frame without ids be sent. Off, since a position is no lasting id. Turn it on if no column identifies
     # a row. No gain was measured. See journal/bug-tomorrows-frame.md.
     number_rows: bool = False,
-) -> Iterator[Mention]:
-    """A mention for each row, to give to `Client.ingest`.
+) -> "Rows":
+    """A mention for each row, to give to `Client.ingest`, also a second time.
 
     `columns` says which column holds a field or an attribute, and a list of columns is joined by spaces:
     `{"id": "number", "name": ["first", "last"]}`. The other columns are taken by their own names, so drop
     those that are no evidence. As for the commands, case and punctuation do not count: `Birth Date` is
     `birth_date`. A missing value counts as absent. Each entry of a dict, or of a list of pairs, is an attribute of
-    its own; but the parts of a field, of an `address` or of a column that `columns` names are joined.
+    its own; but the parts of a field, of an `address` or of a column that `columns` names are joined. A dict's keys
+    get its column's name in front, unless that is `attrs` or the like.
 
     With `number_rows`, a row's id is its position, from 0. `id_prefix` goes in front of every id, and
     keeps apart the rows of frames whose ids overlap. Those of numbered frames always do, so each needs its own.
@@ -49,13 +52,31 @@ def mentions(
     given = ["type"] * (type is not None) + ["id"] * number_rows
     sources = _sources([str(column) for column in frame.columns], columns, given)
     whole = {*_FIELDS, "address", *map(_key, columns)}
-    # Iterating would widen a short float, and 0.1 would become 0.10000000149.
-    cells = (column.to_numpy() if column.dtype == "float32" else column for _, column in frame.items())
-    rows = enumerate(zip(*cells, strict=True))
-    present = (_mention(row, sources, whole, type, id_prefix or "", position) for position, row in rows)
     known = {key: places for key, places in sources.items() if snake_case(key)}
-    pairs = zip(present, frame.itertuples(index=False, name=None), strict=True)
-    return (with_earlier_reading(mention, row, known, id_prefix or "") for mention, row in pairs)
+
+    def read() -> Iterator[Mention]:
+        # Iterating would widen a short float, and 0.1 would become 0.10000000149.
+        cells = (column.to_numpy() if column.dtype == "float32" else column for _, column in frame.items())
+        rows = enumerate(zip(*cells, strict=True))
+        present = (_mention(row, sources, whole, type, id_prefix or "", position) for position, row in rows)
+        pairs = zip(present, frame.itertuples(index=False, name=None), strict=True)
+        return (with_earlier_reading(mention, row, known, id_prefix or "") for mention, row in pairs)
+
+    return Rows(read)
+
+
+class Rows:
+    """Each loop over it begins at the first row, so that a call that has failed can be repeated."""
+
+    def __init__(self, read: Callable[[], Iterator[Mention]]) -> None:
+        self._read = read
+        self._next = read()
+
+    def __iter__(self) -> Iterator[Mention]:
+        return self._read()
+
+    def __next__(self) -> Mention:
+        return next(self._next)
 
 
 def table(records: Iterable[Mention | Entity | Decision | Change]) -> pd.DataFrame:
@@ -117,7 +138,8 @@ def _mention(
         parts = []
         for cell in (row[i] for i in places):
             if isinstance(cell, Mapping) and key not in whole:
-                nested += [(key, str(name), text) for name, value in cell.items() if (text := _text(value))]
+                prefix = "" if key in _OWN_FACTS else f"{key}_"
+                nested += [(key, f"{prefix}{name}", text) for name, value in cell.items() if (text := _text(value))]
             elif _is_pairs(cell):
                 nested += [(key, name, text) for name, text in _entries(cell).items()]
             else:

@@ -64,12 +64,16 @@ class Transport:
         given = {name: value for name, value in query.items() if value is not None}
         target = f"{path}?{urlencode(given)}" if given else path
         failures, deadline, turn = 0, 0.0, self._turn  # Its own turn, since other threads move the common one.
+        untrusted: set[str] = set()
         while True:
             url = self._urls[turn % len(self._urls)]
             try:
                 answer = self._attempt(url, method, target, body)
-            except ssl.SSLCertVerificationError as untrusted:
-                raise Unavailable(f"{url} has a certificate that is not trusted; pass `tls`.") from untrusted
+            except ssl.SSLCertVerificationError as refusal:
+                trouble = f"{url} has a certificate that is not trusted; pass `tls`."
+                untrusted.add(url)
+                if untrusted.issuperset(self._urls):
+                    raise Unavailable(trouble) from refusal
             except (OSError, http.client.HTTPException) as broken:
                 trouble = f"{url} cannot be reached ({broken!r}); check the URL, and that it runs."
             else:

@@ -22,6 +22,11 @@ import java.util.stream.IntStream;
 final class ColumnLayout {
   private static final List<String> FIELDS =
       List.of("id", "type", "name", "doc", "context", "revision");
+
+  /** A struct of any other name may be about somebody else, so its keys begin with that name. */
+  private static final Set<String> OWN_FACTS =
+      Set.of("attrs", "attributes", "properties", "props", "fields", "details", "info", "data", "meta", "metadata", "extra");
+
   private static final int COLUMNS_SHOWN = 40;
 
   private final List<String> header;
@@ -186,7 +191,9 @@ final class ColumnLayout {
         if (asEarlier) {
           entries.forEach(values::putIfAbsent);
         } else {
-          spread(keyOf(header.get(column)), entries, values);
+          String key = keyOf(header.get(column));
+          boolean own = !row.pairs().get(column).isStruct() || key.isEmpty() || OWN_FACTS.contains(key);
+          spread(key, own ? "" : key + "_", entries, values);
         }
       }
     }
@@ -208,10 +215,10 @@ final class ColumnLayout {
 
   /** An entry whose key has another value already gets its column's name in front. */
   private static void spread(
-      String column, Map<String, String> entries, Map<String, String> attrs) {
+      String column, String prefix, Map<String, String> entries, Map<String, String> attrs) {
     entries.forEach(
         (key, value) -> {
-          String free = key;
+          String free = prefix + key;
           while (!attrs.getOrDefault(free, value).equals(value)) {
             free = column + "_" + free;
           }

@@ -55,13 +55,14 @@ public final class PurgeCommand implements Callable<Integer> {
     long wanted = Long.MAX_VALUE;
     for (String said = ""; ; Thread.sleep(POLL_MILLIS)) {
       JsonNode status = client.get("/v1/status");
+      // Until then the log may hold an erased mention's line that was sent again, and is not counted.
       if (status.at("/purge/requests_taken").asLong() >= request) {
         wanted = Math.min(wanted, status.at("/purge/erasures_wanted").asLong());
-      }
-      // An older version says only how many are pending.
-      if (status.at("/purge/erasures_purged").asLong(-1) >= wanted
-          || status.path("erasures_pending").asLong(-1) == 0) {
-        return;
+        // An older version says only how many are pending.
+        if (status.at("/purge/erasures_purged").asLong(-1) >= wanted
+            || status.path("erasures_pending").asLong(-1) == 0) {
+          return;
+        }
       }
       String failure = EpochFailureMonitor.describe(status.path("epochs"));
       String progress = failure == null ? "Erasures: " + describe(status) : failure;

@@ -17,6 +17,7 @@ import java.util.Set;
 public record AuditClient(CorefClient client) {
 
   private static final String PATH = "/v1/audit";
+  private static final int PAST_THE_END = Integer.MAX_VALUE;
   private static final int IMPORT_CHARS = 32 << 10;
 
   /** Takes one entry of the trail. */
@@ -71,7 +72,9 @@ public record AuditClient(CorefClient client) {
           lines.append(entry).append('\n');
         }
         if (lines.length() >= IMPORT_CHARS || !entries.hasNextValue()) {
-          CorefClient.confirm(client.post(PATH, lines.toString()), "imported");
+          // With this, a try whose answer is lost is shown once, however late it is stored.
+          long end = client.get(PATH + "?cursor=" + PAST_THE_END).path("end").asLong();
+          CorefClient.confirm(client.post(PATH + "?end=" + end, lines.toString()), "imported");
           lines.setLength(0);
         }
       }

@@ -1,5 +1,8 @@
 package coref.server.client;
 
+import java.util.function.Consumer;
+import java.util.concurrent.atomic.AtomicLong;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -67,8 +70,22 @@ public final class CorefClient {
 
   /** What a stream's pace and a body's destination are, for one kind of request. */
   private record ResponseReceiver(BodyHandler<byte[]> handler, LongSupplier progress) {
-    static final ResponseReceiver IN_MEMORY =
-        new ResponseReceiver(BodyHandlers.ofByteArray(), () -> 0);
+    static ResponseReceiver inMemory() {
+      AtomicLong received = new AtomicLong();
+      return new ResponseReceiver(
+          head -> {
+            ByteArrayOutputStream body = new ByteArrayOutputStream();
+            Consumer<byte[]> keep =
+                part -> {
+                  body.writeBytes(part);
+                  received.addAndGet(part.length);
+                };
+            return BodySubscribers.mapping(
+                BodySubscribers.ofByteArrayConsumer(part -> part.ifPresent(keep)),
+                done -> body.toByteArray());
+          },
+          received::get);
+    }
   }
 
   private final HttpClient http;
@@ -147,7 +164,7 @@ public final class CorefClient {
             .header("Content-Type", "application/x-ndjson")
             .POST(BodyPublishers.ofByteArray(lines));
     String path = "/v1/mentions";
-    HttpResponse<byte[]> response = send(path, request, ResponseReceiver.IN_MEMORY);
+    HttpResponse<byte[]> response = send(path, request, ResponseReceiver.inMemory());
     String url = response.uri().toString();
     URI gateway = URI.create(url.substring(0, url.length() - path.length()));
     if (!parse(response.body()).has("acknowledged")) {
@@ -243,7 +260,7 @@ public final class CorefClient {
   /** A success that is not JSON, such as a proxy's maintenance page, confirms nothing. */
   private JsonNode call(String path, HttpRequest.Builder request)
       throws IOException, InterruptedException {
-    HttpResponse<byte[]> response = send(path, request, ResponseReceiver.IN_MEMORY);
+    HttpResponse<byte[]> response = send(path, request, ResponseReceiver.inMemory());
     JsonNode answer = parse(response.body());
     if (!answer.isObject()) {
       throw notOurs(response);

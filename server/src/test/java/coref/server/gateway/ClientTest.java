@@ -1,5 +1,10 @@
 package coref.server.gateway;
 
+import org.junit.jupiter.api.Tag;
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
+import com.sun.net.httpserver.HttpServer;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -81,6 +86,31 @@ class ClientTest {
 
     assertThat(new CorefClient(urls, TOKENS.of(TokenRole.READ), Duration.ZERO).latest())
         .isNotEmpty();
+  }
+
+  @Test
+  @Tag("slow")
+  void anAnswerThatKeepsComingIsNotTakenForSilence() throws Exception {
+    HttpServer slow = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    slow.createContext(
+        "/",
+        exchange -> {
+          exchange.sendResponseHeaders(200, 0);
+          try (OutputStream body = exchange.getResponseBody()) {
+            for (char next : "{\"slow\":1234567890123}".toCharArray()) {
+              body.write(next);
+              body.flush();
+              Uninterruptibles.sleepUninterruptibly(Duration.ofSeconds(1));
+            }
+          }
+        });
+    slow.start();
+    try {
+      URI url = URI.create("http://127.0.0.1:" + slow.getAddress().getPort());
+      assertThat(new CorefClient(List.of(url), "token", Duration.ZERO).get("/").has("slow")).isTrue();
+    } finally {
+      slow.stop(0);
+    }
   }
 
   @Test

@@ -378,7 +378,9 @@ class UsersTest {
 
     problem(send(ADMIN, "PUT", grant, admin), 409);
     send(ADMIN, "POST", decide, SAME + "}");
+    List<JsonNode> decided = trail(Map.of("action", "decide"));
     problem(send(ADMIN, "POST", "/v1/decisions?ticket=1000000", SAME + "}"), 400);
+    assertThat(trail(Map.of("action", "decide"))).isEqualTo(decided);
 
     fixture.resolve(GatewayFixture.mentions(2, 1));
     assertThat(fixture.client().get(decision).path("status").asText()).isEqualTo("revoked");
@@ -582,6 +584,28 @@ class UsersTest {
     assertThat(trail(Map.of()))
         .map(it -> it.path("action").asText())
         .containsExactly("unreadable", "unreadable", "purge");
+  }
+
+  @Test
+  void anImportThatIsTriedAgainIsShownOnce() throws Exception {
+    tokenOfNewUser("ana", "admin");
+    ObjectNode entry = (ObjectNode) trail(Map.of()).get(0);
+    for (String idAndQuery : List.of("a ?end=2", "b ", "a ?end=2", "b ")) {
+      String[] parts = idAndQuery.split(" ", -1);
+      send(ADMIN, "POST", "/v1/audit" + parts[1], entry.put("id", parts[0]).toString());
+    }
+
+    List<JsonNode> paged = new ArrayList<>();
+    for (String cursor = "0"; cursor != null; ) {
+      JsonNode page = fixture.client().get("/v1/audit?limit=1&cursor=" + cursor);
+      page.path("entries").forEach(paged::add);
+      cursor = page.path("next").textValue();
+    }
+    assertThat(paged)
+        .isEqualTo(trail(Map.of()))
+        .filteredOn(it -> it.has("imported"))
+        .extracting(it -> it.path("id").asText())
+        .containsExactly("a", "b");
   }
 
   @Test

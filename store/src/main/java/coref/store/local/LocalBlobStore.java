@@ -1,5 +1,10 @@
 package coref.store.local;
 
+import java.util.zip.CheckedInputStream;
+import java.util.zip.CRC32;
+import java.io.OutputStream;
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import coref.store.BlobStore;
 import coref.store.DurableFiles;
 import coref.store.segment.CorruptSegmentException;
@@ -22,15 +27,21 @@ import java.util.function.Predicate;
  * snapshot.
  */
 final class LocalBlobStore implements BlobStore {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalBlobStore.class);
   private static final int PART_BYTES = 64 << 10;
 
   private final Path folder;
   private final Map<Long, ListedBlob> blobs = new ConcurrentHashMap<>();
 
-  /** The version of each blob's file in which it failed its checksum. */
+  /** The fingerprint of each blob's bytes that failed their checksum. Also in a file id.corrupt. */
   private final Map<Long, String> corrupt = new ConcurrentHashMap<>();
 
+  private final Map<Long, Fingerprint> fingerprints = new ConcurrentHashMap<>();
+
   private final AtomicLong lastId = new AtomicLong();
+
+  /** It is taken again when the file's inode or time has changed, which the cache's sweeps do too. */
+  private record Fingerprint(String version, String ofBytes) {}
 
   LocalBlobStore(Path folder) throws IOException {
     this.folder = folder;
@@ -42,6 +53,9 @@ final class LocalBlobStore implements BlobStore {
       ListedBlob blob = new ListedBlob(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
       blobs.put(blob.id(), blob);
       reserve(blob.id());
+    }
+    for (long id : DurableFiles.numbers(folder, "corrupt")) {
+      DurableFiles.readChecked(markOf(id)).ifPresent(text -> corrupt.put(id, text.strip()));
     }
   }
 
@@ -123,6 +137,8 @@ final class LocalBlobStore implements BlobStore {
       Files.deleteIfExists(fileOf(blob));
       blobs.remove(id);
       corrupt.remove(id);
+      fingerprints.remove(id);
+      Files.deleteIfExists(markOf(id));
     }
   }
 
@@ -130,7 +146,13 @@ final class LocalBlobStore implements BlobStore {
   public void reportCorrupt(long id) {
     ListedBlob blob = blobs.get(id);
     if (blob != null) {
-      corrupt.put(id, versionOf(blob));
+      String found = fingerprintOf(blob);
+      corrupt.put(id, found);
+      try {
+        DurableFiles.replaceChecked(markOf(id), found + "\n");
+      } catch (IOException e) {
+        LOG.warn("a restart will not know that blob {} is corrupt: {}", id, e.toString());
+      }
     }
   }
 
@@ -139,7 +161,30 @@ final class LocalBlobStore implements BlobStore {
     ListedBlob blob = blobs.get(id);
     return blob == null
         || Files.notExists(fileOf(blob))
-        || (corrupt.containsKey(id) && versionOf(blob).equals(corrupt.get(id)));
+        || (corrupt.containsKey(id) && fingerprintOf(blob).equals(corrupt.get(id)));
+  }
+
+  private String fingerprintOf(ListedBlob blob) {
+    String version = versionOf(blob);
+    Fingerprint known = fingerprints.get(blob.id());
+    if (known == null || !known.version.equals(version)) {
+      known = new Fingerprint(version, checksumOf(blob));
+      fingerprints.put(blob.id(), known);
+    }
+    return known.ofBytes;
+  }
+
+  private String checksumOf(ListedBlob blob) {
+    try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(fileOf(blob)), new CRC32())) {
+      in.transferTo(OutputStream.nullOutputStream());
+      return Long.toString(in.getChecksum().getValue());
+    } catch (IOException badSector) {
+      return "unreadable";
+    }
+  }
+
+  private Path markOf(long id) {
+    return folder.resolve(id + ".corrupt");
   }
 
   private String versionOf(ListedBlob blob) {

@@ -1,5 +1,7 @@
 package coref.store.local;
 
+import java.nio.file.attribute.FileTime;
+import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -29,5 +31,23 @@ final class LocalStorageTest extends StorageContract {
     try (Storage storage = LocalStorage.open(other, 8)) {
       assertThat(storage.pointer().latest().sharding().shards()).isEqualTo(3);
     }
+  }
+
+  @Test
+  void aCorruptBlobIsKnownUntilItsBytesArePutBack(@TempDir Path other) throws IOException {
+    LocalBlobStore blobs = new LocalBlobStore(other);
+    long id = blobs.write(new byte[] {1, 2}, 1);
+    Path file = Files.write(other.resolve(id + "-1.blob"), new byte[] {1, 3});
+    blobs.reportCorrupt(id);
+
+    Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
+    assertThat(blobs.isUnreadable(id)).as("after a sweep of the cache").isTrue();
+    blobs = new LocalBlobStore(other);
+    assertThat(blobs.isUnreadable(id)).as("after a restart").isTrue();
+
+    Files.write(file, new byte[] {1, 2});
+    assertThat(blobs.isUnreadable(id)).isFalse();
+    blobs.delete(id);
+    assertThat(other).isEmptyDirectory();
   }
 }

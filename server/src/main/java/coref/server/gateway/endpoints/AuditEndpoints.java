@@ -45,13 +45,17 @@ public record AuditEndpoints(
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
     int limit = request.limit(DEFAULT_LIMIT, MAX_LIMIT);
-    String cursor = request.parameters().getOrDefault("cursor", "0");
-    if (!cursor.matches("[0-9]{1,18}")) {
-      throw new BadInputException("\"cursor\" is \"" + cursor + "\"; pass the last page's `next`");
+    long cursor = place(request, "cursor", "next").orElse(0L);
+    return blocking.call(() -> page(request, cursor, limit)).orTimeout(TIMEOUT_SECONDS, SECONDS);
+  }
+
+  private static Optional<Long> place(ApiRequest request, String parameter, String field) {
+    String given = request.parameter(parameter);
+    if (given != null && !given.matches("[0-9]{1,18}")) {
+      throw new BadInputException(
+          "\"%s\" is \"%s\"; pass the last page's `%s`".formatted(parameter, given, field));
     }
-    return blocking
-        .call(() -> page(request, Long.parseLong(cursor), limit))
-        .orTimeout(TIMEOUT_SECONDS, SECONDS);
+    return Optional.ofNullable(given).map(Long::valueOf);
   }
 
   /** Entries that were stored together stay on one page, so it may pass the limit by a few. */
@@ -60,13 +64,14 @@ public record AuditEndpoints(
     long bytes = 0;
     Long next = null;
     long end = store.auditEnd();
+    RepeatedImports repeats = new RepeatedImports(store, from);
     for (AuditRecord stored : store.readAudit(from)) {
       if (entries.size() >= limit || bytes >= PAGE_BYTES) {
         break;
       }
       for (String line : linesIn(stored.bytes()).toList()) {
         ObjectNode entry = readable(line).orElseGet(() -> unreadable(stored.number(), line));
-        if (matches(entry, request)) {
+        if (!repeats.isRepeat(entry) && matches(entry, request)) {
           entries.add(new RawValue(new String(AuditTrail.line(entry), UTF_8).strip()));
           bytes += line.length();
         }
@@ -82,12 +87,12 @@ public record AuditEndpoints(
         });
   }
 
-  private static Stream<String> linesIn(byte[] lines) {
+  static Stream<String> linesIn(byte[] lines) {
     return new String(lines, UTF_8).lines().filter(line -> !line.isBlank());
   }
 
   /** Empty unless it can be given in a page, and read from there. */
-  private static Optional<ObjectNode> readable(String line) {
+  static Optional<ObjectNode> readable(String line) {
     try {
       return Optional.of(ApiJson.parseObject(line.getBytes(UTF_8)))
           .filter(entry -> depth(entry) <= MAX_DEPTH);
@@ -132,9 +137,17 @@ public record AuditEndpoints(
   public CompletableFuture<ApiResponse> importEntries(ApiRequest request) {
     ObjectNode imported =
         ApiJson.parseObject(AuditTrail.entry(request, "import", Map.of())).retain(IMPORTER);
+    Optional<Long> end = place(request, "end", "end");
     return uploads
         .receiveSmall(request, MAX_IMPORT_BYTES)
-        .thenApply(body -> linesIn(body).map(line -> marked(line, imported)).toList())
+        .thenCompose(
+            body ->
+                blocking.call(
+                    () -> {
+                      RepeatedImports.mark(imported, end, store);
+                      return linesIn(body).map(line -> marked(line, imported)).toList();
+                    }))
+        .orTimeout(TIMEOUT_SECONDS, SECONDS)
         .thenCompose(
             lines ->
                 trail

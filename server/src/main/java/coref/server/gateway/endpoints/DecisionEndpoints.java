@@ -139,11 +139,8 @@ public final class DecisionEndpoints implements AutoCloseable {
                       objection ->
                           objection.isPresent()
                               ? completedFuture(objection.get().toReply())
-                              : record(request, draft)
-                                  .thenCompose(
-                                      done ->
-                                          tickets.call(() -> attribute(request, draft, snapshot)))
-                                  .thenCompose(event -> storeIfWanted(request, event)));
+                              : tickets.call(() -> attribute(request, draft, snapshot))
+ .thenCompose(event -> record(request, draft).thenCompose(done -> storeIfWanted(request, event))));
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
