@@ -244,13 +244,13 @@ def test_an_unknown_id_an_expired_cursor_and_a_service_that_is_gone_are_explaine
 
 
 def test_compare_calls_equal_only_what_is(page: Page, service: Service, client: Client) -> None:
-    one = {"birth_date": "1/11/1971", "address": "1-12 High St", "city": "St. Étienne"}
-    other = {"birth_date": "11/1/1971", "address": "112 High St", "city": "st etienne"}
+    one = {"birth_date": "1/11/1971", "address": "1-12 High St", "city": "St. Étienne", "ShareClass": "A"}
+    other = {"birth_date": "11/1/1971", "address": "112 High St", "city": "st etienne", "share_class": "B"}
     client.ingest(
         [Mention("ram", "person", "राम कुमार", one), Mention("roma", "person", "रोमा कुमारी", other)], wait=True
     )
     sign_in(page, service, "compare?a=ram&b=roma")
-    expect(page.locator(".comparison").get_by_text("differs", exact=True)).to_have_count(3)
+    expect(page.locator(".comparison").get_by_text("differs", exact=True)).to_have_count(4)
     expect(page.get_by_role("row", name="City").get_by_text("equal", exact=True)).to_be_visible()
 
 

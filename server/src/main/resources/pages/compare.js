@@ -58,7 +58,7 @@ async function unmergedNotice(before) {
 
 function sideBySide(sides) {
   const mentions = sides.map(({ mention }) => mention);
-  const attrs = mentions.map(canonicalAttributes);
+  const attrs = canonicalAttributes(mentions);
   const keys = inOrder(attrs.flatMap((map) => [...map.keys()]));
   const inBoth = (key) => Number(attrs.every((map) => map.has(key)));
   keys.sort((a, b) => inBoth(b) - inBoth(a));

@@ -52,7 +52,7 @@ async function sampleOf(page) {
 }
 
 function profile(mentions, size) {
-  const attrs = mentions.map(canonicalAttributes);
+  const attrs = canonicalAttributes(mentions);
   const keys = inOrder(attrs.flatMap((map) => [...map.keys()]));
   const valuesOf = (key) => attrs.filter((map) => map.has(key)).map((map) => map.get(key));
   return card(

@@ -21,15 +21,20 @@ export function attributes({ attrs = {} }) {
   return new Map(inOrder(Object.keys(attrs)).map((key) => [key, attrs[key]]));
 }
 
-/** The same under canonical keys, to compare mentions: one's "DOB" is another's "birth_date". */
-export function canonicalAttributes(holder) {
-  const canonical = new Map();
-  for (const [sent, value] of attributes(holder)) {
-    const words = sent.toLowerCase().match(/[\p{L}\p{M}\p{N}]+/gu) ?? [sent];
-    const key = Object.hasOwn(synonyms, words.join("")) ? synonyms[words.join("")] : words.join("_");
-    canonical.set(key, canonical.has(key) ? `${canonical.get(key)}; ${value}` : value);
-  }
-  return canonical;
+/** Each one's attributes under canonical keys, to compare mentions: one's "DOB" is another's "birth_date". */
+export function canonicalAttributes(holders) {
+  const spellings = new Map();
+  return holders.map((holder) => {
+    const canonical = new Map();
+    for (const [sent, value] of attributes(holder)) {
+      const words = sent.toLowerCase().match(/[\p{L}\p{M}\p{N}]+/gu) ?? [sent];
+      const identity = words.join("");
+      if (!spellings.has(identity)) spellings.set(identity, words.join("_"));
+      const key = Object.hasOwn(synonyms, identity) ? synonyms[identity] : spellings.get(identity);
+      canonical.set(key, canonical.has(key) ? `${canonical.get(key)}; ${value}` : value);
+    }
+    return canonical;
+  });
 }
 
 export function attributeList(holder) {

@@ -1,5 +1,7 @@
 package coref.distributor;
 
+import static java.util.stream.Collectors.toSet;
+
 import coref.store.Storage;
 import coref.store.Storage.UnreadableData;
 import coref.store.log.Cut;
@@ -38,6 +40,9 @@ final class DataLossMonitor implements AutoCloseable {
 
   private volatile long undamagedAtNanos = System.nanoTime();
 
+  /** What the attempt under way gives up. It stays listed until that attempt has ended. */
+  private volatile DataLoss beingGivenUp = DataLoss.NONE;
+
   /** Null until this distributor has stored any. */
   private DataLoss stored;
 
@@ -53,6 +58,7 @@ final class DataLossMonitor implements AutoCloseable {
   /** Records the newest snapshot, and returns the loss that its successor has to deal with. */
   DataLoss onPublished(Manifest published) {
     newest = published;
+    beingGivenUp = DataLoss.NONE;
     DataLoss last = found;
     if (last.irreplaceable().isEmpty()
         && last.ledgers().stream().anyMatch(ledger -> !ledger.downNodes().isEmpty())
@@ -72,6 +78,27 @@ final class DataLossMonitor implements AutoCloseable {
             .toList());
   }
 
+  /**
+   * Called before a salvage and again before it is published. It fails if a copy has returned,
+   * since the salvage would drop what that holds.
+   */
+  synchronized void confirmForSalvage(DataLoss loss) throws IOException, DeposedException {
+    if (loss.irreplaceable().isEmpty()) {
+      return;
+    }
+    if (!includes(find(newest), loss)) {
+      beingGivenUp = DataLoss.NONE;
+      check();
+      throw new IOException("A copy of a lost ledger has returned, so the salvage is dropped");
+    }
+    beingGivenUp = loss;
+  }
+
+  private static boolean includes(DataLoss now, DataLoss earlier) {
+    Set<Long> ids = now.ledgers().stream().map(DataLoss.LostLedger::id).collect(toSet());
+    return earlier.irreplaceable().stream().allMatch(ledger -> ids.contains(ledger.id()));
+  }
+
   private void repeat() {
     try {
       while (true) {
@@ -87,12 +114,15 @@ final class DataLossMonitor implements AutoCloseable {
     }
   }
 
-  private void check() throws IOException, DeposedException {
+  private synchronized void check() throws IOException, DeposedException {
     Manifest snapshot = newest;
     if (snapshot == null) {
       return;
     }
     DataLoss now = storage.suspectsDamage() ? find(snapshot) : DataLoss.NONE;
+    if (!includes(now, beingGivenUp)) {
+      return;
+    }
     if (now.ledgers().size() == now.count(Kind.AUDIT)) {
       undamagedAtNanos = System.nanoTime();
     }

@@ -267,6 +267,7 @@ public final class EpochLoop implements AutoCloseable {
             && attempts.current().failures() > 0
             && !PURGE_FAILED.equals(attempts.current().cause());
     attempts.running(null);
+    monitor.confirmForSalvage(dataLoss);
     Manifest next;
     if (purging) {
       next = buildWithPurge(published, cut, refitRequests, collector);
@@ -283,6 +284,7 @@ public final class EpochLoop implements AutoCloseable {
                           rebuild.isEmpty() ? state.purge() : null,
                           state.purgeFailures() + (purgeFailed ? 1 : 0))));
     }
+    monitor.confirmForSalvage(dataLoss);
     loadAndPublish(withErasuresCounted(builder.keepOrders(published, next), requests));
     debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();

@@ -1,5 +1,6 @@
 package coref.model;
 
+import java.util.Random;
 import static coref.model.TestRegister.company;
 import static coref.model.TestRegister.person;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -240,6 +241,21 @@ class SummaryTest {
     assertThat(person.keys()).doesNotContain(company.keys());
     assertThat(person.gain(company)).isLessThan(-1_000_000L * FixedPoint.NAT);
     assertThatIllegalArgumentException().isThrownBy(() -> person.add(company));
+  }
+
+  @Test
+  void takingAMentionAwayRestoresTheScoreWhereNoValueIsCommon() {
+    Random dates = new Random(1);
+    for (int trial = 0; trial < 30; trial++) {
+      Summary whole = MODEL.empty();
+      for (int i = 0; i < 400; i++) {
+        String date = "197%d-0%d-1%d".formatted(dates.nextInt(10), 1 + dates.nextInt(9), dates.nextInt(10));
+        Summary mention = MODEL.summarize(person("Maria Okafor", "birth_date", date));
+        long before = whole.score();
+        whole.add(mention);
+        assertThat(whole.score() - whole.gainOfSubset(mention)).isEqualTo(before);
+      }
+    }
   }
 
   /**

@@ -92,7 +92,7 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
   }
 
   /** Other file systems have made a file or a name durable by the time that their call returns. */
-  private void syncIfLocal(Path path) throws IOException {
+  void syncIfLocal(Path path) throws IOException {
     if (system(path.toString()) instanceof RawLocalFileSystem local) {
       DurableFiles.sync(local.pathToFile(path).toPath());
     }

@@ -79,12 +79,20 @@ record StagedOutput(HadoopFiles files, String destination, String folder)
 
   /** Object stores do not rename a folder in one step, so _SUCCESS says that it is whole. */
   void commitAsFolder(List<HadoopFile> parts, String extension) throws IOException {
-    String whole = folder + "/parts";
+    String whole = folder + "/" + UUID.randomUUID();
     files.system(whole).mkdirs(new Path(whole));
     for (int i = 0; i < parts.size(); i++) {
       files.rename(parts.get(i).path(), "%s/part-%05d%s".formatted(whole, i, extension));
     }
-    files.rename(whole, destination);
+    // Hadoop moves a folder into one that exists, so only afterwards is it certain where it went.
+    FileSystem system = files.system(destination);
+    Path inside = new Path(destination, new Path(whole).getName());
+    if (system.exists(new Path(destination))
+        || !system.rename(new Path(whole), new Path(destination))
+        || system.delete(inside, true)) {
+      throw new IOException(destination + ": something else has made it meanwhile, or it cannot be written. This job's output is not there");
+    }
+    files.syncIfLocal(new Path(destination).getParent());
     files.write(destination + "/_SUCCESS", out -> {});
   }
 

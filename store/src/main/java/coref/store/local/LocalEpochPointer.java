@@ -1,5 +1,7 @@
 package coref.store.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.store.DurableFiles;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAges;
@@ -64,6 +66,10 @@ final class LocalEpochPointer implements EpochPointer {
     refitRequests = MirroredFile.readCounter(refitFile());
     retryRequests = MirroredFile.readCounter(retryFile());
     tickets = MirroredFile.readCounter(ticketFile());
+    Optional<String> loss = DurableFiles.readChecked(lossFile());
+    if (loss.isPresent()) {
+      dataLoss = DataLoss.fromBytes(loss.get().getBytes(UTF_8));
+    }
     if (Files.exists(attemptsFile())) {
       attempts = EpochAttempts.fromBytes(Files.readAllBytes(attemptsFile()));
     }
@@ -183,10 +189,19 @@ final class LocalEpochPointer implements EpochPointer {
     return dataLoss;
   }
 
-  /** It is found again after a restart, so it is kept only in memory. */
+  /** The file answers for the moments after a restart, until the loss is found again. */
   @Override
   public void record(DataLoss found) {
     dataLoss = found;
+    try {
+      if (found.ledgers().isEmpty()) {
+        Files.deleteIfExists(lossFile());
+      } else {
+        DurableFiles.replaceChecked(lossFile(), new String(found.toBytes(), UTF_8) + "\n");
+      }
+    } catch (IOException e) {
+      LOG.warn("{} stays behind for now: {}", lossFile(), e.toString());
+    }
   }
 
   @Override
@@ -257,6 +272,10 @@ final class LocalEpochPointer implements EpochPointer {
 
   private Path retryFile() {
     return folder.resolve("retry-requests");
+  }
+
+  private Path lossFile() {
+    return folder.resolve("lost");
   }
 
   private Path agesFile() {

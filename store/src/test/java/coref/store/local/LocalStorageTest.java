@@ -1,5 +1,7 @@
 package coref.store.local;
 
+import coref.store.snapshot.DataLoss;
+import java.util.List;
 import java.nio.file.attribute.FileTime;
 import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -49,5 +51,18 @@ final class LocalStorageTest extends StorageContract {
     assertThat(blobs.isUnreadable(id)).isFalse();
     blobs.delete(id);
     assertThat(other).isEmptyDirectory();
+  }
+
+  @Test
+  void aLossIsListedFromTheFirstMomentAfterARestart(@TempDir Path other) throws Exception {
+    DataLoss loss = new DataLoss(0, List.of(new DataLoss.LostLedger(7, DataLoss.Kind.RECORD, 0, null, List.of())));
+    for (DataLoss recorded : List.of(loss, DataLoss.NONE)) {
+      try (Storage storage = LocalStorage.open(other, 3)) {
+        storage.pointer().record(recorded);
+      }
+      try (Storage storage = LocalStorage.open(other, 3)) {
+        assertThat(storage.pointer().dataLoss()).isEqualTo(recorded);
+      }
+    }
   }
 }

@@ -53,7 +53,7 @@ public final class ResponseSender {
     // A cache that answered in a gateway's place could go back in time.
     response.putHeader("Cache-Control", "no-store");
     reply.headers().forEach(response::putHeader);
-    if (!request.isEnded() && request.headers().contains("Expect")) {
+    if (!request.isEnded() && (request.headers().contains("Expect") || reply.status() == 408)) {
       // The client will not send the body that the connection still waits for.
       response.putHeader("Connection", "close");
     }
@@ -78,7 +78,10 @@ public final class ResponseSender {
 
   private void end(ApiResponse last) {
     if (!response.closed()) {
-      counted(last, response.end(Buffer.buffer(last.body())));
+      Future<Void> sent = counted(last, response.end(Buffer.buffer(last.body())));
+      if (last.status() == 408) {
+        sent.onComplete(done -> request.connection().close());
+      }
     }
     finished.complete(response.getStatusCode());
   }
