@@ -1,5 +1,6 @@
 package coref.store;
 
+import java.nio.file.attribute.BasicFileAttributes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
@@ -122,6 +123,16 @@ public final class DurableFiles {
   public static Path createPrivateFolder(Path folder) throws IOException {
     return Files.setPosixFilePermissions(
         createFolder(folder), PosixFilePermissions.fromString("rwx------"));
+  }
+
+  /** Text that changes whenever the file is written, replaced, deleted or put back. */
+  public static String versionOf(Path file) {
+    try {
+      BasicFileAttributes found = Files.readAttributes(file, BasicFileAttributes.class);
+      return found.fileKey() + " " + found.size() + " " + found.lastModifiedTime();
+    } catch (IOException e) {
+      return e.toString();
+    }
   }
 
   /** The names in a folder that match a pattern. */

@@ -82,6 +82,7 @@ final class LocalAccessStore implements AccessStore {
     for (LogFile file : auditFiles) {
       long entries = file.position().entries();
       if (first < entries) {
+        file.noticeRepair();
         file.read(
             first,
             Math.min(entries, first + RECORDS_PER_READ),

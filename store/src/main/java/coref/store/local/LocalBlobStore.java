@@ -14,7 +14,6 @@ import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.nio.file.attribute.BasicFileAttributes;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
@@ -48,15 +47,31 @@ final class LocalBlobStore implements BlobStore {
     for (String leftByAKill : DurableFiles.names(folder, ".*\\.writing")) {
       Files.delete(folder.resolve(leftByAKill));
     }
-    for (String name : DurableFiles.names(folder, "[0-9]+-[0-9]+\\.blob")) {
+    register("[0-9]+");
+    for (long id : DurableFiles.numbers(folder, "corrupt")) {
+      DurableFiles.readChecked(markOf(id)).ifPresent(text -> corrupt.put(id, text.strip()));
+    }
+  }
+
+  private void register(String ids) throws IOException {
+    for (String name : DurableFiles.names(folder, ids + "-[0-9]+\\.blob")) {
       String[] parts = name.split("[-.]", -1);
       ListedBlob blob = new ListedBlob(Long.parseLong(parts[0]), Long.parseLong(parts[1]));
       blobs.put(blob.id(), blob);
       reserve(blob.id());
     }
-    for (long id : DurableFiles.numbers(folder, "corrupt")) {
-      DurableFiles.readChecked(markOf(id)).ifPresent(text -> corrupt.put(id, text.strip()));
+  }
+
+  /** Null if there is none. A file that was missing at the start may have been put back. */
+  private ListedBlob find(long id) {
+    try {
+      if (!blobs.containsKey(id)) {
+        register(Long.toString(id));
+      }
+    } catch (IOException e) {
+      LOG.warn("could not look for blob {}: {}", id, e.toString());
     }
+    return blobs.get(id);
   }
 
   @Override
@@ -97,7 +112,7 @@ final class LocalBlobStore implements BlobStore {
   }
 
   private Path fileOf(long id) throws IOException {
-    ListedBlob blob = blobs.get(id);
+    ListedBlob blob = find(id);
     if (blob == null) {
       throw new IOException("there is no blob " + id + " in " + folder);
     }
@@ -107,7 +122,7 @@ final class LocalBlobStore implements BlobStore {
   @Override
   public void readSurvivors(long id, Predicate<String> isGone, PartConsumer parts)
       throws IOException {
-    ListedBlob blob = blobs.get(id);
+    ListedBlob blob = find(id);
     if (blob == null || Files.notExists(fileOf(blob))) {
       return;
     }
@@ -158,14 +173,14 @@ final class LocalBlobStore implements BlobStore {
 
   /** Whether its file is gone, or was found corrupt and has not been put back since. */
   boolean isUnreadable(long id) {
-    ListedBlob blob = blobs.get(id);
+    ListedBlob blob = find(id);
     return blob == null
         || Files.notExists(fileOf(blob))
         || (corrupt.containsKey(id) && fingerprintOf(blob).equals(corrupt.get(id)));
   }
 
   private String fingerprintOf(ListedBlob blob) {
-    String version = versionOf(blob);
+    String version = DurableFiles.versionOf(fileOf(blob));
     Fingerprint known = fingerprints.get(blob.id());
     if (known == null || !known.version.equals(version)) {
       known = new Fingerprint(version, checksumOf(blob));
@@ -185,15 +200,6 @@ final class LocalBlobStore implements BlobStore {
 
   private Path markOf(long id) {
     return folder.resolve(id + ".corrupt");
-  }
-
-  private String versionOf(ListedBlob blob) {
-    try {
-      BasicFileAttributes file = Files.readAttributes(fileOf(blob), BasicFileAttributes.class);
-      return file.fileKey() + " " + file.lastModifiedTime();
-    } catch (IOException e) {
-      return e.toString();
-    }
   }
 
   /** Whether the file is a link to that blob. The id of a deleted one may be given out again. */

@@ -158,6 +158,7 @@ final class LocalIngestLog implements IngestLog, AutoCloseable {
 
   /** The streams that are known to be damaged where this cut does not hold them. */
   List<Long> damagedAfter(Cut published) {
+    streams.values().forEach(LogFile::noticeRepair);
     return streams.entrySet().stream()
         .filter(it -> it.getValue().isDamagedFrom(published.of(it.getKey()).entries()))
         .map(Map.Entry::getKey)

@@ -68,6 +68,9 @@ final class LogFile {
 
   private long mentions;
 
+  /** The file's version when it was last searched for entries that were damaged. */
+  private volatile String searched = "";
+
   private LogFile(Path path) {
     this.path = path;
   }
@@ -94,6 +97,10 @@ final class LogFile {
     if (Files.notExists(path)) {
       Files.createFile(path);
     }
+    return scan(path);
+  }
+
+  private static LogFile scan(Path path) throws IOException {
     DurableFiles.sync(path);
     Optional<SyncedEnd> recorded = SyncedEnd.read(path);
     LogFile file = new LogFile(path);
@@ -226,6 +233,34 @@ final class LogFile {
       }
     }
     return end;
+  }
+
+  /** Finds the damaged entries again, if an operator has put the file back. */
+  void noticeRepair() {
+    String version = damaged.isEmpty() ? searched : DurableFiles.versionOf(path);
+    if (!version.equals(searched) && Files.exists(path)) {
+      try {
+        if (adopt(scan(path))) {
+          searched = version;
+        }
+      } catch (IOException e) {
+        LOG.debug("{} is still damaged: {}", path, e.toString());
+      }
+    }
+  }
+
+  /** False if an append has come between. The end stays, since cuts have counted up to it. */
+  private synchronized boolean adopt(LogFile found) {
+    int entries = offsets.size() - 1;
+    if (found.position().entries() < entries) {
+      return false;
+    }
+    for (int entry = 0; entry <= entries; entry++) {
+      offsets.set(entry, found.offset(entry));
+    }
+    damaged.addAll(found.damaged.headSet((long) entries));
+    damaged.retainAll(found.damaged);
+    return true;
   }
 
   /** Whether an entry from this one on is known to be damaged. */

@@ -1,5 +1,9 @@
 package coref.store.local;
 
+import coref.store.log.LogEntry;
+import coref.store.log.Cut;
+import java.nio.file.StandardCopyOption;
+import java.util.Set;
 import coref.store.snapshot.DataLoss;
 import java.util.List;
 import java.nio.file.attribute.FileTime;
@@ -63,6 +67,35 @@ final class LocalStorageTest extends StorageContract {
       try (Storage storage = LocalStorage.open(other, 3)) {
         assertThat(storage.pointer().dataLoss()).isEqualTo(recorded);
       }
+    }
+  }
+
+  @Test
+  void filesThatWereMissingAtTheStartAreUsedOnceTheyArePutBack(@TempDir Path other) throws Exception {
+    Path data = other.resolve("data");
+    try (Storage storage = LocalStorage.open(data, 3)) {
+      storage.blobs().write(new byte[] {7}, 1);
+      for (byte entry = 0; entry < 3; entry++) {
+        storage.log().appender().append(new LogEntry(1, new byte[] {entry})).join();
+        storage.access().appendAudit(new byte[] {entry});
+      }
+    }
+    List<String> files = List.of("blobs/1-1.blob", "log/0.log", "access/0.audit");
+    for (String file : files) {
+      Files.move(data.resolve(file), other.resolve(Path.of(file).getFileName()));
+    }
+
+    try (Storage storage = LocalStorage.open(data, 3)) {
+      Cut none = storage.pointer().latest().cut();
+      assertThat(storage.findUnreadable(Set.of(1L), none, none)).hasSize(2);
+      for (String file : files) {
+        Files.move(other.resolve(Path.of(file).getFileName()), data.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+      }
+
+      assertThat(storage.findUnreadable(Set.of(1L), none, none)).isEmpty();
+      assertThat(storage.blobs().read(1)).containsExactly(7);
+      storage.log().read(0, 2, 3, entry -> assertThat(entry.bytes()).containsExactly(2));
+      assertThat(storage.access().readAudit(2).get(0).bytes()).containsExactly(2);
     }
   }
 }
