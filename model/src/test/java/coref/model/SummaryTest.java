@@ -1,6 +1,5 @@
 package coref.model;
 
-import java.util.Random;
 import static coref.model.TestRegister.company;
 import static coref.model.TestRegister.person;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -15,6 +14,7 @@ import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
 import java.util.Map;
+import java.util.Random;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
@@ -249,7 +249,8 @@ class SummaryTest {
     for (int trial = 0; trial < 30; trial++) {
       Summary whole = MODEL.empty();
       for (int i = 0; i < 400; i++) {
-        String date = "197%d-0%d-1%d".formatted(dates.nextInt(10), 1 + dates.nextInt(9), dates.nextInt(10));
+        String date =
+            "197%d-0%d-1%d".formatted(dates.nextInt(10), 1 + dates.nextInt(9), dates.nextInt(10));
         Summary mention = MODEL.summarize(person("Maria Okafor", "birth_date", date));
         long before = whole.score();
         whole.add(mention);

@@ -90,7 +90,9 @@ record StagedOutput(HadoopFiles files, String destination, String folder)
     if (system.exists(new Path(destination))
         || !system.rename(new Path(whole), new Path(destination))
         || system.delete(inside, true)) {
-      throw new IOException(destination + ": something else has made it meanwhile, or it cannot be written. This job's output is not there");
+      throw new IOException(
+          destination
+              + ": something else has made it meanwhile, or it cannot be written. This job's output is not there");
     }
     files.syncIfLocal(new Path(destination).getParent());
     files.write(destination + "/_SUCCESS", out -> {});

@@ -25,7 +25,18 @@ final class ColumnLayout {
 
   /** A struct of any other name may be about somebody else, so its keys begin with that name. */
   private static final Set<String> OWN_FACTS =
-      Set.of("attrs", "attributes", "properties", "props", "fields", "details", "info", "data", "meta", "metadata", "extra");
+      Set.of(
+          "attrs",
+          "attributes",
+          "properties",
+          "props",
+          "fields",
+          "details",
+          "info",
+          "data",
+          "meta",
+          "metadata",
+          "extra");
 
   private static final int COLUMNS_SHOWN = 40;
 
@@ -192,7 +203,8 @@ final class ColumnLayout {
           entries.forEach(values::putIfAbsent);
         } else {
           String key = keyOf(header.get(column));
-          boolean own = !row.pairs().get(column).isStruct() || key.isEmpty() || OWN_FACTS.contains(key);
+          boolean own =
+              !row.pairs().get(column).isStruct() || key.isEmpty() || OWN_FACTS.contains(key);
           spread(key, own ? "" : key + "_", entries, values);
         }
       }

@@ -55,7 +55,8 @@ public final class PurgeCommand implements Callable<Integer> {
     long wanted = Long.MAX_VALUE;
     for (String said = ""; ; Thread.sleep(POLL_MILLIS)) {
       JsonNode status = client.get("/v1/status");
-      // Until then the log may hold an erased mention's line that was sent again, and is not counted.
+      // Until then the log may hold an erased mention's line that was sent again, and is not
+      // counted.
       if (status.at("/purge/requests_taken").asLong() >= request) {
         wanted = Math.min(wanted, status.at("/purge/erasures_wanted").asLong());
         // An older version says only how many are pending.

@@ -4,10 +4,13 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.dataflow.Sharding;
+import coref.model.mentions.BadInputException;
 import coref.query.results.HandleRange;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportReplacement;
+import coref.store.export.InvalidExportException;
+import coref.store.export.SnapshotClaim;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.EnumSet;
@@ -43,12 +46,33 @@ public final class ExportClient {
     HandleRange.of(part, parts);
     JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch));
     try (ExportReplacement replacement = ExportReplacement.begin(folder)) {
+      if (epoch.equals("latest")) {
+        requireNoStepBack(snapshot);
+      }
       download(snapshot, part, parts, replacement.staging());
       new ExportFolder(replacement.staging())
           .complete(snapshot.toString().getBytes(UTF_8), part, parts);
       replacement.commit();
     }
     return snapshot;
+  }
+
+  /** A timer may run this while a new service waits to be restored from that very folder. */
+  private void requireNoStepBack(JsonNode snapshot) throws IOException {
+    SnapshotClaim earlier;
+    try {
+      earlier = new ExportFolder(folder).header().claim();
+    } catch (InvalidExportException none) {
+      return;
+    }
+    long epoch = snapshot.path("epoch").asLong();
+    long mentions = snapshot.path("mentions").asLong();
+    if (epoch < earlier.epoch() && mentions < earlier.mentions()) {
+      throw new BadInputException(
+          ("%s holds epoch %d with %d mentions, and this service is only at epoch %d with %d. Name a new folder,"
+                  + " or give --epoch to replace it all the same. Nothing was changed.")
+              .formatted(folder, earlier.epoch(), earlier.mentions(), epoch, mentions));
+    }
   }
 
   private void download(JsonNode snapshot, int part, int parts, Path into)

@@ -1,10 +1,5 @@
 package coref.server.gateway;
 
-import org.junit.jupiter.api.Tag;
-import com.google.common.util.concurrent.Uninterruptibles;
-import java.io.OutputStream;
-import java.net.InetSocketAddress;
-import com.sun.net.httpserver.HttpServer;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -13,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.net.httpserver.HttpServer;
 import coref.model.mentions.BadInputException;
 import coref.server.client.AuditClient;
 import coref.server.client.CorefClient;
@@ -25,6 +22,8 @@ import coref.store.export.ExportReplacement;
 import coref.store.export.ExportVerifier;
 import coref.store.export.SnapshotClaim;
 import java.io.IOException;
+import java.io.OutputStream;
+import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -34,6 +33,7 @@ import java.util.Map;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -107,7 +107,8 @@ class ClientTest {
     slow.start();
     try {
       URI url = URI.create("http://127.0.0.1:" + slow.getAddress().getPort());
-      assertThat(new CorefClient(List.of(url), "token", Duration.ZERO).get("/").has("slow")).isTrue();
+      assertThat(new CorefClient(List.of(url), "token", Duration.ZERO).get("/").has("slow"))
+          .isTrue();
     } finally {
       slow.stop(0);
     }
@@ -220,6 +221,20 @@ class ClientTest {
     new ExportClient(fixture.client(), out).write("latest", 0, 1);
     assertThat(Files.readAllLines(out.resolve("mentions-00000.ndjson"))).hasSize(100);
     assertThat(Files.readAllLines(out.resolve("assignments-00000.tsv"))).hasSize(100);
+  }
+
+  @Test
+  void anEmptyServiceDoesNotReplaceTheBackup() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 20));
+    Path out = folder.resolve("export");
+    new ExportClient(fixture.client(), out).write("latest", 0, 1);
+
+    try (GatewayFixture empty =
+        new GatewayFixture(folder.resolve("empty"), GatewayLimits.DEFAULT)) {
+      assertThatThrownBy(() -> new ExportClient(empty.client(), out).write("latest", 0, 1))
+          .hasMessageContaining("with 20 mentions");
+    }
+    assertThat(Files.readAllLines(out.resolve("mentions-00000.ndjson"))).hasSize(20);
   }
 
   @Test

@@ -342,7 +342,9 @@ class IngestEndpointTest {
                 folder, new GatewayLimits(10_000, 15_000, 100, 20, Duration.ofSeconds(1)));
         Socket stalled = stall(fixture, 100)) {
       assertThat(statusLine(stalled)).isEqualTo("HTTP/1.1 408");
-      assertThat(stalled.getInputStream()).asString(UTF_8).containsIgnoringCase("Connection: close");
+      assertThat(stalled.getInputStream())
+          .asString(UTF_8)
+          .containsIgnoringCase("Connection: close");
       assertThat(fixture.stored()).isZero();
     }
   }

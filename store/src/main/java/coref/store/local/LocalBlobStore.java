@@ -1,15 +1,11 @@
 package coref.store.local;
 
-import java.util.zip.CheckedInputStream;
-import java.util.zip.CRC32;
-import java.io.OutputStream;
-import org.slf4j.LoggerFactory;
-import org.slf4j.Logger;
 import coref.store.BlobStore;
 import coref.store.DurableFiles;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.FileBytes;
 import java.io.IOException;
+import java.io.OutputStream;
 import java.nio.file.FileSystemException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
@@ -19,6 +15,10 @@ import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Predicate;
+import java.util.zip.CRC32;
+import java.util.zip.CheckedInputStream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Blobs as files called id-epoch.blob. They are hard links where possible, so that a segment and
@@ -39,7 +39,9 @@ final class LocalBlobStore implements BlobStore {
 
   private final AtomicLong lastId = new AtomicLong();
 
-  /** It is taken again when the file's inode or time has changed, which the cache's sweeps do too. */
+  /**
+   * It is taken again when the file's inode or time has changed, which the cache's sweeps do too.
+   */
   private record Fingerprint(String version, String ofBytes) {}
 
   LocalBlobStore(Path folder) throws IOException {
@@ -190,7 +192,8 @@ final class LocalBlobStore implements BlobStore {
   }
 
   private String checksumOf(ListedBlob blob) {
-    try (CheckedInputStream in = new CheckedInputStream(Files.newInputStream(fileOf(blob)), new CRC32())) {
+    try (CheckedInputStream in =
+        new CheckedInputStream(Files.newInputStream(fileOf(blob)), new CRC32())) {
       in.transferTo(OutputStream.nullOutputStream());
       return Long.toString(in.getChecksum().getValue());
     } catch (IOException badSector) {

@@ -1,20 +1,20 @@
 package coref.store.local;
 
-import coref.store.log.LogEntry;
-import coref.store.log.Cut;
-import java.nio.file.StandardCopyOption;
-import java.util.Set;
-import coref.store.snapshot.DataLoss;
-import java.util.List;
-import java.nio.file.attribute.FileTime;
-import java.nio.file.Files;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.store.Storage;
 import coref.store.StorageContract;
+import coref.store.log.Cut;
+import coref.store.log.LogEntry;
+import coref.store.snapshot.DataLoss;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
+import java.nio.file.StandardCopyOption;
+import java.nio.file.attribute.FileTime;
+import java.util.List;
+import java.util.Set;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 
@@ -59,7 +59,9 @@ final class LocalStorageTest extends StorageContract {
 
   @Test
   void aLossIsListedFromTheFirstMomentAfterARestart(@TempDir Path other) throws Exception {
-    DataLoss loss = new DataLoss(0, List.of(new DataLoss.LostLedger(7, DataLoss.Kind.RECORD, 0, null, List.of())));
+    DataLoss loss =
+        new DataLoss(
+            0, List.of(new DataLoss.LostLedger(7, DataLoss.Kind.RECORD, 0, null, List.of())));
     for (DataLoss recorded : List.of(loss, DataLoss.NONE)) {
       try (Storage storage = LocalStorage.open(other, 3)) {
         storage.pointer().record(recorded);
@@ -71,7 +73,8 @@ final class LocalStorageTest extends StorageContract {
   }
 
   @Test
-  void filesThatWereMissingAtTheStartAreUsedOnceTheyArePutBack(@TempDir Path other) throws Exception {
+  void filesThatWereMissingAtTheStartAreUsedOnceTheyArePutBack(@TempDir Path other)
+      throws Exception {
     Path data = other.resolve("data");
     try (Storage storage = LocalStorage.open(data, 3)) {
       storage.blobs().write(new byte[] {7}, 1);
@@ -89,7 +92,10 @@ final class LocalStorageTest extends StorageContract {
       Cut none = storage.pointer().latest().cut();
       assertThat(storage.findUnreadable(Set.of(1L), none, none)).hasSize(2);
       for (String file : files) {
-        Files.move(other.resolve(Path.of(file).getFileName()), data.resolve(file), StandardCopyOption.REPLACE_EXISTING);
+        Files.move(
+            other.resolve(Path.of(file).getFileName()),
+            data.resolve(file),
+            StandardCopyOption.REPLACE_EXISTING);
       }
 
       assertThat(storage.findUnreadable(Set.of(1L), none, none)).isEmpty();

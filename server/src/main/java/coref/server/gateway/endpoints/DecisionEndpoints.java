@@ -139,8 +139,12 @@ public final class DecisionEndpoints implements AutoCloseable {
                       objection ->
                           objection.isPresent()
                               ? completedFuture(objection.get().toReply())
-                              : tickets.call(() -> attribute(request, draft, snapshot))
- .thenCompose(event -> record(request, draft).thenCompose(done -> storeIfWanted(request, event))));
+                              : tickets
+                                  .call(() -> attribute(request, draft, snapshot))
+                                  .thenCompose(
+                                      event ->
+                                          record(request, draft)
+                                              .thenCompose(done -> storeIfWanted(request, event))));
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }

@@ -1,10 +1,10 @@
 package coref.server.gateway.endpoints;
 
-import com.google.common.collect.TreeRangeSet;
-import com.google.common.collect.RangeSet;
-import com.google.common.collect.Range;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Range;
+import com.google.common.collect.RangeSet;
+import com.google.common.collect.TreeRangeSet;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
 import java.io.IOException;
@@ -36,7 +36,8 @@ final class RepeatedImports {
   }
 
   static void mark(ObjectNode imported, Optional<Long> end, AccessStore store) throws IOException {
-    imported.put(BEGUN_AT, end.isPresent() ? end.get() : Math.max(0, store.auditEnd() - RECORDS_BACK));
+    imported.put(
+        BEGUN_AT, end.isPresent() ? end.get() : Math.max(0, store.auditEnd() - RECORDS_BACK));
   }
 
   /** Takes the page's entries in order, and removes what {@link #mark} has put in. */
