@@ -13,5 +13,21 @@
 
 **Cost.** A further pass for each step: 6 MB of text on a node of 4 GiB. The epoch's last pass is run twice if it turns out to need steps. Each recheck also locates the mentions that its own are "different" from.
 
-**Still open.** The entity itself has to fit the heap: about four times its distinct values, unpacked. The case's 1.15 million values do not fit into 128 MiB; about half of them do. The passes then run out of memory,
-and the quarantine ends that after a minute or so. Refusing to enforce such a decision would break a promise in silence, and a gateway cannot refuse a burst in time.
+## An entity that outgrew the heap took other mentions with it
+
+**How it showed.** The same case, as a known issue. The entity has to fit the heap, and its 1.15 million values do not fit into 128 MiB. Some twenty passes ran out of memory. Then whole shares were quarantined, 2,256 mentions,
+among them ordinary ones and those that had fitted, and every later epoch spent minutes on bisecting them.
+
+**Cause.** A chain was the one way in which a row could grow without limit, and bisection cannot find a culprit where any further mention is one too many.
+
+**Fix.** An anchor whose row has passed a 24th of the spare heap (`InferenceSettings.chainBytes`) turns the chain's further mentions away, and the next pass of the same epoch quarantines just those.
+No pass fails, and nothing is left pending. What is in the entity stays. A retry with more memory enforces the rest. In the case 878 mentions are quarantined.
+
+**Test.** `EpochBuilderTest.aChainThatIsTooLargeForTheHeapHasOnlyItsOwnExcessQuarantined`.
+
+**Cost.** The limit leaves a margin, so a chain that just fitted before is now cut a little earlier. Each step of turned-away mentions is a pass, which drops the search that was carried over, as any quarantine does.
+
+## Given up
+
+The decisions on the quarantined mentions are not in force until there is more memory. Enforcing them all was tried: that is the code before this fix, which ran out of memory at 17 times the row.
+An exact score needs the entity's distinct values, [paging the row lost](bug-person-stops-growing.md), and a refit can shrink only mentions that share an identifier or a name. The same test marks this as expected to fail.

@@ -16,9 +16,9 @@
 
 **Cause.** The sample had one size for every heap. Its fit takes 170 MB for a register, and 510 MB for mentions with 160 codes each. That is too much for a small node's distributor too, which ends when it runs out of memory.
 
-**Fix.** A fit may take two fifths of the heap of `serve`, and two thirds of a distributor's (`InferenceSettings.fitBytes`). The sample is drawn no larger than can be collected in that,
+**Fix.** A fit may take half of what `serve` has to spare, and two thirds of a distributor's heap (`InferenceSettings.fitBytes`). The sample is drawn no larger than can be collected in that,
 and then shrinks until an estimate from its fields and tokens says that the fit has room. That holds for the first fit, and for those of an upgrade and a restore, too. `resolve` has no limit, so its answer still does not depend on the machine.
 
 **Test.** `RefitControllerTest.aPurgesRefitTakesASampleThatTheHeapHasRoomFor`, and the case.
 
-**Cost.** Below about 430 MiB `serve` fits a large register to a smaller sample, and so gets another model than a larger machine would.
+**Cost.** Below about 400 MiB `serve` fits a large register to a smaller sample, and so gets another model than a larger machine would.

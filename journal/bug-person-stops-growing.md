@@ -14,5 +14,11 @@ A summary that keeps a sample of its values lost too: it cannot take mentions ou
 
 **Cost.** Such a person costs a refit. Namesakes with her birth date, or with none if she has none, lose the same evidence as she does.
 
-**Still open.** Until that refit has run the entity stops at its limit, and so for good if the disks have no room for it (`EntityLimitTest.anEntityStillStopsGrowingWhileItsRefitCannotRun`).
+## Given up
+
+Until that refit has run the entity stops at its limit, and so for good if the disks have no room for it (`EntityLimitTest.anEntityStillStopsGrowingWhileItsRefitCannotRun`).
 So would an entity whose mentions share neither an identifier nor a name; we could not make the model form one.
+
+A small heap no longer keeps the refit from running, since [its sample shrinks](bug-fit-outgrows-heap.md). For full disks, letting the entity grow past its limit is no cure. [A chain of "same"](bug-chain-outgrows-heap.md) did just that:
+at 17 times the row the passes ran out of memory, the epochs stood for minutes, and other mentions were quarantined. Only another model makes the row smaller, and a model is exchanged by a second set of tables, which needs the room.
+Rescoring just that entity in place would need less. It was not built: it would be a second way to change the model, with its own recovery.

@@ -366,9 +366,9 @@ final class EpochBuilder {
       try {
         if (!last) {
           runWithSteps(taken, limited);
-        } else if (!runPass(taken, true, limited)) {
+        } else if (runPass(taken, true, limited) != null) {
           runWithSteps(taken, limited);
-          if (!runPass(input.within(KeyRange.NONE), true, limited)) {
+          if (runPass(input.within(KeyRange.NONE), true, limited) != null) {
             throw new ShardOverflowException("its decisions are regrouped in steps");
           }
         }
@@ -381,17 +381,18 @@ final class EpochBuilder {
     }
 
     private void runWithSteps(MentionInput taken, boolean limited) throws IOException {
-      MentionInput step = input.within(KeyRange.NONE).during(RecoveryPass.STEP);
-      for (boolean done = runPass(taken, false, limited); !done; ) {
-        done = runPass(step, false, /* limited= */ false); // It is as small as it can be.
+      for (RecoveryPass next = runPass(taken, false, limited); next != null; ) {
+        MentionInput step = input.within(KeyRange.NONE).during(next);
+        next = runPass(step, false, /* limited= */ false); // It is as small as it can be.
       }
     }
 
     /**
-     * Returns false if the regrouping of a long chain of decisions takes further steps. A pass that
-     * was to be the last is then thrown away.
+     * Returns the next step in regrouping a long chain of decisions, or null. If there is one, a
+     * pass that was to be the last is thrown away.
      */
-    private boolean runPass(MentionInput taken, boolean last, boolean limited) throws IOException {
+    private RecoveryPass runPass(MentionInput taken, boolean last, boolean limited)
+        throws IOException {
       long taskBytes =
           limited ? search.taskBytes() + indivisibleBytes : MemoryBoundedWorkers.NO_LIMIT;
       boolean refit = last && refitRequests > base.refitRequests();
@@ -403,15 +404,15 @@ final class EpochBuilder {
                     taskBytes,
                     peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
         Result outcome = resolve(pipeline, PassPosition.of(first, last), taken, refit);
-        boolean done = outcome.totals().get(DecisionStages.UNFINISHED) == 0;
-        if (last && !done) {
-          return false;
+        RecoveryPass next = DecisionStages.nextPass(outcome.totals());
+        if (last && next != null) {
+          return next;
         }
         // A refit ends most loads, and its review would leave their merges to the first days.
         RefitProgress underWay = outcome.resolution().refit();
         boolean reviewing = underWay != null && underWay.phase() == RefitPhase.REVIEWING;
         commit(outcome, pipeline, workers, reviewing && mentions == 0);
-        return done;
+        return next;
       }
     }
 

@@ -2,6 +2,7 @@ package coref.distributor;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
 import coref.inference.context.InferenceSettings;
@@ -9,10 +10,14 @@ import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
+import coref.inference.stages.decisions.MentionConstraints;
 import coref.model.Decision;
+import coref.model.Model;
+import coref.model.Summary;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.query.ChangeFeed;
@@ -22,9 +27,11 @@ import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
+import coref.store.worker.BlobModelStore;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -392,6 +399,99 @@ final class EpochBuilderTest {
     assertThat(snapshot.resolution().entities()).isGreaterThan(apart / 2);
     assertThat(snapshot.resolution().decisions()).isZero();
     assertThat(snapshot.resolution().score()).isLessThan(ConstraintFactor.WEIGHT);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2, 1000})
+  void aChainThatIsTooLargeForTheHeapHasOnlyItsOwnExcessQuarantined(int branches)
+      throws IOException {
+    build(160, i -> withCodes("m" + i));
+    InferenceSettings small = InferenceSettings.STANDARD.withTaskBytes(400_000);
+    use(small.withWorkerHeapBytes(0));
+    for (int i = 1; i < 120; i++) {
+      decide(Decision.Kind.SAME, "m" + i / branches, "m" + i, i);
+    }
+    for (int i = 120; i < 160; i += 2) {
+      decide(Decision.Kind.SAME, "m" + i, "m" + (i + 1), i);
+    }
+
+    build(5, i -> withCodes("bystander" + i));
+
+    List<Integer> rows = new ArrayList<>();
+    scan(
+        InferenceTables.of(snapshot.resolution().generation()).entities(),
+        row -> rows.add(row.length));
+    assertThat(Collections.max(rows)).isLessThan((int) small.entityBytes() * 3 / 2);
+    assertThat(snapshot.resolution().quarantine().mentions()).isPositive();
+    assertThat(snapshot.resolution().quarantine().pending()).isZero();
+    assertThat(quarantined()).allMatch(id -> id.matches("m([0-9]{1,2}|1[01][0-9])"));
+    requireExactAndObeyed();
+    // A known issue, which is expected to fail: the decisions on those mentions wait for memory.
+    assertThatThrownBy(() -> assertThat(snapshot.resolution().contradicted()).isZero())
+        .isInstanceOf(AssertionError.class);
+
+    local.storage.pointer().requestRetry();
+    build(0, i -> null);
+    assertThat(snapshot.resolution().quarantine().pending()).isZero();
+    requireExactAndObeyed();
+
+    use(small);
+    local.storage.pointer().requestRetry();
+    build(0, i -> null);
+    assertThat(quarantined()).isEmpty();
+    assertThat(snapshot.resolution().contradicted()).isZero();
+    requireExactAndObeyed();
+  }
+
+  private static Mention withCodes(String id) {
+    SplittableRandom random = new SplittableRandom(id.hashCode());
+    Map<String, String> attrs = new HashMap<>();
+    for (int list = 0; list < 3; list++) {
+      attrs.put("list" + list, random.longs(30).mapToObj(Long::toHexString).collect(joining(";")));
+    }
+    String name = random.ints(14, 'a', 'z').mapToObj(Character::toString).collect(joining());
+    return new Mention(
+        id, null, Mention.Type.PERSON, name.substring(0, 6) + " " + name.substring(6), attrs, null);
+  }
+
+  private List<String> quarantined() throws IOException {
+    List<String> ids = new ArrayList<>();
+    for (List<Segment> stack : snapshot.segments()) {
+      try (ShardView view = local.environment.segments().open(stack)) {
+        view.scan(
+            InferenceTables.QUARANTINE,
+            (handle, row) -> ids.add(ShardLookup.idOf(view.get(InferenceTables.MENTIONS, handle))));
+      }
+    }
+    return ids;
+  }
+
+  /** Each "same" in force adds its weight only if it is obeyed. */
+  private void requireExactAndObeyed() throws IOException {
+    ResolutionState resolution = snapshot.resolution();
+    Model model = BlobModelStore.load(local.storage.blobs(), resolution.model().address());
+    Map<Long, Summary> entities = new HashMap<>();
+    for (List<Segment> stack : snapshot.segments()) {
+      try (ShardView view = local.environment.segments().open(stack)) {
+        ShardLookup lookup = new ShardLookup(view, InferenceTables.of(resolution.generation()));
+        view.scan(
+            InferenceTables.MENTIONS,
+            (handle, row) -> {
+              entities
+                  .computeIfAbsent(lookup.assignment(handle).entity(), id -> model.empty())
+                  .add(
+                      model
+                          .summarize(lookup.effectiveMention(handle))
+                          .withConstraints(MentionConstraints.current(view, handle)));
+              return true;
+            });
+      }
+    }
+    assertThat(resolution.entities()).isEqualTo(entities.size());
+    assertThat(resolution.score())
+        .isEqualTo(entities.values().stream().mapToLong(Summary::score).sum());
+    assertThat(entities.values().stream().mapToLong(Summary::constraintScore).sum())
+        .isEqualTo((resolution.decisions() - resolution.contradicted()) * ConstraintFactor.WEIGHT);
   }
 
   @Test

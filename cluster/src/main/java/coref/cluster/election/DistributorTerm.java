@@ -82,6 +82,7 @@ final class DistributorTerm {
                 InferenceSettings.STANDARD
                     .withFullMentions(node.backlogPerShard())
                     .withTaskBytes(SparkDriver.taskBytes(node))
+                    .withWorkerHeapBytes(SparkDriver.workerHeapBytes(node))
                     .withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 3),
                 node.idleDelay(),
                 node.erasureDeadline()));

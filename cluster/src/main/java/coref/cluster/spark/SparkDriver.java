@@ -140,6 +140,11 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
     return ((long) ExecutorJvm.heapMb(node) << 20) / 4 / node.cores();
   }
 
+  /** What an executor has of its heap beside Spark itself. */
+  public static long workerHeapBytes(NodeConfig node) {
+    return ((long) ExecutorJvm.heapMb(node) << 20) * 4 / 5;
+  }
+
   /** Says where the shards' files are. Call it before the first epoch. */
   public void setPlacement(Supplier<ShardPlacement> placement) {
     this.placement = placement;

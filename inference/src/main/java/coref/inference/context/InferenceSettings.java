@@ -11,6 +11,7 @@ import java.io.Serializable;
  * @param fullMentions how many mentions for each shard fill an epoch of a load
  * @param taskBytes how much one task may hold in memory; see {@link ShardOverflowException}
  * @param fitBytes how much of the distributor's heap a fit may take. Its sample shrinks to suit
+ * @param workerHeapBytes how much of its heap a worker has for a task that cannot be divided
  */
 public record InferenceSettings(
     long seed,
@@ -20,7 +21,8 @@ public record InferenceSettings(
     long sliceMentions,
     long fullMentions,
     long taskBytes,
-    long fitBytes)
+    long fitBytes,
+    long workerHeapBytes)
     implements Serializable {
 
   /** Sampling an entity takes about this many times the bytes of its row. */
@@ -34,13 +36,16 @@ public record InferenceSettings(
    */
   private static final int TEXT_EXPANSION = 16;
 
+  /** Rewriting an entity, with all its copies, ran out of memory at 17 times its row. */
+  private static final int REWRITE_EXPANSION = 24;
+
   private static final int MIN_PROLIFIC_BYTES = 128 << 10;
 
   public static final InferenceSettings STANDARD =
       new InferenceSettings(
           0, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 12, 50_000, 512 << 20);
 
-  /** With epochs and fits of any size. */
+  /** With epochs, fits and chains of any size. */
   public InferenceSettings(
       long seed,
       SamplerSettings samplerSettings,
@@ -56,6 +61,7 @@ public record InferenceSettings(
         sliceMentions,
         Integer.MAX_VALUE,
         taskBytes,
+        Long.MAX_VALUE,
         Long.MAX_VALUE);
   }
 
@@ -88,6 +94,14 @@ public record InferenceSettings(
   }
 
   /**
+   * An entity of this size does not even take the mentions that a "same" joins to it, since the
+   * heap could not hold it. They are quarantined.
+   */
+  public long chainBytes() {
+    return Math.max(entityBytes(), workerHeapBytes / REWRITE_EXPANSION);
+  }
+
+  /**
    * A row that grows past this calls for a refit, which lists the entity among the {@link
    * coref.model.ProlificEntities} well before it is full.
    */
@@ -110,31 +124,92 @@ public record InferenceSettings(
 
   public InferenceSettings withFullMentions(long fullMentions) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        fullMentions,
+        taskBytes,
+        fitBytes,
+        workerHeapBytes);
   }
 
   public InferenceSettings withSliceMentions(long sliceMentions) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        fullMentions,
+        taskBytes,
+        fitBytes,
+        workerHeapBytes);
   }
 
   public InferenceSettings withTaskBytes(long taskBytes) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        fullMentions,
+        taskBytes,
+        fitBytes,
+        workerHeapBytes);
   }
 
   public InferenceSettings withFitBytes(long fitBytes) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        fullMentions,
+        taskBytes,
+        fitBytes,
+        workerHeapBytes);
+  }
+
+  public InferenceSettings withWorkerHeapBytes(long workerHeapBytes) {
+    return new InferenceSettings(
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        fullMentions,
+        taskBytes,
+        fitBytes,
+        workerHeapBytes);
   }
 
   public InferenceSettings withSamplerSettings(SamplerSettings samplerSettings) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        fullMentions,
+        taskBytes,
+        fitBytes,
+        workerHeapBytes);
   }
 
   public InferenceSettings withSeed(long seed) {
     return new InferenceSettings(
-        seed, samplerSettings, placement, rounds, sliceMentions, fullMentions, taskBytes, fitBytes);
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        fullMentions,
+        taskBytes,
+        fitBytes,
+        workerHeapBytes);
   }
 }

@@ -2,6 +2,7 @@ package coref.inference.context;
 
 import coref.inference.dataflow.KeyRange;
 import java.io.Serializable;
+import java.util.List;
 
 /**
  * What a pass does in an epoch that has kept failing. Such a pass does no optional work, since that
@@ -9,12 +10,17 @@ import java.io.Serializable;
  *
  * @param keys the quarantined mentions that {@code RETRY} and {@code CONFIRM} concern
  * @param error what to record as the reason for a quarantine
+ * @param suspects the handles of stored mentions that are quarantined with the source's
  */
-public record RecoveryPass(RecoveryAction action, KeyRange keys, String error)
+public record RecoveryPass(RecoveryAction action, KeyRange keys, String error, List<Long> suspects)
     implements Serializable {
   /** The next step in regrouping a long chain of decisions. */
   public static final RecoveryPass STEP =
       new RecoveryPass(RecoveryAction.REGROUP, KeyRange.NONE, null);
+
+  public RecoveryPass(RecoveryAction action, KeyRange keys, String error) {
+    this(action, keys, error, List.of());
+  }
 
   /** What becomes of the mentions. */
   public enum RecoveryAction {

@@ -32,6 +32,9 @@ public final class LocalService implements AutoCloseable {
   /** What an epoch needs of the heap for each new mention, with room to spare. */
   private static final long HEAP_BYTES_PER_MENTION = 8 << 10;
 
+  /** What the gateway, the models and the open segments take of it. */
+  private static final long IDLE_HEAP_BYTES = 56 << 20;
+
   /**
    * @param shards how many a new folder gets
    * @param threads how many sample at once
@@ -111,7 +114,8 @@ public final class LocalService implements AutoCloseable {
                 STANDARD
                     .withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))
                     .withTaskBytes(taskBytes(shards.size()))
-                    .withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 5),
+                    .withFitBytes(spareHeapBytes() / 2)
+                    .withWorkerHeapBytes(spareHeapBytes()),
                 settings.idleDelay,
                 settings.erasureDeadline));
     parts.register(epochs::close);
@@ -132,6 +136,11 @@ public final class LocalService implements AutoCloseable {
    */
   private static long taskBytes(int shards) {
     return Runtime.getRuntime().maxMemory() / 3 / Math.min(shards, 6);
+  }
+
+  private static long spareHeapBytes() {
+    long heap = Runtime.getRuntime().maxMemory();
+    return Math.max(heap / 4, heap - IDLE_HEAP_BYTES);
   }
 
   private static void load(ShardServer server, Manifest candidate, List<Integer> shards)

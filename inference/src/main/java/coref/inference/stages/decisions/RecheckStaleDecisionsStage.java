@@ -67,6 +67,16 @@ record RecheckStaleDecisionsStage() implements Stage {
     shard.put(InferenceTables.STALE_DECISIONS, PROGRESS, out.toBytes());
   }
 
+  /** Has an unfinished batch begin again, since its decisions may be judged otherwise now. */
+  static void restartUnfinished(Shard shard) {
+    List<String> batch = mentionsAt(UNFINISHED, shard);
+    if (!batch.isEmpty()) {
+      shard.delete(InferenceTables.STALE_DECISIONS, UNFINISHED);
+      shard.delete(InferenceTables.STALE_DECISIONS, PROGRESS);
+      markStale(batch, shard);
+    }
+  }
+
   static Progress takeProgress(Shard shard) {
     byte[] row = shard.get(InferenceTables.STALE_DECISIONS, PROGRESS);
     if (row == null) {

@@ -48,7 +48,8 @@ import java.util.function.Predicate;
  * <p>Decisions can connect any number of entities of any size, so only the smallest are sampled, up
  * to a limit in bytes. Each of the others is unpacked alone and stays whole: it loses the mentions
  * that the decisions name, and takes back those that gain by it. The largest also takes in sampled
- * entities, and so does one that {@linkplain RegroupPlan anchors} a long chain.
+ * entities, and so does one that {@linkplain RegroupPlan anchors} a long chain, unless the heap
+ * could not hold it: then the chain's further mentions are turned away, to be quarantined.
  */
 public record RegroupConstrainedStage(RoundContext context) implements Stage {
   private static final int MAX_SOURCES = 8;
@@ -69,7 +70,7 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
     exchange.forEachKey(
         MessageChannels.EXTRACTED_MENTIONS,
         ExtractedMention::read,
-        (center, lifted) -> regroup(center, lifted, rows, worker, exchange, work));
+        (center, lifted) -> regroup(center, lifted, rows, worker, exchange, work, counters));
     worker.report(counters);
     CounterNames.add(work, counters);
   }
@@ -80,7 +81,8 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
       Long2ObjectMap<byte[]> rows,
       SuperEntityWorker worker,
       Exchange exchange,
-      WorkCounter work) {
+      WorkCounter work,
+      Counters counters) {
     Model model = worker.model();
     Map<Long, AffectedEntity> affected = new TreeMap<>();
     Map<Group, List<MoveUnit>> groups = new TreeMap<>(Comparator.comparingInt(Group::number));
@@ -113,6 +115,15 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
           if (group.anchor() != EntityIds.NONE) {
             AffectedEntity anchor = affected.computeIfAbsent(group.anchor(), load);
             affected.remove(group.anchor());
+            if (anchor.entity.bytes() > context.settings().chainBytes()) {
+              for (MoveUnit unit : units) {
+                if (unit.entity() != group.anchor()) {
+                  DecisionStages.reportTurnedAway(unit.handle(), counters);
+                  incomplete.add(ownSum(new ArrayList<>(List.of(unit))));
+                }
+              }
+              units.removeIf(unit -> unit.entity() != group.anchor());
+            }
             units.addAll(0, anchor.remaining(worker, exchange));
             UnpackedEntity unpacked = ownSum(units);
             absorb(unpacked, loose, unit -> unit.entity() == group.anchor());

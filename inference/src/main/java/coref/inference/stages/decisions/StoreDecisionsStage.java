@@ -22,6 +22,7 @@ import java.util.Set;
 record StoreDecisionsStage() implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
+    RecheckStaleDecisionsStage.restartUnfinished(shard);
     List<DecisionEvent> events = new ArrayList<>();
     exchange.forEach(
         MessageChannels.DECISION_EVENTS, (storeKey, in) -> events.add(DecisionEvent.readFrom(in)));
