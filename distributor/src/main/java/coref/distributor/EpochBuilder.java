@@ -233,6 +233,7 @@ final class EpochBuilder {
     private final MentionInput input;
     private Counters totals = new Counters();
     private Manifest built;
+    private boolean isolated;
     private boolean first = true;
     private LongSupplier freeBytes;
     private DiskBudget.Allowance allowance;
@@ -358,6 +359,10 @@ final class EpochBuilder {
         taken = taken.as(new NamePass(before, before + mentions, last, unread));
       } else if (expectedCorpus > 0 && first) {
         taken = taken.beginningLoad(expectedCorpus);
+      }
+      isolated |= action == RecoveryAction.RESOLVE;
+      if (isolated && last && action == null) {
+        taken = taken.endingRecovery();
       }
       Manifest builtBefore = built;
       boolean wasFirst = first;

@@ -97,7 +97,8 @@ public final class EpochResolver {
       return regroupFurther(workers, previous);
     }
     ModelToCheck modelToCheck =
-        given != null || recovery != null
+        given != null
+                || (recovery != null && recovery.action() != RecoveryPass.RecoveryAction.RESOLVE)
             ? null
             : new ModelToCheck(models, known == null ? null : known.address());
     Counters totals =
@@ -109,11 +110,13 @@ public final class EpochResolver {
     NamePass byName = input.namePass();
     // A pass by name holds all of the epoch's mentions of its names, so their high counts do not
     // mean that they turned common.
-    Stage count =
+    DetectCommonValuesStage count =
         byName == null
             ? DetectCommonValuesStage.of(modelToCheck, known, previous.mentions(), atMost)
             : DetectCommonValuesStage.of(modelToCheck, known, byName.before(), byName.after());
-    Stage admit = new AdmitMentionsStage(previous.generation()).then(count);
+    Stage admit =
+        new AdmitMentionsStage(previous.generation())
+            .then(input.endsRecovery() ? count.andAllThatHaveSurged() : count);
     if (recovery != null || previous.quarantine().mentions() > 0) {
       admit = admit.then(new UpdateQuarantineStage(previous, models, recovery));
     }

@@ -5,6 +5,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
+import coref.inference.context.RecoveryPass;
+import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.fitting.ModelFitter;
@@ -59,6 +61,23 @@ final class CommonValuesTest {
     assertThat(entitiesOf(numbered)).isGreaterThan(190);
     assertThat(entitiesOf(named)).isGreaterThan(190);
     assertThat(Model.fromBytes(resolver.model().toBytes()).commonValues().size()).isEqualTo(2);
+  }
+
+  @Test
+  void placeholdersThatComeInAnEpochThatHasKeptFailingAreListedByItsLastPass() {
+    settleOnABase();
+    List<Mention> numbered = some(200, i -> withPlaceholderNumber("n" + i));
+    List<Mention> named = some(200, i -> withPlaceholderName("p" + i));
+    RecoveryPass isolated =
+        new RecoveryPass(RecoveryPass.RecoveryAction.RESOLVE, KeyRange.ALL, null);
+
+    resolver.advance(send(numbered).during(isolated), false);
+    resolver.advance(send(named).during(isolated), false);
+    resolver.resolve(source(List.of()).endingRecovery());
+
+    assertThat(resolver.model().commonValues().size()).isEqualTo(2);
+    assertThat(entitiesOf(numbered)).isGreaterThan(190);
+    assertThat(entitiesOf(named)).isGreaterThan(190);
   }
 
   @Test

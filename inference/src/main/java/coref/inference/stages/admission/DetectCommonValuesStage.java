@@ -186,7 +186,7 @@ public record DetectCommonValuesStage(
           long expected = sent.stream().mapToLong(PartialSketch::expected).max().orElseThrow();
           double uses = uses(sample);
           boolean underrated = sample.isShared() && uses >= MIN_EXCESS_FACTOR * expected * growth;
-          if (underrated && surplus(sample, mentions) - lowest >= uses / 2) {
+          if (underrated && surges(sample, lowest)) {
             common.add(new long[] {value, (long) Math.ceil(uses / growth)});
           }
           byte[] row =
@@ -205,6 +205,34 @@ public record DetectCommonValuesStage(
           underrated(shard, (value, history) -> history.identifier && listed.count(value) == 0));
     }
     report(common, shard, counters);
+  }
+
+  /**
+   * Also reports the values that earlier passes have found. Those of an epoch that has kept failing
+   * do not amend the model, since that might be what fails.
+   */
+  public Stage andAllThatHaveSurged() {
+    record ReportSurgedValuesStage(DetectCommonValuesStage pass) implements Stage {
+      @Override
+      public void run(Shard shard, Exchange exchange, Counters counters) {
+        ModelToCheck model = pass.modelToCheck;
+        CommonValues listed = model.models.load(model.address).commonValues();
+        List<long[]> common =
+            underrated(
+                shard,
+                (value, past) ->
+                    listed.count(value) == 0 && pass.surges(past.sample, past.lowest.orElse(0)));
+        common.forEach(found -> found[1] = (long) Math.ceil(found[1] / pass.growth));
+        report(common, shard, counters);
+      }
+    }
+    return modelToCheck == null || modelToCheck.address == null
+        ? this
+        : then(new ReportSurgedValuesStage(this));
+  }
+
+  private boolean surges(ValueSketch sample, long lowest) {
+    return surplus(sample, mentions) - lowest >= uses(sample) / 2;
   }
 
   private static long batch(long corpus) {

@@ -72,6 +72,32 @@ public interface MentionInput extends Serializable {
     return null;
   }
 
+  /** Whether this pass makes up for earlier ones of its epoch, which left the model as it was. */
+  default boolean endsRecovery() {
+    return false;
+  }
+
+  default MentionInput endingRecovery() {
+    record Ending(MentionInput input) implements WithDecisions {
+      @Override
+      public void read(
+          int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
+        input.read(part, parts, mentions, decisions);
+      }
+
+      @Override
+      public NamePass namePass() {
+        return input.namePass();
+      }
+
+      @Override
+      public boolean endsRecovery() {
+        return true;
+      }
+    }
+    return new Ending(this);
+  }
+
   /** The same mentions, for a pass of an epoch that has kept failing. */
   default MentionInput during(RecoveryPass recovery) {
     record Recovering(MentionInput input, RecoveryPass recovery) implements WithDecisions {
