@@ -11,3 +11,7 @@ The strictest source of the whole entity would have been simpler, but then one f
 **Test.** `SourceClassifierTest.noStrangerGainsByJoiningAnEntityWhoseMentionsDisagree`.
 
 **Cost.** Scores within one source are unchanged. A typo between two sources costs what it does in the stricter. The source takes three spare bits of a value, and up to a byte of a link.
+
+**Accuracy**, with this fix and [that for former names](bug-many-trading-names.md#with-a-former-name-too). Of the 30 sets and variants of `bench/accuracy` that we had, B-cubed F1 changed only on ofac_sanctions, from .863 to .866.
+There two false merges of like-named charities became one, so pairwise F1 fell from .556 to .536. The five model cases of "Mended before" hold.
+So does `random-histories`, on seeds 1 to 17 with `STEPS=30`, and on 18 to 20 with `NODES=3 STEPS=10`.

@@ -19,3 +19,5 @@
 **Test.** `EntityLimitTest.norDoEverNewFormsOfItsMainName`.
 
 **Cost.** A few more hashes in the model. Names are still left out if they are ever new and have no word in common.
+
+**A limit that stays.** A fit can take an identifier that thousands of differing names share for a placeholder, whether or not the entity is prolific. Filings whose names conflict then stand alone; those with the steady name stay together.
