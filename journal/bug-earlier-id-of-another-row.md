@@ -13,4 +13,9 @@ A mention of another source may have a row's earlier id (`aRowIsStillDroppedIfAS
 To the other, a feed sends a stranger under that id. Both erase it, and purge. Their disks are now the same, since nothing of an erased body may stay. Then both are sent the row: the first must drop it, and the second store it.
 Likewise without the erasure, if the bodies were the same and the row comes with a higher revision and another name. We keep the erasure and the correction, as version 0.1 did.
 
+Nor can a changed row be told from a stranger at the *same* revision. One service has `True`, "Ann Lee", from a table; the other has that very mention from a feed. Their disks are the same.
+Both are sent the row `true`, "Ann Marsh". The first should list a conflict, and the second store a mention. Always keeping the earlier id is what showed this bug, and never keeping it doubles every changed row.
+So the name decides, and each side has its error. A renamed row becomes a second mention, which loses nothing (`aRowThatIsRenamedAtTheSameRevisionIsAConflictUnderItsEarlierId`).
+A namesake becomes a conflict, which is listed (`aRowDoesNotTakeTheIdOfANamesakeThatWasOnceItsOwn`).
+
 Looking for earlier ids only in what a *service* of version 0.1 stored does not part the two: both may have been one. It would also double the rows that an older command or Python client sends to a newer service, once that client is upgraded.

@@ -176,6 +176,33 @@ class IngestEndpointTest {
     }
   }
 
+  /** A known issue, which is expected to fail: the same requests may be about a stranger. */
+  @Test
+  void aRowThatIsRenamedAtTheSameRevisionIsAConflictUnderItsEarlierId() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(json(named("True", 0, "Ann Lee")));
+      fixture.resolve(json(named("true", 0, "Ann Marsh"), named("True", 0, "Ann Marsh")));
+
+      assertThat(fixture.get("/v1/mentions/True").status()).isEqualTo(200);
+      long conflicts = fixture.client().latest().path("conflicts").asLong();
+      assertThatThrownBy(() -> assertThat(conflicts).isOne()).isInstanceOf(AssertionError.class);
+    }
+  }
+
+  /** A known issue, which is expected to fail: the same requests may be about one changed row. */
+  @Test
+  void aRowDoesNotTakeTheIdOfANamesakeThatWasOnceItsOwn() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(json(row("date", 0, Map.of("at", "0"))));
+      fixture.resolve(json(row("time", 0, Map.of("at", "1")), row("date", 0, Map.of("at", "1"))));
+
+      assertThat(fixture.client().latest().path("conflicts").asLong()).as("it is listed").isOne();
+      int status = fixture.get("/v1/mentions/time").status();
+      assertThatThrownBy(() -> assertThat(status).isEqualTo(200))
+          .isInstanceOf(AssertionError.class);
+    }
+  }
+
   @Test
   void anEarlierReadingDoesNotCountForTheLengthOfItsLine() throws Exception {
     try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
