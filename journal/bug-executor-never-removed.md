@@ -18,3 +18,16 @@ By hand, with the master killed and a stage that fails everywhere, the forgotten
 The status said `stalled` for about 10 s of the first epoch, on that cold cluster.
 
 **Cost.** One small message from each executor every 2 s, or 8 s in a large cluster. The status has a new field.
+
+## When it was all of them
+
+**How it showed.** A tester of the promises saw epochs come 171 s late, once. Spark had asked to replace both live executors just as the master died. The third node's worker had restarted, and stayed unknown to the next master for 43 s.
+
+**Cause.** The rule above waited for another executor to get a task, so only the resignation helped. And a recovering master called the worker's predecessor at the same address.
+The new worker took the call and gave up registering, and its watchdog allowed it the whole minute to start.
+
+**Fix.** If no task at all begins within 20 s of the stage's submission, the idle executors exit too. A worker that was listening while its predecessor's entry was being recovered counts as registered: it restarts 6 s after that entry is dropped, unless it has one of its own by then.
+
+**Test.** `ExecutorRegistryTest.soAreAllIfNoneGetsATaskOfAStageThatWasSubmitted`, `SparkWorkerMainTest.aWorkerThatMayHaveTakenTheCallForAnEarlierOneIsLostWithThatEntry`.
+
+**Cost.** After a failed stage, a driver that stands still for 20 s at just that moment restarts its executors. A worker that is very slow to register during a recovery restarts once more.

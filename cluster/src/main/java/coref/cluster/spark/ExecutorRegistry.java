@@ -15,6 +15,7 @@ import org.apache.spark.scheduler.SparkListenerExecutorExcluded;
 import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerExecutorUnexcluded;
+import org.apache.spark.scheduler.SparkListenerStageSubmitted;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 
 /** Which node has which executor, as Spark's events and the {@link NodePlugin} report it. */
@@ -23,6 +24,9 @@ final class ExecutorRegistry extends SparkListener {
 
   /** All idle executors are offered their tasks at once. This is for the events to arrive. */
   private static final Duration OFFER_TIMEOUT = Duration.ofSeconds(10);
+
+  /** From a stage's submission until the driver has surely offered its tasks. */
+  private static final Duration SUBMIT_TIMEOUT = Duration.ofSeconds(20);
 
   private final Map<String, RegisteredExecutor> byNode = new TreeMap<>();
   private final Map<String, String> nodeById = new HashMap<>();
@@ -35,6 +39,9 @@ final class ExecutorRegistry extends SparkListener {
 
   /** When the first task began since {@link #expectTasks}; null until one has. */
   private Long offeredNanos;
+
+  /** When the first stage was submitted since then; null until one has been. */
+  private Long submittedNanos;
 
   private long progress;
   private long addedNanos;
@@ -133,6 +140,14 @@ final class ExecutorRegistry extends SparkListener {
     expectingTask.clear();
     nodes.forEach(node -> usableOn(node).ifPresent(executor -> expectingTask.add(executor.id)));
     offeredNanos = null;
+    submittedNanos = null;
+  }
+
+  @Override
+  public synchronized void onStageSubmitted(SparkListenerStageSubmitted event) {
+    if (submittedNanos == null) {
+      submittedNanos = nanoTime.getAsLong();
+    }
   }
 
   @Override
@@ -148,14 +163,20 @@ final class ExecutorRegistry extends SparkListener {
   }
 
   /**
-   * Whether Spark has given others their tasks, and this idle executor none. When a task has failed
-   * everywhere, Spark asks the master to replace an executor, and asks only once. If that request
-   * is lost, the executor never gets a task again, but tasks go on waiting for it.
+   * Whether Spark has had its time to give this idle executor a task, and has not. When a task has
+   * failed everywhere, Spark asks the master to replace an executor, and asks only once. If that
+   * request is lost, the executor never gets a task again, but tasks go on waiting for it. That can
+   * happen to all executors together.
    */
   synchronized boolean isPassedOver(String id) {
     return expectingTask.contains(id)
-        && offeredNanos != null
-        && nanoTime.getAsLong() - offeredNanos > OFFER_TIMEOUT.toNanos();
+        && (offeredNanos == null
+            ? hasPassed(SUBMIT_TIMEOUT, submittedNanos)
+            : hasPassed(OFFER_TIMEOUT, offeredNanos));
+  }
+
+  private boolean hasPassed(Duration time, Long sinceNanos) {
+    return sinceNanos != null && nanoTime.getAsLong() - sinceNanos > time.toNanos();
   }
 
   /** Among the executors that Spark has not removed. */

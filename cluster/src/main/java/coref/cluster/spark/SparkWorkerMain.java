@@ -10,11 +10,14 @@ import coref.cluster.process.JvmOptions;
 import coref.cluster.process.Watchdog;
 import coref.store.DurableFiles;
 import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.net.Socket;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
+import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -124,7 +127,8 @@ final class SparkWorkerMain {
    */
   private static void exitWhenUnregistered(NodeConfig node) {
     long began = System.nanoTime();
-    for (Registration registration = new Registration(); !registration.isLost(); ) {
+    Registration registration = new Registration(() -> isListening(node));
+    while (!registration.isLost()) {
       try {
         MILLISECONDS.sleep(CHECK_INTERVAL.toMillis() * node.timeoutFactor() * node.timeoutFactor());
         registration.observe(
@@ -141,15 +145,35 @@ final class SparkWorkerMain {
     Watchdog.halt("The active master does not know this worker; restarting");
   }
 
+  private static boolean isListening(NodeConfig node) {
+    try (Socket socket = new Socket()) {
+      socket.connect(
+          new InetSocketAddress(node.address().host(), node.address().port(NodePort.SPARK_WORKER)),
+          (int) CHECK_INTERVAL.toMillis());
+      return true;
+    } catch (IOException e) {
+      return false;
+    }
+  }
+
   /** What the active master has said of this worker so far. */
   static final class Registration {
+    private final BooleanSupplier listening;
+
+    /** The worker has, or may believe that it has. In either case it will not ask again. */
     private boolean registered;
+
     private int misses;
+
+    Registration(BooleanSupplier listening) {
+      this.listening = listening;
+    }
 
     void observe(Optional<String> state, Duration sinceStart) {
       if (state.isPresent()) {
-        // A master that recovers lists the worker before this one as unknown.
-        registered |= !state.get().equals("UNKNOWN");
+        // A master that recovers lists the worker before this one as unknown, and calls it. If this
+        // one is there to take the call, it gives up registering, and the master drops the entry.
+        registered = registered || !state.get().equals("UNKNOWN") || listening.getAsBoolean();
         misses = 0;
       } else if (registered || sinceStart.compareTo(START_TIMEOUT) > 0) {
         misses++;

@@ -31,6 +31,26 @@ class ExecutorRegistryTest {
   }
 
   @Test
+  void soAreAllIfNoneGetsATaskOfAStageThatWasSubmitted() {
+    List<String> ids = List.of("forgotten", "also forgotten", "busy");
+    for (String id : ids) {
+      executors.add(id, "host");
+      executors.onExecutorReady(id, id);
+    }
+    executors.onStageSubmitted(null);
+    executors.expectTasks(Set.copyOf(ids));
+    now += SECONDS.toNanos(100);
+    assertThat(ids).as("an earlier stage does not count").noneMatch(executors::isPassedOver);
+
+    executors.onStageSubmitted(null);
+    executors.onActivity("busy", true);
+    now += SECONDS.toNanos(19);
+    assertThat(ids).noneMatch(executors::isPassedOver);
+    now += SECONDS.toNanos(2);
+    assertThat(ids).filteredOn(executors::isPassedOver).isEqualTo(ids.subList(0, 2));
+  }
+
+  @Test
   void anExecutorOfAnotherApplicationShowsThatTheDriverWasRegisteredTwice() {
     executors.onApplication("app-1");
     assertThat(executors.hasOtherApplicationThan("app-1")).isFalse();

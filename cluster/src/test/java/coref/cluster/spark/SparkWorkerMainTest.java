@@ -36,11 +36,24 @@ class SparkWorkerMainTest {
   @ParameterizedTest
   @CsvSource({"UNKNOWN, false", "ALIVE, true"})
   void theEntryOfAnEarlierWorkerDoesNotEndTheTimeToStart(String state, boolean lost) {
-    SparkWorkerMain.Registration registration = new SparkWorkerMain.Registration();
+    SparkWorkerMain.Registration registration = new SparkWorkerMain.Registration(() -> false);
     registration.observe(Optional.of(state), Duration.ofSeconds(3));
     registration.observe(Optional.empty(), Duration.ofSeconds(6));
     registration.observe(Optional.empty(), Duration.ofSeconds(9));
 
     assertThat(registration.isLost()).isEqualTo(lost);
+  }
+
+  @Test
+  void aWorkerThatMayHaveTakenTheCallForAnEarlierOneIsLostWithThatEntry() {
+    SparkWorkerMain.Registration registration = new SparkWorkerMain.Registration(() -> true);
+    registration.observe(Optional.empty(), Duration.ofSeconds(3));
+    registration.observe(Optional.empty(), Duration.ofSeconds(6));
+    registration.observe(Optional.of("UNKNOWN"), Duration.ofSeconds(9));
+    registration.observe(Optional.empty(), Duration.ofSeconds(12));
+    assertThat(registration.isLost()).isFalse();
+
+    registration.observe(Optional.empty(), Duration.ofSeconds(15));
+    assertThat(registration.isLost()).isTrue();
   }
 }
