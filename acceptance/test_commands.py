@@ -12,7 +12,7 @@ import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from coref import Client, Mention, Refused, frames
+from coref import Client, Mention, Refused, batch, frames
 from running import ENVIRONMENT, LAUNCHER, Service, coref, started
 
 
@@ -121,6 +121,59 @@ def test_a_glob_is_hadoop_s(tmp_path: Path) -> None:
     (tmp_path / "2025/12").mkdir(parents=True)
     (tmp_path / "2025/12/a.csv").write_text("id,type,name\n1,person,Ann Lee\n")
     coref("resolve", f"{tmp_path}/{{2025/12,2026/01}}/*.csv", "--out", tmp_path / "out.tsv", "--spark", "local[1]")
+
+
+def test_a_glob_passes_over_hidden_names_unless_it_spells_them_and_takes_colons(tmp_path: Path) -> None:
+    wanted = ["day/at 12:30.csv", "12:00/a.csv", "_named/a.csv"]
+    for name in [*wanted, ".snapshot/a.csv", "_temporary/a.csv", "day/_a.csv"]:
+        (tmp_path / ".in" / name).parent.mkdir(parents=True, exist_ok=True)
+        (tmp_path / ".in" / name).write_text(f"id,type,name\n{name},person,Ann Lee\n")
+    command = [LAUNCHER, "resolve", ".in/{*,d*,_named}/*.csv", "--out", "out:1.tsv", "--spark", "local[1]"]
+    subprocess.run(command, cwd=tmp_path, env=ENVIRONMENT, check=True)
+    assert sorted(line.split("\t")[0] for line in (tmp_path / "out:1.tsv").read_text().splitlines()) == sorted(wanted)
+
+
+def test_the_smallest_numbers_have_the_same_digits_for_the_command_and_for_python(
+    service: Service, client: Client, tmp_path: Path
+) -> None:
+    frame = pd.DataFrame({"id": [f"tiny {i}" for i in range(1, 31)], "type": "company", "name": "Least Ltd"})
+    frame["double"] = [i * 5e-324 for i in range(1, 31)]
+    frame["float"] = pd.Series([i * 2.0**-149 for i in range(1, 31)], dtype="float32")
+    frame.to_parquet(tmp_path / "tiny.parquet")
+    service.run("ingest", tmp_path / "tiny.parquet", "--wait")
+    for mention in frames.mentions(frame):
+        assert client.mention(mention.id).mention.attrs == mention.attrs
+
+
+def test_an_export_to_a_table_that_is_told_to_stop_leaves_nothing(tmp_path: Path) -> None:
+    asked, stopped = threading.Event(), threading.Event()
+
+    class Stalling(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            if self.path.endswith("/latest"):
+                self.send_response(200)
+                self.end_headers()
+                self.wfile.write(b'{"epoch": 1, "mentions": 1}')
+            else:
+                asked.set()
+                stopped.wait()
+
+    with HTTPServer(("127.0.0.1", 0), Stalling) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        variables = ENVIRONMENT | {"COREF_URL": f"http://127.0.0.1:{server.server_port}", "COREF_TOKEN": "token"}
+        with subprocess.Popen([LAUNCHER, "export", "--out", tmp_path / "all.parquet"], env=variables) as export:
+            began = asked.wait(300) and os.listdir(tmp_path)
+            export.terminate()
+        stopped.set()
+        server.shutdown()
+    assert began and os.listdir(tmp_path) == []
+
+
+def test_resolving_a_frame_can_take_its_column_id_for_an_attribute(tmp_path: Path) -> None:
+    frame = pd.DataFrame({"ID": ["07", "07"], "name": "Ann Lee"})
+    batch._write_mentions(frame, "person", {"identifier": "id"}, tmp_path / "rows")
+    rows = [json.loads(line) for line in (tmp_path / "rows").read_text().splitlines()]
+    assert [(row["id"], row["attrs"]) for row in rows] == [(id, {"identifier": "07"}) for id in "01"]
 
 
 def test_a_date_keeps_its_day_in_a_zone_that_java_takes_for_another(
@@ -305,20 +358,21 @@ def test_a_table_that_an_older_version_sent_first_is_a_repeat(service: Service, 
 
 def test_so_is_one_whose_ids_are_now_read_differently(service: Service, client: Client, tmp_path: Path) -> None:
     days = pd.date_range("1971-04-09", periods=100, tz="Europe/Berlin")
-    days += pd.Timedelta(hours=12)
+    days = days.append(days + pd.Timedelta(hours=12))
     frame = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": days})
     frame.to_parquet(tmp_path / "days.parquet")
     flags = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": [True, False]})
-    # As version 0.1 stored them, but for the last row of each.
-    ids = [*days[:-1].tz_convert("UTC").strftime("%Y-%m-%dT%H:%M:%SZ"), "flag True"]
+    # As version 0.1 stored them, but for one midnight, one noon and one flag.
+    ids = [*days[1:-1].tz_convert("UTC").strftime("%Y-%m-%dT%H:%M:%SZ"), "flag True"]
     client.ingest([Mention(id, "person", "Ottoline Marsh") for id in ids], wait=True)
     before = client.snapshot().mentions
 
     service.run("ingest", tmp_path / "days.parquet", "--wait")
     client.ingest(frames.mentions(flags, id_prefix="flag "), wait=True)
 
-    assert client.snapshot().mentions == before + 2
-    assert all(client.mention(id).mention.id == id for id in (days[-1].isoformat(), "flag false"))
+    assert client.snapshot().mentions == before + 3
+    new = ("1971-04-08T23:00:00Z", days[-1].isoformat(), "flag false")
+    assert all(client.mention(id).mention.id == id for id in new)
 
 
 def test_the_midnights_of_a_zone_and_of_utc_never_share_an_id(service: Service, client: Client, tmp_path: Path) -> None:
@@ -336,6 +390,10 @@ def test_the_midnights_of_a_zone_and_of_utc_never_share_an_id(service: Service, 
     send([*old.values()], revision=1)
     stored = {id: client.mention(id).mention for id in old}
     assert {id: mention.attrs["at"] for id, mention in stored.items() if mention.revision == 1} == old
+
+    for time in ("2024-03-10 00:00", "2024-03-10 01:00"):
+        send([time])
+        assert client.mention(last[0].id).mention.attrs == {"at": time}
 
     send(["2024-02-10 00:00", "2024-02-11 00:00"])
     assert [client.mention(mention.id).mention.attrs for mention in last] == [mention.attrs for mention in last]

@@ -53,7 +53,7 @@ def _write_mentions(
     frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]], path: Path
 ) -> None:
     """Each row's position is its id, so that ids which are missing or repeated cannot lose a row."""
-    has_id = "id" in map(frames.snake_case, [*map(str, frame.columns), *columns])
+    has_id = "id" in frames._sources([*map(str, frame.columns)], columns)
     with path.open("w", encoding="utf-8") as file:
         mentions = frames.mentions(frame, type=type, columns=columns, id_prefix="", number_rows=not has_id)
         for position, mention in enumerate(mentions):

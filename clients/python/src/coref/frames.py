@@ -50,7 +50,9 @@ def mentions(
             ' To send a frame again that went without one, pass "".'
         )
     given = ["type"] * (type is not None) + ["id"] * number_rows
-    sources = _sources([str(column) for column in frame.columns], columns, given)
+    header = [str(column) for column in frame.columns]
+    sources = _sources(header, columns)
+    _require_fields(sources, given, header)
     whole = {*_FIELDS, "address", *map(_key, columns)}
     known = {key: places for key, places in sources.items() if snake_case(key)}
 
@@ -101,8 +103,8 @@ def _key(column: str) -> str:
     return snake_case(column) or column.strip()
 
 
-def _sources(header: list[str], columns: Mapping[str, str | Sequence[str]], given: list[str]) -> dict[str, list[int]]:
-    """The positions of each field's and attribute's columns. The `given` fields come from arguments instead."""
+def _sources(header: list[str], columns: Mapping[str, str | Sequence[str]]) -> dict[str, list[int]]:
+    """The positions of each field's and attribute's columns."""
     keys = [_key(column) for column in header]
 
     def place(column: str) -> int:
@@ -117,12 +119,16 @@ def _sources(header: list[str], columns: Mapping[str, str | Sequence[str]], give
     for i, key in enumerate(keys):
         if key and i not in taken and sources.setdefault(key, [i]) != [i]:
             raise KeyError(f"{key!r} would come from two columns; drop or rename one")
+    return sources
+
+
+def _require_fields(sources: dict[str, list[int]], given: list[str], header: list[str]) -> None:
+    """The `given` fields come from arguments instead of columns."""
     for field in ("id", "name", "type"):
         if field in given and field in sources:
             raise KeyError(f"The {field} is given by an argument, and is also a column; drop one")
         if field not in given and field not in sources:
             raise KeyError(f"No column is the {field}; name one in `columns`. The columns are: {', '.join(header)}")
-    return sources
 
 
 def _mention(

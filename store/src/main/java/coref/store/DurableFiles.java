@@ -3,6 +3,7 @@ package coref.store;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardCopyOption.ATOMIC_MOVE;
 import static java.nio.file.StandardOpenOption.READ;
+import static java.nio.file.StandardOpenOption.WRITE;
 
 import java.io.BufferedOutputStream;
 import java.io.IOException;
@@ -52,20 +53,36 @@ public final class DurableFiles {
   }
 
   /** The file appears whole or not at all. Its name is not yet durable. */
-  public static void writeAtomically(Path file, Content content, FileAttribute<?>... attributes)
+  private static void writeAtomically(Path file, Content content, FileAttribute<?>... attributes)
       throws IOException {
-    Path temporary =
-        file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID() + ".tmp");
+    Path temporary = temporaryBeside(file);
     try {
-      Files.createFile(temporary, attributes);
-      try (OutputStream out = new BufferedOutputStream(Files.newOutputStream(temporary), 1 << 16)) {
-        content.writeTo(out);
-      }
-      sync(temporary);
-      Files.move(temporary, file, ATOMIC_MOVE);
+      writeAndMove(Files.createFile(temporary, attributes), content, file);
     } finally {
       Files.deleteIfExists(temporary);
     }
+  }
+
+  /** The same, and no part of it stays if the process is told to stop. For a command's output. */
+  public static void writeOutput(Path file, Content content, FileAttribute<?>... attributes)
+      throws IOException {
+    try (ScratchPath temporary =
+        ScratchPath.of(() -> Files.createFile(temporaryBeside(file), attributes))) {
+      writeAndMove(temporary.path(), content, file);
+    }
+  }
+
+  private static Path temporaryBeside(Path file) {
+    return file.resolveSibling("." + file.getFileName() + "." + UUID.randomUUID() + ".tmp");
+  }
+
+  private static void writeAndMove(Path temporary, Content content, Path file) throws IOException {
+    try (OutputStream out =
+        new BufferedOutputStream(Files.newOutputStream(temporary, WRITE), 1 << 16)) {
+      content.writeTo(out);
+    }
+    sync(temporary);
+    Files.move(temporary, file, ATOMIC_MOVE);
   }
 
   /** As {@link #replace}, for lines of text, followed by a line with their checksum. */

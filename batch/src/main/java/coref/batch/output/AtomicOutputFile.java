@@ -84,7 +84,7 @@ public final class AtomicOutputFile {
         content.writeTo(out);
       }
     } else {
-      DurableFiles.writeAtomically(target, content, attributes);
+      DurableFiles.writeOutput(target, content, attributes);
       DurableFiles.sync(target.getParent());
     }
   }

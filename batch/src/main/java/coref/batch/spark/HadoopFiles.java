@@ -6,7 +6,6 @@ import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.store.DurableFiles;
 import java.io.BufferedOutputStream;
-import java.io.File;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
@@ -18,7 +17,6 @@ import java.util.List;
 import org.apache.hadoop.fs.FSDataInputStream;
 import org.apache.hadoop.fs.FileStatus;
 import org.apache.hadoop.fs.FileSystem;
-import org.apache.hadoop.fs.GlobFilter;
 import org.apache.hadoop.fs.LocalFileSystem;
 import org.apache.hadoop.fs.LocatedFileStatus;
 import org.apache.hadoop.fs.Path;
@@ -56,8 +54,13 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
 
   /** Hadoop's wrapper of the local file system would leave a checksum file beside each output. */
   FileSystem system(String path) throws IOException {
-    FileSystem system = new Path(path).getFileSystem(configuration.value().value());
+    FileSystem system = parse(path).getFileSystem(configuration.value().value());
     return system instanceof LocalFileSystem local ? local.getRaw() : system;
+  }
+
+  /** Hadoop would take "12:30.csv" for an address with the scheme "12". */
+  private static Path parse(String path) {
+    return new Path(path.matches("[^/:]*:(?!/).*") ? "./" + path : path);
   }
 
   /** The path with its scheme and from the root, so that it means the same on every machine. */
@@ -65,7 +68,7 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     FileSystem system = system(path);
     int steps = (path + "/").lastIndexOf("/../");
     if (steps < 0 || !(system instanceof RawLocalFileSystem)) {
-      return system.makeQualified(new Path(path)).toString();
+      return system.makeQualified(parse(path)).toString();
     }
     // Hadoop strikes out ".." with the name before it, though that may be a link.
     int end = steps + "/..".length();
@@ -102,15 +105,8 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
   List<InputFile> list(String pattern) throws IOException {
     FileSystem system = system(pattern);
     target(pattern);
-    Path path = new Path(qualified(pattern));
-    if (system instanceof RawLocalFileSystem local) {
-      requireNoDeadLinks(local, path);
-    }
-    FileStatus[] matches =
-        system.exists(path)
-            ? new FileStatus[] {system.getFileStatus(path)}
-            : globWithoutHidden(system, path);
-    if (matches.length == 0) {
+    List<FileStatus> matches = HadoopGlob.matches(system, new Path(qualified(pattern)));
+    if (matches.isEmpty()) {
       throw new BadInputException(pattern + ": no such file, or not readable; check the path");
     }
     List<InputFile> files = new ArrayList<>();
@@ -125,35 +121,6 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
       }
     }
     return files;
-  }
-
-  /** Hadoop's globs pass over them in silence. */
-  private static void requireNoDeadLinks(RawLocalFileSystem local, Path pattern)
-      throws IOException {
-    String name = pattern.getName();
-    // Braces that span several names cannot be followed one name at a time.
-    if (local.exists(pattern) || name.replace("{", "").length() != name.replace("}", "").length()) {
-      return;
-    }
-    requireNoDeadLinks(local, pattern.getParent());
-    GlobFilter wanted = new GlobFilter(name);
-    for (FileStatus parent : globWithoutHidden(local, pattern.getParent())) {
-      File[] all = local.pathToFile(parent.getPath()).listFiles();
-      for (File file : all == null ? new File[0] : all) {
-        if (!file.exists()
-            && !InputFile.isHidden(file.getName())
-            && wanted.accept(new Path("file", null, file.getPath()))) {
-          LocalFile.of(file.toPath());
-        }
-      }
-    }
-  }
-
-  private static FileStatus[] globWithoutHidden(FileSystem system, Path pattern)
-      throws IOException {
-    FileStatus[] matches =
-        system.globStatus(pattern, match -> !InputFile.isHidden(match.getName()));
-    return matches == null ? new FileStatus[0] : matches;
   }
 
   private List<InputFile> listFolder(String folder) throws IOException {

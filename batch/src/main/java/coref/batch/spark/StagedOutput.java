@@ -37,7 +37,7 @@ record StagedOutput(HadoopFiles files, String destination, String folder)
     if (system.exists(path) && (isFolder(name) || system.getFileStatus(path).isDirectory())) {
       throw new BadInputException(name + ": exists already; name a file, or a new folder");
     }
-    Path folder = new Path(path.getParent(), "." + path.getName() + "." + UUID.randomUUID());
+    Path folder = new Path(path.getParent(), "./." + path.getName() + "." + UUID.randomUUID());
     if (!system.mkdirs(folder)) {
       throw new BadInputException(name + ": cannot be written; check the path and its permissions");
     }

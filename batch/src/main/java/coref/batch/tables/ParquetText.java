@@ -8,6 +8,7 @@ import coref.batch.tables.InputTable.Reading;
 import coref.model.mentions.BadInputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;
+import java.math.MathContext;
 import java.nio.ByteBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.time.Instant;
@@ -44,6 +45,7 @@ import org.joda.time.DateTimeZone;
  */
 record ParquetText(String column, Map<List<String>, ZoneId> zones, Reading reading) {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
+  private static final MathContext ONE_DIGIT = new MathContext(1);
   private static final Set<LogicalTypeAnnotation> TEXTS =
       Set.of(
           LogicalTypeAnnotation.stringType(),
@@ -118,14 +120,37 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, Reading readi
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
     return switch (type.getPrimitiveTypeName()) {
       case BOOLEAN -> String.valueOf(parent.getBoolean(field, i));
-      // Jackson's own way gives the fewest digits, as Python does. Java 17's does not, for 2e23.
-      case FLOAT -> real(NumberOutput.toString(parent.getFloat(field, i), !asEarlier()));
-      case DOUBLE -> real(NumberOutput.toString(parent.getDouble(field, i), !asEarlier()));
+      case FLOAT -> real(digits(parent.getFloat(field, i)));
+      case DOUBLE -> real(digits(parent.getDouble(field, i)));
       case INT32 -> integer(parent.getInteger(field, i), 0xFFFF_FFFFL, meaning, zone(type));
       case INT64 -> integer(parent.getLong(field, i), -1L, meaning, zone(type));
       case INT96 -> legacyTimestamp(parent.getInt96(field, i), zone(type));
       case BINARY, FIXED_LEN_BYTE_ARRAY -> binary(parent.getBinary(field, i), type);
     };
+  }
+
+  /**
+   * The fewest digits, as Python gives. Java 17 has more for 2e23. Jackson does not, but has never
+   * fewer than two, which matters for the very smallest numbers: 4.9e-324 is 5e-324.
+   */
+  private String digits(double value) {
+    if (!asEarlier() && Math.abs(value) < Double.MIN_NORMAL) {
+      String one = new BigDecimal(value, ONE_DIGIT).toString();
+      if (Double.parseDouble(one) == value) {
+        return one;
+      }
+    }
+    return NumberOutput.toString(value, !asEarlier());
+  }
+
+  private String digits(float value) {
+    if (!asEarlier() && Math.abs(value) < Float.MIN_NORMAL) {
+      String one = new BigDecimal(value, ONE_DIGIT).toString();
+      if (Float.parseFloat(one) == value) {
+        return one;
+      }
+    }
+    return NumberOutput.toString(value, !asEarlier());
   }
 
   /** Pandas keeps whole numbers as doubles once one is missing: 1971.0 is 1971, and NaN none. */

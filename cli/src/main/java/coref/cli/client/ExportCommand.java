@@ -1,14 +1,13 @@
 package coref.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import com.google.common.io.MoreFiles;
-import com.google.common.io.RecursiveDeleteOption;
 import coref.batch.output.AtomicOutputFile;
 import coref.batch.tables.ParquetOutput;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
 import coref.model.mentions.BadInputException;
 import coref.server.client.ExportClient;
+import coref.store.ScratchPath;
 import coref.store.export.ExportFolder;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -83,8 +82,10 @@ public final class ExportCommand implements Callable<Integer> {
   /** By way of an ordinary export, which knows how to outlast a broken stream. */
   private JsonNode exportTable() throws IOException, InterruptedException {
     AtomicOutputFile.check(List.of(out), List.of());
-    Path folder = Files.createTempDirectory(out.toAbsolutePath().getParent(), ".coref-export");
-    try {
+    Path beside = out.toAbsolutePath().getParent();
+    try (ScratchPath scratch =
+        ScratchPath.of(() -> Files.createTempDirectory(beside, ".coref-export"))) {
+      Path folder = scratch.path();
       JsonNode snapshot = export(folder);
       AtomicOutputFile.writePrivate(
           out,
@@ -95,8 +96,6 @@ public final class ExportCommand implements Callable<Integer> {
             }
           });
       return snapshot;
-    } finally {
-      MoreFiles.deleteRecursively(folder, RecursiveDeleteOption.ALLOW_INSECURE);
     }
   }
 }
