@@ -4,4 +4,4 @@
 - **Cause:** the third failure has the cut taken in isolated passes, whose mentions were never counted for common values.
 - **Fix:** they are counted. The epoch's last pass lists what has surged, and takes apart what it has fused. The isolated passes still do not amend the model, since that might be what fails.
 - **Test:** `CommonValuesTest.placeholdersThatComeInAnEpochThatHasKeptFailingAreListedByItsLastPass`, and the case.
-- **Cost:** a scan of the sketches at the end of such an epoch. If that last pass fails too, the value is listed when it is next used, or by the next refit.
+- **Cost:** a scan of the sketches at the end of such an epoch. A kill in that last pass only has it [repeated](bug-kills-end-a-merge.md). If it fails for good, the value is listed when it is next used, or by the next refit.

@@ -79,9 +79,13 @@ final class AttemptLog {
         attempts = attempts.running(null);
       }
       String cause = rootCause(failure).getClass().getSimpleName();
-      boolean ofCode = WorkerFailure.ranOutOfMemory(failure) || !mayBeOfMachine(failure);
-      store(attempts.failed(cause, describe(failure), ofCode, System.currentTimeMillis()));
+      store(attempts.failed(cause, describe(failure), isOfCode(failure), System.currentTimeMillis()));
     }
+  }
+
+  /** Whether it is a bug or a lack of memory, which no machine's fault looks like. */
+  static boolean isOfCode(Throwable failure) {
+    return WorkerFailure.ranOutOfMemory(failure) || !mayBeOfMachine(failure);
   }
 
   private static boolean mayBeOfMachine(Throwable failure) {

@@ -185,7 +185,7 @@ final class EpochBuilder {
       diskBudget.built(attempt.allowance(), next.report().bytesWritten() > 0);
       return next;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
-      diskBudget.failed(base);
+      diskBudget.failed(base, AttemptLog.isOfCode(e));
       attempts.failed(e);
       throw e;
     }
@@ -469,9 +469,9 @@ final class EpochBuilder {
     }
 
     @Override
-    public void failed() {
+    public void failed(Throwable failure) {
       indivisibleBytes = 0;
-      diskBudget.failed(base);
+      diskBudget.failed(base, AttemptLog.isOfCode(failure));
     }
 
     private MentionInput mentionsOf(PassScope scope) {

@@ -68,6 +68,9 @@ record PassPlan(LogMentionInput cut, int passes, boolean sampleFirst) {
     if (!isPlanned(first)) {
       return null;
     }
+    if (first.index() % passes != 0) {
+      return cut; // The first pass has failed, and is put off.
+    }
     if (sampleFirst) {
       return cut.tail(passes);
     }

@@ -45,7 +45,7 @@ final class PassPlanner {
 
   /**
    * Failures that a machine can cause as well have to be so many in a row, each after a successful
-   * control, before anything is quarantined. A machine that flaps can pass a few controls.
+   * control, before anything is quarantined or given up. A machine that flaps can pass a few controls.
    */
   private static final int BLAMES_IN_DOUBT = 10;
 
@@ -65,7 +65,7 @@ final class PassPlanner {
     CountInputStage.Result countInput(PassScope scope) throws IOException;
 
     /** Hears of a failure after which the attempt goes on. */
-    void failed();
+    void failed(Throwable failure);
   }
 
   private final PassRunner runner;
@@ -136,7 +136,7 @@ final class PassPlanner {
       }
       LOG.warn("epoch {}: {} has failed", log.current().epoch(), scope, e);
       log.failed(e);
-      runner.failed();
+      runner.failed(e);
       queue.push(scope);
       return false;
     }
@@ -200,6 +200,9 @@ final class PassPlanner {
     String error = blames.get(blames.size() - 1).error();
     boolean retried = scope.kind() == Kind.RETRIED;
     if (scope.kind() == Kind.CLOSING) {
+      if (!isProven(blames, 1)) {
+        return attempt(scope, true);
+      }
       abandonOptionalWork(error);
       return true;
     }
@@ -269,6 +272,7 @@ final class PassPlanner {
 
   private boolean isOutOfBlames(Kind kind) {
     return log.current().blamed().stream()
+            .filter(blame -> blame.share().kind() != Kind.CLOSING)
             .filter(blame -> (blame.share().kind() == Kind.RETRIED) == (kind == Kind.RETRIED))
             .count()
         >= MAX_BLAMES;

@@ -366,6 +366,25 @@ final class QuarantineTest {
     assertThat(quarantine()).isEmpty();
   }
 
+  /** A known issue: 13 kills look like those that do not end. */
+  @ParameterizedTest
+  @ValueSource(ints = {12, 13, Integer.MAX_VALUE})
+  void killsGiveARefitUpOnlyAfterTenInItsLastPass(int kills) throws Exception {
+    send(0, 60, id -> false);
+    publish();
+    int[] left = {kills};
+    beforeStage =
+        stage -> {
+          if (stage.contains("CollectTrainingSampleStage") && left[0]-- > 0) {
+            throw new ProcessDeathError();
+          }
+        };
+    send(60, 66, id -> false);
+    pointer.requestRefit();
+    assertThat(settle().model().refitGivenUp() != null).isEqualTo(kills > 12);
+    assertThat(quarantine()).isEmpty();
+  }
+
   @Test
   void aRefitThatOverflowsIsGivenUpWithoutHalvingTheCutDownToOneMention() throws Exception {
     send(0, 60, id -> false);

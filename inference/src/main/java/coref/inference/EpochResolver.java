@@ -1,5 +1,7 @@
 package coref.inference;
 
+import coref.inference.stages.admission.DropCarriedSearchStage;
+import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -96,9 +98,11 @@ public final class EpochResolver {
     if (RecoveryPass.STEP.equals(recovery)) {
       return regroupFurther(workers, previous);
     }
+    boolean resolves = recovery == null || recovery.action() == RecoveryAction.RESOLVE;
+    boolean abandons = recovery != null && recovery.action() == RecoveryAction.ABANDON_REFIT;
+    boolean dropsSearch = abandons && !mayBlameRefit(previous, refit);
     ModelToCheck modelToCheck =
-        given != null
-                || (recovery != null && recovery.action() != RecoveryPass.RecoveryAction.RESOLVE)
+        given != null || !resolves
             ? null
             : new ModelToCheck(models, known == null ? null : known.address());
     Counters totals =
@@ -120,6 +124,9 @@ public final class EpochResolver {
     if (recovery != null || previous.quarantine().mentions() > 0) {
       admit = admit.then(new UpdateQuarantineStage(previous, models, recovery));
     }
+    if (dropsSearch) {
+      admit = admit.then(new DropCarriedSearchStage());
+    }
     // If no fit is near, mentions are summarized in the task that admits them.
     // A corpus that has more of some names than of others would mislead a fit.
     boolean biased = byName != null && !byName.last();
@@ -131,7 +138,7 @@ public final class EpochResolver {
     boolean attaching =
         read > 0
             && !doubling
-            && recovery == null
+            && resolves
             && settings.placement() == InferenceSettings.PlacementStrategy.EDGES;
     boolean newEvidence =
         read + totals.get(DecisionStages.DECISION_EVENTS) > 0 || refit || previous.refit() != null;
@@ -184,7 +191,8 @@ public final class EpochResolver {
             quarantines ? search.withoutRounds() : search,
             revisions,
             review,
-            (attaching || byName != null) && review == null
+            /* resumes= */ recovery == null,
+            (attaching || byName != null) && review == null && recovery == null
                 ? StoppingRule.afterAttaching(read)
                 : StoppingRule.THOROUGH);
     if (totals.get(CounterNames.ERASED) > 0) {
@@ -215,22 +223,27 @@ public final class EpochResolver {
     if (review != null) {
       state = RefitController.reviewed(state, review);
     }
+    // A refit's own review can make a row shrink and grow again, which must not call for another.
+    boolean unseen = read > 0 || state.model().corpusSize() != size.mentions();
+    boolean outgrown = given == null && unseen && totals.get(CounterNames.OUTGROWN) > 0;
     if (recovery != null) {
       state = refitController.duringRecovery(workers, state, size, epoch, recovery);
+      state = outgrown && !abandons ? RefitController.request(state) : state;
     } else if (biased) {
       state = refitController.standStill(workers, state, epoch);
     } else if (given == null) {
-      // A refit's own review can make a row shrink and grow again, which must not call for another.
-      boolean unseen = read > 0 || state.model().corpusSize() != size.mentions();
-      boolean needed = (refit && !refitted) || (unseen && totals.get(CounterNames.OUTGROWN) > 0);
+      boolean needed = (refit && !refitted) || outgrown;
       state = refitController.afterSearch(workers, previous, state, size, needed);
     }
 
     int expanding = Long.signum(totals.get(CounterNames.EXPANDED));
     long unsettled =
-        totals.get(CounterNames.UNSETTLED)
+        (recovery == null || dropsSearch ? 0 : previous.restless())
+            + totals.get(CounterNames.UNSETTLED)
             + Long.signum(totals.get(CounterNames.TRANSFERRING))
             + expanding;
+    // A recovery pass has not asked whether a refit is due.
+    boolean settled = unsettled == 0 && state.refit() == null && (recovery == null || abandons);
     ResolutionState resolution =
         new ResolutionState(
             epoch,
@@ -242,9 +255,7 @@ public final class EpochResolver {
             state.generation(),
             unsettled,
             state.refit(),
-            unsettled == 0 && state.refit() == null
-                ? size.mentions()
-                : previous.mentionsWhenSettled(),
+            settled ? size.mentions() : previous.mentionsWhenSettled(),
             size.companies(),
             previous.decisions() + totals.get(DecisionStages.ACTIVE),
             previous.contradicted() + totals.get(DecisionStages.CONTRADICTED),
@@ -252,6 +263,13 @@ public final class EpochResolver {
             expansions + expanding,
             previous.longMentions().after(totals));
     return new Result(resolution, totals, rounds);
+  }
+
+  /** If so, the search that was carried over gets another epoch, without the refit. */
+  private static boolean mayBlameRefit(ResolutionState previous, boolean requested) {
+    return (requested || previous.refit() != null)
+        && previous.model() != null
+        && previous.model().refitGivenUp() == null;
   }
 
   /** Goes on where the last pass has left the decisions {@link DecisionStages#UNFINISHED}. */

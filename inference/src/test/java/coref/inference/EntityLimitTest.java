@@ -1,5 +1,9 @@
 package coref.inference;
 
+import org.junit.jupiter.params.provider.EnumSource;
+import coref.inference.dataflow.KeyRange;
+import coref.inference.context.RecoveryPass.RecoveryAction;
+import coref.inference.context.RecoveryPass;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -31,6 +35,9 @@ final class EntityLimitTest {
       Map.of("identifier", "40417735", "address", "17 polwick Road");
   private static final Map<String, String> BORN =
       Map.of("birth_date", "1961-03-14", "email", "mo@dorsen.example");
+
+  private static final RecoveryPass ISOLATED =
+      new RecoveryPass(RecoveryAction.RESOLVE, KeyRange.ALL, null);
 
   private final Map<String, Mention> corpus = new HashMap<>();
   private final SplittableRandom random = new SplittableRandom(1);
@@ -66,6 +73,67 @@ final class EntityLimitTest {
       assertThat(resolver.resolution().settled()).isFalse();
       assertThat(resolver.resolve(send(List.of())).entities()).isOne();
       InvariantChecker.of(resolver, corpus);
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(names = {"RESOLVE", "SUSPECT", "QUARANTINE", "RETRY", "CONFIRM", "ABANDON_REFIT"})
+  void aMergeInStepsGoesOnAfterAnEpochThatHasKeptFailing(RecoveryAction action) {
+    try (InMemoryResolver resolver = beginMergeInSteps()) {
+      RecoveryPass pass = new RecoveryPass(action, KeyRange.ALL, "killed");
+      resolver.advance(send(List.of()).during(pass), action == RecoveryAction.ABANDON_REFIT);
+
+      assertThat(resolver.resolution().settled()).isFalse();
+      assertThat(resolver.resolve(send(List.of())).entities()).isOne();
+      InvariantChecker.of(resolver, corpus);
+    }
+  }
+
+  @Test
+  void aSearchThatFailsWithNoOtherWorkIsDropped() {
+    try (InMemoryResolver resolver = beginMergeInSteps()) {
+      RecoveryPass pass = new RecoveryPass(RecoveryAction.ABANDON_REFIT, KeyRange.NONE, "a bug");
+      resolver.advance(send(List.of()).during(pass), false);
+
+      assertThat(resolver.resolution().settled()).isTrue();
+      assertThat(resolver.resolve(send(List.of())).entities()).isEqualTo(2);
+    }
+  }
+
+  private InMemoryResolver beginMergeInSteps() {
+    InMemoryResolver resolver =
+        new InMemoryResolver(2, 1, InferenceSettings.STANDARD, TestPopulation.MODEL);
+    resolver.limitTaskBytes(8 << 10);
+    List<Mention> apart = new ArrayList<>(copies("a", "Maria Okafor", HOUSED));
+    apart.addAll(copies("b", "Maria Lindqvist", BORN));
+    resolver.resolve(send(apart));
+    resolver.advance(send(links()), false);
+    return resolver;
+  }
+
+  @Test
+  void aRowThatGrowsInAnIsolatedPassBringsOnItsRefit() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 1, InferenceSettings.STANDARD, null)) {
+      resolver.resolve(send(new TestPopulation(1).mentions("m", 300, 70)));
+      String first = resolver.model().version();
+      resolver.intercept(
+          stage -> stage.then((shard, exchange, sums) -> sums.add(CounterNames.OUTGROWN, 1)));
+      resolver.advance(send(new TestPopulation(1).mentions("n", 30, 70)).during(ISOLATED), false);
+      resolver.intercept(stage -> stage);
+
+      resolver.resolve(send(List.of()));
+
+      assertThat(resolver.model().version()).isNotEqualTo(first);
+    }
+  }
+
+  @Test
+  void aLoadInIsolatedPassesEndsInItsRefit() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 1, InferenceSettings.STANDARD, null)) {
+      resolver.advance(send(new TestPopulation(1).mentions("m", 300, 70)).during(ISOLATED), false);
+      resolver.advance(send(new TestPopulation(1).mentions("n", 280, 70)).during(ISOLATED), false);
+
+      assertThat(resolver.resolve(send(List.of())).model().corpusSize()).isEqualTo(580);
     }
   }
 

@@ -36,8 +36,8 @@ public final class DiskBudget {
   /** A refit that has had no space for so long is given up, which frees its tables. */
   public static final Duration REFIT_SPACE_TIMEOUT = Duration.ofMinutes(3);
 
-  /** So is one whose fit or slice has failed so often, for whatever reason. */
-  private static final int MAX_FAILED_SLICES = 5;
+  /** So is one whose fit or slice has failed so often in a row. A bug or a lack of memory counts twice. */
+  private static final int MAX_FAILED_SLICES = 10;
 
   /**
    * A mention's messages, and three copies of what it writes. Gateways allow for more, so that
@@ -166,12 +166,16 @@ public final class DiskBudget {
         * Segment.bytesOf(stack.stream().filter(one -> families.test(one.family())).toList());
   }
 
-  /** The attempt from this snapshot has failed. */
-  public void failed(Manifest base) {
+  /**
+   * The attempt from this snapshot has failed.
+   *
+   * @param ofCode false if a machine may be at fault
+   */
+  public void failed(Manifest base, boolean ofCode) {
     RefitProgress refit = base.resolution().refit();
     boolean fitting = refit != null && refit.phase() == RefitPhase.FITTING;
     if (failures++ == 0 && refitFits && (fitting || isUnderWay(refit))) {
-      failedSlices++;
+      failedSlices += ofCode ? 2 : 1;
     }
   }
 

@@ -6,7 +6,8 @@ import java.util.List;
 
 /**
  * What a pass does in an epoch that has kept failing. Such a pass does no optional work, since that
- * might be what fails: it takes no step of a refit, and drops the search that was carried over.
+ * might be what fails: it takes no step of a refit, and leaves the search that was carried over
+ * to the next ordinary pass.
  *
  * @param keys the quarantined mentions that {@code RETRY} and {@code CONFIRM} concern
  * @param error what to record as the reason for a quarantine
@@ -37,7 +38,7 @@ public record RecoveryPass(RecoveryAction action, KeyRange keys, String error, L
     RETRY,
     /** A pending mention has failed alone, and stays until a retry is requested. */
     CONFIRM,
-    /** There are no mentions. The refit, if any, is given up. */
+    /** There are no mentions. The refit is given up, or else the search that was carried over. */
     ABANDON_REFIT,
     /** There are no mentions, and no failure. What was carried over is left for the next pass. */
     REGROUP

@@ -1,5 +1,6 @@
 package coref.inference.updates;
 
+import java.util.stream.LongStream;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -59,7 +60,20 @@ public final class EntityUpdates {
   public static void carryOver(Shard shard, Exchange exchange) {
     exchange.forEach(
         MessageChannels.PENDING_PROBES,
-        (entity, in) -> shard.put(InferenceTables.UNSETTLED, entity, in.bytes()));
+        (entity, in) -> leaveUnsettled(entity, new ByteReader(in.bytes()).longs(), shard));
+  }
+
+  /** Adds to the keys by which it is to probe. None stands for all, after it is sampled again. */
+  public static void leaveUnsettled(long entity, long[] keys, Shard shard) {
+    byte[] row = shard.get(InferenceTables.UNSETTLED, entity);
+    if (row != null && keys.length > 0) {
+      long[] earlier = row.length == 0 ? new long[0] : new ByteReader(row).longs();
+      if (earlier.length == 0) {
+        return;
+      }
+      keys = LongStream.concat(LongStream.of(earlier), LongStream.of(keys)).distinct().toArray();
+    }
+    shard.put(InferenceTables.UNSETTLED, entity, new ByteWriter().longs(keys).toBytes());
   }
 
   public static void apply(RoundContext context, Shard shard, Exchange exchange) {

@@ -231,6 +231,15 @@ public final class SubEntityExpander {
     }
   }
 
+  /** A mark says nothing of another body. */
+  public static void unmarkRevised(Shard shard) {
+    for (long handle : marked(shard)) {
+      if (shard.get(InferenceTables.CHANGES, handle) != null) {
+        unmark(handle, shard);
+      }
+    }
+  }
+
   public static void unmark(long handle, Shard shard) {
     shard.delete(InferenceTables.MENTIONS_TO_EXPAND, handle);
   }

@@ -14,7 +14,6 @@ import coref.inference.schema.QuarantineEntry;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.QuarantineCounts;
 import coref.inference.schema.ShardLookup;
-import coref.inference.updates.SubEntityExpander;
 import coref.model.Model;
 import coref.model.features.Features;
 import coref.model.mentions.Mention;
@@ -72,8 +71,6 @@ public record UpdateQuarantineStage(
     if (recovery == null) {
       return;
     }
-    SubEntityExpander.clear(shard);
-    shard.clear(InferenceTables.UNSETTLED);
     if (recovery.quarantines()) {
       exchange.forEach(
           MessageChannels.SUSPECTS,

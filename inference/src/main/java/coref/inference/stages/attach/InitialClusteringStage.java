@@ -37,8 +37,10 @@ import java.util.List;
  * left them unsettled, or if it is their turn to be reviewed under a new model.
  *
  * @param review which entities to review, or null
+ * @param resumes false to leave the search that was carried over to a later pass
  */
-public record InitialClusteringStage(RoundContext context, Slice review) implements Stage {
+public record InitialClusteringStage(RoundContext context, Slice review, boolean resumes)
+    implements Stage {
   /**
    * An empty list of keys means that the entity is sampled again, and then probes all of its keys.
    */
@@ -47,9 +49,13 @@ public record InitialClusteringStage(RoundContext context, Slice review) impleme
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
-    Long2ObjectMap<long[]> unsettled = unsettled(shard);
+    Long2ObjectMap<long[]> unsettled = resumes ? unsettled(shard) : new Long2ObjectRBTreeMap<>();
     LongSet reworked = new LongOpenHashSet();
-    SubEntityExpander.clear(shard);
+    if (resumes) {
+      SubEntityExpander.clear(shard);
+    } else {
+      SubEntityExpander.unmarkRevised(shard);
+    }
     exchange.forEachKey(
         MessageChannels.REVISIONS,
         SummaryRevision::read,

@@ -39,7 +39,7 @@ import java.util.List;
  * SubEntityExpander} has marked is treated as revised too.
  *
  * @param storedUnder the address of the model under which the entities were stored
- * @param expanding false to drop the marks, which might be what made an epoch fail
+ * @param expanding false to leave the marks, which might be what made an epoch fail
  */
 public record SendRevisionsStage(RoundContext context, String storedUnder, boolean expanding)
     implements Stage {

@@ -250,12 +250,8 @@ public final class RefitController {
       boolean requested) {
     forgetStaleFit(state);
     long added = size.mentions - previous.mentions();
-    if (requested && !state.is(RefitPhase.RESCORING)) {
-      state = state.with(FITTING);
-    } else if (requested) {
-      RefitProgress refit = state.refit;
-      state =
-          state.with(new RefitProgress(refit.phase(), refit.model(), refit.slice(), refit.score()));
+    if (requested) {
+      state = request(state);
     } else if (size.hasGrown(REFIT_GROWTH_WHILE_BUSY, state.model)
         && !state.is(RefitPhase.RESCORING)
         && !state.isFitting()) {
@@ -300,6 +296,15 @@ public final class RefitController {
     return state.is(RefitPhase.RESCORING)
         ? rescore(workers, state, previous.epoch() + 1, true, advancing)
         : state;
+  }
+
+  /** Notes that a refit is needed. One that is rescoring will do, but not for a purge alone. */
+  public static ModelState request(ModelState state) {
+    RefitProgress refit = state.refit;
+    return state.with(
+        state.is(RefitPhase.RESCORING)
+            ? new RefitProgress(refit.phase(), refit.model(), refit.slice(), refit.score())
+            : FITTING);
   }
 
   /** The sample of another refit, or of a failed attempt, may hold what a purge is to remove. */

@@ -30,7 +30,7 @@ record ApplyEntityUpdatesStage(RoundContext context, boolean carry) implements S
             if (shard.get(context.tables().entities(), entity) != null) {
               long[] keys =
                   Candidate.best(pairs).stream().mapToLong(best -> best.keys()[0]).toArray();
-              shard.put(InferenceTables.UNSETTLED, entity, new ByteWriter().longs(keys).toBytes());
+              EntityUpdates.leaveUnsettled(entity, keys, shard);
               counters.add(CounterNames.UNSETTLED, 1);
             }
           });

@@ -33,13 +33,14 @@ public final class Rounds {
       RoundContext context,
       Stage revisions,
       Slice review,
+      boolean resumes,
       StoppingRule rule) {
     Rounds search = new Rounds(workers, context);
     search.rounds.add(new Counters());
     if (context.attaching()) {
       search.attach(revisions);
     }
-    search.run(new InitialClusteringStage(search.context, review));
+    search.run(new InitialClusteringStage(search.context, review, resumes));
     if (context.settings().placement() == InferenceSettings.PlacementStrategy.EDGES) {
       search.followEdges(rule);
     } else {

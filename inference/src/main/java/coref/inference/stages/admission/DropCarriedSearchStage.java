@@ -1,0 +1,17 @@
+package coref.inference.stages.admission;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.InferenceTables;
+import coref.inference.updates.SubEntityExpander;
+
+/** Gives up the search that earlier passes have left, since it fails with no other work. */
+public record DropCarriedSearchStage() implements Stage {
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    SubEntityExpander.clear(shard);
+    shard.clear(InferenceTables.UNSETTLED);
+  }
+}
