@@ -1,5 +1,7 @@
 package coref.server.gateway;
 
+import java.util.function.UnaryOperator;
+import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -109,6 +111,10 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   Gateway gateway;
   volatile long room = Long.MAX_VALUE;
   volatile long backlogOfOthers;
+
+  /** Once, the backlog is that of another cut, as when a cluster's appender has seen a later one. */
+  final AtomicReference<UnaryOperator<Cut>> forgetsUpTo = new AtomicReference<>(cut -> cut);
+
   volatile boolean stalled;
   volatile boolean hasBuiltAnEpoch;
   URI url;
@@ -365,7 +371,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
 
     @Override
     public long backlog(Cut published) {
-      return real.backlog(published) - backlogOfOthers;
+      return real.backlog(forgetsUpTo.getAndSet(cut -> cut).apply(published)) - backlogOfOthers;
     }
 
     @Override

@@ -300,6 +300,28 @@ class IngestEndpointTest {
   }
 
   @Test
+  void anEmptyBacklogNamesAnEpochThatHoldsItAll() throws Exception {
+    try (GatewayFixture fixture = GatewayFixture.withEpochsHeld(folder)) {
+      assertThat(fixture.post(GatewayFixture.mentions(0, 3)).status()).isEqualTo(200);
+      fixture.forgetsUpTo.set(
+          stale -> {
+            fixture.epochsHeld = false;
+            try {
+              GatewayFixture.await(() -> !fixture.files.pointer().latest().isEmpty());
+              return fixture.files.pointer().latest().cut();
+            } catch (Exception e) {
+              throw new IllegalStateException(e);
+            }
+          });
+
+      TestResponse backlog = fixture.get("/v1/backlog");
+
+      assertThat(backlog.json().path("waiting").asLong()).isZero();
+      assertThat(backlog.json().path("epoch").asLong()).isPositive();
+    }
+  }
+
+  @Test
   void longMentionsFillTheBacklogSooner() throws Exception {
     try (GatewayFixture fixture =
         new GatewayFixture(folder, GatewayLimits.DEFAULT.withBacklogPerShard(100))) {

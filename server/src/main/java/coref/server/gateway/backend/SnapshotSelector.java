@@ -113,7 +113,8 @@ public final class SnapshotSelector implements AutoCloseable {
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
   }
 
-  private CompletableFuture<ApiResponse> read(Manifest snapshot, SnapshotHandler reading) {
+  /** Reads one that {@link #latest} has given during this request. */
+  public CompletableFuture<ApiResponse> read(Manifest snapshot, SnapshotHandler reading) {
     return failIfPartitioned(reading.apply(snapshot))
         .exceptionallyCompose(
             failure ->

@@ -256,19 +256,29 @@ public final class IngestEndpoint implements AutoCloseable {
     // Counts what any gateway has acknowledged. Off, since it asks every stream of the log (not
     // measured). Turn it on if others may have sent. See journal/bug-tomorrows-file-elsewhere.md.
     boolean all = request.flag("all");
-    return epochs.readLatest(
+    return epochs
+        .latest()
+        .thenCompose(
+            snapshot ->
+                epochs.failIfPartitioned(
+                    (all
+                            ? counters.call(() -> waitingAnywhere(snapshot))
+                            : completedFuture(waiting(snapshot)))
+                        .thenCompose(waiting -> backlog(snapshot, waiting))));
+  }
+
+  /** The log forgets what a later epoch holds. So if none waits, the epoch is learned again. */
+  private CompletableFuture<ApiResponse> backlog(Manifest counted, long waiting) {
+    SnapshotSelector.SnapshotHandler answer =
         snapshot ->
-            (all
-                    ? counters.call(() -> waitingAnywhere(snapshot))
-                    : completedFuture(waiting(snapshot)))
-                .thenApply(
-                    waiting ->
-                        ApiResponse.object(
-                            json -> {
-                              json.writeNumberField("epoch", snapshot.epoch());
-                              json.writeStringField("gateway", gateway);
-                              json.writeNumberField("waiting", waiting);
-                            })));
+            completedFuture(
+                ApiResponse.object(
+                    json -> {
+                      json.writeNumberField("epoch", snapshot.epoch());
+                      json.writeStringField("gateway", gateway);
+                      json.writeNumberField("waiting", waiting);
+                    }));
+    return waiting == 0 ? epochs.readLatest(answer) : epochs.read(counted, answer);
   }
 
   private long waitingAnywhere(Manifest snapshot) throws IOException {
