@@ -79,7 +79,8 @@ final class AttemptLog {
         attempts = attempts.running(null);
       }
       String cause = rootCause(failure).getClass().getSimpleName();
-      store(attempts.failed(cause, describe(failure), isOfCode(failure), System.currentTimeMillis()));
+      store(
+          attempts.failed(cause, describe(failure), isOfCode(failure), System.currentTimeMillis()));
     }
   }
 

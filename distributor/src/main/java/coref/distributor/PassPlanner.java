@@ -45,7 +45,8 @@ final class PassPlanner {
 
   /**
    * Failures that a machine can cause as well have to be so many in a row, each after a successful
-   * control, before anything is quarantined or given up. A machine that flaps can pass a few controls.
+   * control, before anything is quarantined or given up. A machine that flaps can pass a few
+   * controls.
    */
   private static final int BLAMES_IN_DOUBT = 10;
 

@@ -7,6 +7,7 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Decision;
@@ -123,6 +124,46 @@ final class PassPlanTest {
     assertThat(snapshot.report().totals().get(CounterNames.SCORED_PAIRS))
         .as("one for each company, where random passes make one for each mention")
         .isLessThan(2L * COMPANIES);
+  }
+
+  @Test
+  void aModelThatWasFittedToMentionsWhichCameTwiceIsFittedAgain() throws IOException {
+    EpochBuilder builder =
+        new EpochBuilder(
+            local.environment,
+            local.workers,
+            SEARCH,
+            models -> EpochBuilder.inference(models, SEARCH));
+    for (int copy = 0; copy < 2; copy++) {
+      sent.clear();
+      for (int request = 0; request < REQUESTS; request++) {
+        sendEachCompanyOnce();
+      }
+    }
+    do {
+      snapshot = builder.build(snapshot, cut(), 0);
+    } while (!snapshot.resolution().settled());
+
+    assertThat(snapshot.resolution().model().corpusSize()).isEqualTo(sent.size());
+  }
+
+  @Test
+  void aPassThatComesFirstBecauseAnotherHasFailedIsFittedToThatOneToo() throws IOException {
+    for (int request = 0; request < REQUESTS; request++) {
+      sendEachCompanyOnce();
+    }
+    PassPlan plan = new PassPlan(LogMentionInput.between(Cut.EMPTY, cut()), 4, true);
+    MentionInput unread =
+        plan.unreadAfter(new PassScope(PassScope.Kind.ORDINARY, KeyRange.ALL, 1, 4));
+    List<String> read = new ArrayList<>();
+
+    local.environment.host(
+        () -> {
+          unread.read(0, 1, mention -> read.add(mention.id()));
+          return null;
+        });
+
+    assertThat(read).hasSameSizeAs(sent);
   }
 
   @Test

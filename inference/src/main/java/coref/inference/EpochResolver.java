@@ -1,11 +1,10 @@
 package coref.inference;
 
-import coref.inference.stages.admission.DropCarriedSearchStage;
-import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass;
+import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.RoundContext;
 import coref.inference.context.RoundContext.BlockingMode;
 import coref.inference.context.RoundContext.Marks;
@@ -19,6 +18,7 @@ import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.DetectCommonValuesStage;
 import coref.inference.stages.admission.DetectCommonValuesStage.ModelToCheck;
+import coref.inference.stages.admission.DropCarriedSearchStage;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.MentionInput.NamePass;
 import coref.inference.stages.admission.ReadMentionsStage;
@@ -232,7 +232,11 @@ public final class EpochResolver {
     } else if (biased) {
       state = refitController.standStill(workers, state, epoch);
     } else if (given == null) {
-      boolean needed = (refit && !refitted) || outgrown;
+      boolean endsLoad = byName != null || input.endsRecovery();
+      boolean needed =
+          (refit && !refitted)
+              || outgrown
+              || (endsLoad && RefitController.hasSeenRepeats(state.model(), size));
       state = refitController.afterSearch(workers, previous, state, size, needed);
     }
 

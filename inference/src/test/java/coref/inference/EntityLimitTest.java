@@ -1,9 +1,5 @@
 package coref.inference;
 
-import org.junit.jupiter.params.provider.EnumSource;
-import coref.inference.dataflow.KeyRange;
-import coref.inference.context.RecoveryPass.RecoveryAction;
-import coref.inference.context.RecoveryPass;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,8 +8,11 @@ import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
+import coref.inference.context.RecoveryPass;
+import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;
 import coref.model.mentions.Mention;
@@ -27,6 +26,7 @@ import java.util.SplittableRandom;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class EntityLimitTest {

@@ -36,7 +36,10 @@ public final class DiskBudget {
   /** A refit that has had no space for so long is given up, which frees its tables. */
   public static final Duration REFIT_SPACE_TIMEOUT = Duration.ofMinutes(3);
 
-  /** So is one whose fit or slice has failed so often in a row. A bug or a lack of memory counts twice. */
+  /**
+   * So is one whose fit or slice has failed so often in a row. A bug or a lack of memory counts
+   * twice.
+   */
   private static final int MAX_FAILED_SLICES = 10;
 
   /**

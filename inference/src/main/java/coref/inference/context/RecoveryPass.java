@@ -6,8 +6,8 @@ import java.util.List;
 
 /**
  * What a pass does in an epoch that has kept failing. Such a pass does no optional work, since that
- * might be what fails: it takes no step of a refit, and leaves the search that was carried over
- * to the next ordinary pass.
+ * might be what fails: it takes no step of a refit, and leaves the search that was carried over to
+ * the next ordinary pass.
  *
  * @param keys the quarantined mentions that {@code RETRY} and {@code CONFIRM} concern
  * @param error what to record as the reason for a quarantine

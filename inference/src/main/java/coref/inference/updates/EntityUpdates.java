@@ -1,6 +1,5 @@
 package coref.inference.updates;
 
-import java.util.stream.LongStream;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -14,6 +13,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
 import java.util.Arrays;
+import java.util.stream.LongStream;
 
 /**
  * What a worker tells other shards after sampling: an entity's new row or its retirement, and the

@@ -1,7 +1,5 @@
 package coref.server.gateway;
 
-import java.util.function.UnaryOperator;
-import java.util.concurrent.atomic.AtomicReference;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -56,7 +54,9 @@ import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
 /** A real gateway on a real socket and real files, whose parts a test can hold up or break. */
@@ -112,7 +112,9 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   volatile long room = Long.MAX_VALUE;
   volatile long backlogOfOthers;
 
-  /** Once, the backlog is that of another cut, as when a cluster's appender has seen a later one. */
+  /**
+   * Once, the backlog is that of another cut, as when a cluster's appender has seen a later one.
+   */
   final AtomicReference<UnaryOperator<Cut>> forgetsUpTo = new AtomicReference<>(cut -> cut);
 
   volatile boolean stalled;

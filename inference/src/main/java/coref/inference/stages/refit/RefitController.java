@@ -62,6 +62,9 @@ public final class RefitController {
   /** A model that is this many times too large loses about 0.002 of F1. */
   private static final int MAX_OVERSIZE = 3;
 
+  /** The share of repeats that a fit may have seen. */
+  private static final double MAX_REPEATS = 0.05;
+
   private static final long TINY_CORPUS_MENTIONS = 10_000;
 
   /** An epoch that adds no more than this share of the corpus is no part of a load. */
@@ -387,6 +390,11 @@ public final class RefitController {
 
   private Model withProlific(Model model, Workers workers, int generation) {
     return FindProlificEntitiesStage.addTo(model, workers, settings, generation);
+  }
+
+  /** At the end of a load. A fit to mentions that are still in the log takes each repeat as new. */
+  public static boolean hasSeenRepeats(ModelRef model, CorpusSize size) {
+    return model.corpusSize() > (1 + MAX_REPEATS) * size.mentions;
   }
 
   private static boolean isOversized(ModelRef model, CorpusSize size) {

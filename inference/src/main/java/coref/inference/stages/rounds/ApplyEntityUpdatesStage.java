@@ -8,10 +8,8 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
-import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.inference.updates.EntityUpdates;
-import coref.model.codec.ByteWriter;
 
 /**
  * Applies the last round's {@link EntityUpdates}.
