@@ -184,7 +184,9 @@ def test_a_node_with_a_bad_certificate_is_left(service: Service, monkeypatch: py
         Client("https://127.0.0.1:1", service.token).snapshot()
 
 
-def test_the_mentions_of_a_frame_can_be_sent_again() -> None:
-    mentions = frames.mentions(pd.DataFrame({"id": ["a", "b"], "name": ["Ada", "Bo"]}), type="person")
+def test_the_mentions_of_a_frame_can_be_sent_again(service: Service) -> None:
+    mentions = frames.mentions(pd.DataFrame({"id": ["a", "b", "c"], "name": ["Ada", "Bo", "Cy"]}), type="person")
     assert next(iter(mentions)).id == "a"
-    assert [mention.id for mention in mentions] == ["a", "b"]
+    with unreliable(service, ["none", "503"]) as url, pytest.raises(Unavailable):
+        Client(url, service.token, retry_for=0).ingest(mentions)
+    assert [mention.id for mention in mentions] == ["b", "c"]

@@ -3,10 +3,11 @@ import logging
 import os
 import ssl
 from collections.abc import Iterable, Iterator, Mapping, Sequence
+from contextlib import nullcontext
 from typing import Any, Literal
 from urllib.parse import quote
 
-from .feed import Feed
+from .feed import Feed, Rows
 from .records import (
     AuditEntry,
     Caller,
@@ -58,6 +59,10 @@ class Client:
         self, mentions: Iterable[Mention | Mapping[str, Any]], *, wait: bool = False, timeout: float | None = None
     ) -> int:
         """Returns how many were acknowledged. With `wait`, only once a settled snapshot holds them all."""
+        with mentions.rewound_on_failure() if isinstance(mentions, Rows) else nullcontext():
+            return self._ingest(mentions, wait, timeout)
+
+    def _ingest(self, mentions: Iterable[Mention | Mapping[str, Any]], wait: bool, timeout: float | None) -> int:
         feed = Feed(self._transport)
         before = self._get("/v1/snapshots/latest")["conflicts"] if wait else 0
         acknowledged = feed.send(mentions)

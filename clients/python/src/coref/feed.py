@@ -3,7 +3,9 @@
 import json
 import logging
 import time
-from collections.abc import Iterable, Iterator, Mapping
+from collections.abc import Callable, Iterable, Iterator, Mapping
+from contextlib import contextmanager
+from itertools import islice
 from typing import Any
 
 from .errors import BadInput, CorefError, Unavailable
@@ -14,6 +16,29 @@ _REQUEST_BYTES = 1 << 20
 _MAX_LINE_BYTES = 1 << 20
 _POLL_SECONDS = 0.2
 _FAILURE_POLL_SECONDS = 5
+
+
+class Rows(Iterator[Mention]):
+    """An iterator that can go back, so that a call which has failed leaves it where it was."""
+
+    def __init__(self, read: Callable[[], Iterator[Mention]]) -> None:
+        self._read = read
+        self._rest = read()
+        self._taken = 0
+
+    def __next__(self) -> Mention:
+        mention = next(self._rest)
+        self._taken += 1
+        return mention
+
+    @contextmanager
+    def rewound_on_failure(self) -> Iterator[None]:
+        start = self._taken
+        try:
+            yield
+        except BaseException:
+            self._rest, self._taken = islice(self._read(), start, None), start
+            raise
 
 
 class Feed:

@@ -3,7 +3,7 @@
 import math
 import re
 import unicodedata
-from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Mapping, Sequence
 from datetime import UTC, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any, cast
@@ -12,6 +12,7 @@ import pandas as pd
 
 from .client import Client
 from .earlier import with_earlier_reading
+from .feed import Rows
 from .records import Change, Decision, Entity, Mention, Type
 
 _FIELDS = ("id", "type", "name", "doc", "context", "revision")
@@ -31,8 +32,8 @@ def mentions(
     # Lets a frame without ids be sent. Off, since a position is no lasting id. Turn it on if no column identifies
     # a row. No gain was measured. See journal/bug-tomorrows-frame.md.
     number_rows: bool = False,
-) -> "Rows":
-    """A mention for each row, to give to `Client.ingest`, also a second time.
+) -> Iterator[Mention]:
+    """A mention for each row, to give to `Client.ingest`.
 
     `columns` says which column holds a field or an attribute, and a list of columns is joined by spaces:
     `{"id": "number", "name": ["first", "last"]}`. The other columns are taken by their own names, so drop
@@ -65,20 +66,6 @@ def mentions(
         return (with_earlier_reading(mention, row, known, id_prefix or "") for mention, row in pairs)
 
     return Rows(read)
-
-
-class Rows:
-    """Each loop over it begins at the first row, so that a call that has failed can be repeated."""
-
-    def __init__(self, read: Callable[[], Iterator[Mention]]) -> None:
-        self._read = read
-        self._next = read()
-
-    def __iter__(self) -> Iterator[Mention]:
-        return self._read()
-
-    def __next__(self) -> Mention:
-        return next(self._next)
 
 
 def table(records: Iterable[Mention | Entity | Decision | Change]) -> pd.DataFrame:

@@ -43,7 +43,8 @@ public record OrderKeeper(
     Provenance source = next.provenance();
     Map<String, Long> totals = next.report().totals();
     RecentOrders recent = published.provenance().orders();
-    if (source.salvage() != null && source.salvage().epoch() == next.epoch()) {
+    boolean salvages = source.salvage() != null && source.salvage().epoch() == next.epoch();
+    if (salvages) {
       recent = recent.replacedBy(copy(next, new ListRecordStage(), source.salvage().salt()));
       storage.access().appendAudit(Orders.boundOfSalvage(source.salvage().salt()));
     } else if (source.restore() != null && source.restore().epoch() == next.epoch()) {
@@ -54,7 +55,8 @@ public record OrderKeeper(
         || totals.getOrDefault(DecisionStages.DECISION_EVENTS, 0L) > 0) {
       recent = recent.plus(copy(next, new ListLogStage(log), Orders.OWN));
     }
-    if (totals.getOrDefault(DecisionStages.ORPHANED, 0L) > 0) {
+    // A salvage has just copied its own, which must not count unless it is published.
+    if (!salvages && totals.getOrDefault(DecisionStages.ORPHANED, 0L) > 0) {
       recent = recent.plus(orderOwnRevocations(next));
     }
     return next.with(source.with(recent));

@@ -46,9 +46,7 @@ public final class ExportClient {
     HandleRange.of(part, parts);
     JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch));
     try (ExportReplacement replacement = ExportReplacement.begin(folder)) {
-      if (epoch.equals("latest")) {
-        requireNoStepBack(snapshot);
-      }
+      requireNoStepBack(epoch.equals("latest") ? snapshot : client.latest());
       download(snapshot, part, parts, replacement.staging());
       new ExportFolder(replacement.staging())
           .complete(snapshot.toString().getBytes(UTF_8), part, parts);
@@ -69,8 +67,7 @@ public final class ExportClient {
     long mentions = snapshot.path("mentions").asLong();
     if (epoch < earlier.epoch() && mentions < earlier.mentions()) {
       throw new BadInputException(
-          ("%s holds epoch %d with %d mentions, and this service is only at epoch %d with %d. Name a new folder,"
-                  + " or give --epoch to replace it all the same. Nothing was changed.")
+          ("%s holds epoch %d with %d mentions, and this service is only at epoch %d with %d. Name a new folder. Nothing was changed.")
               .formatted(folder, earlier.epoch(), earlier.mentions(), epoch, mentions));
     }
   }

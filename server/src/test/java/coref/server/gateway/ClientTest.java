@@ -233,6 +233,8 @@ class ClientTest {
         new GatewayFixture(folder.resolve("empty"), GatewayLimits.DEFAULT)) {
       assertThatThrownBy(() -> new ExportClient(empty.client(), out).write("latest", 0, 1))
           .hasMessageContaining("with 20 mentions");
+      assertThatThrownBy(() -> new ExportClient(empty.client(), out).write("0", 0, 2))
+          .hasMessageContaining("with 20 mentions");
     }
     assertThat(Files.readAllLines(out.resolve("mentions-00000.ndjson"))).hasSize(20);
   }

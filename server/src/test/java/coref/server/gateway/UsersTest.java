@@ -546,6 +546,19 @@ class UsersTest {
   }
 
   @Test
+  void aTokenThatWasListedAsRevokedStaysSoWhenItsSecretReturns() throws Exception {
+    String old = tokenOfNewUser("ana", "read");
+    fixture.close();
+    var another = new AccessTokens("another");
+    try (var service = new LocalService(folder, ListenAddress.loopback(), another, LocalService.Settings.DEFAULT)) {
+      new CorefClient(List.of(service.url()), another.of(TokenRole.ADMIN), Duration.ZERO).get("/v1/users");
+    }
+    start();
+
+    problem(send(old, "GET", "/v1/me", ""), 401);
+  }
+
+  @Test
   void aLoggedReadIsNotAnsweredWithoutItsEntry() throws Exception {
     fixture.resolve(GatewayFixture.mentions(0, 1));
     fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));

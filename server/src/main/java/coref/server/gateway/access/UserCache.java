@@ -97,6 +97,20 @@ public final class UserCache implements AutoCloseable {
                 });
   }
 
+  /**
+   * The newest table, in which the tokens of another secret are revoked, so that they stay so if
+   * that secret returns. This waits for an administrator: a mistyped start must not end them all.
+   */
+  public CompletableFuture<UserTable> withEndedTokensRevoked() {
+    Changer revoke =
+        table ->
+            new Change(
+                table.withRevoked(table.unrevokedOfAnother(secret)),
+                AuditTrail.entryOfService("end_tokens", Map.of()),
+                false);
+    return newest().thenCompose(table -> table.unrevokedOfAnother(secret).isEmpty() ? completedFuture(table) : update(revoke));
+  }
+
   public AccessTokens secret() {
     return secret;
   }

@@ -196,6 +196,14 @@ public record UserTable(
     return new UserTable(users, tokens, revokedSharedTokens, logSearches, changed, everRestricted);
   }
 
+  /** An older version must be able to read the table until its tokens are bound. */
+  List<String> unrevokedOfAnother(AccessTokens secret) {
+    return tokens.entrySet().stream()
+        .filter(it -> it.getValue().issuer != null && !it.getValue().revoked && it.getValue().isOfAnotherSecret(secret))
+        .map(Map.Entry::getKey)
+        .toList();
+  }
+
   boolean hasOldTokens() {
     return tokens.values().stream().anyMatch(token -> token.issuer == null);
   }

@@ -61,7 +61,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   }
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
-    return users.newest().thenApply(this::listing);
+    return users.withEndedTokensRevoked().thenApply(this::listing);
   }
 
   private ApiResponse listing(UserTable table) {
