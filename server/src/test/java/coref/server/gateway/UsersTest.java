@@ -550,8 +550,11 @@ class UsersTest {
     String old = tokenOfNewUser("ana", "read");
     fixture.close();
     var another = new AccessTokens("another");
-    try (var service = new LocalService(folder, ListenAddress.loopback(), another, LocalService.Settings.DEFAULT)) {
-      new CorefClient(List.of(service.url()), another.of(TokenRole.ADMIN), Duration.ZERO).get("/v1/users");
+    try (var service =
+        new LocalService(
+            folder, ListenAddress.loopback(), another, LocalService.Settings.DEFAULT)) {
+      new CorefClient(List.of(service.url()), another.of(TokenRole.ADMIN), Duration.ZERO)
+          .get("/v1/users");
     }
     start();
 

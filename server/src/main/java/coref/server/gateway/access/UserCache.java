@@ -108,7 +108,12 @@ public final class UserCache implements AutoCloseable {
                 table.withRevoked(table.unrevokedOfAnother(secret)),
                 AuditTrail.entryOfService("end_tokens", Map.of()),
                 false);
-    return newest().thenCompose(table -> table.unrevokedOfAnother(secret).isEmpty() ? completedFuture(table) : update(revoke));
+    return newest()
+        .thenCompose(
+            table ->
+                table.unrevokedOfAnother(secret).isEmpty()
+                    ? completedFuture(table)
+                    : update(revoke));
   }
 
   public AccessTokens secret() {

@@ -199,7 +199,11 @@ public record UserTable(
   /** An older version must be able to read the table until its tokens are bound. */
   List<String> unrevokedOfAnother(AccessTokens secret) {
     return tokens.entrySet().stream()
-        .filter(it -> it.getValue().issuer != null && !it.getValue().revoked && it.getValue().isOfAnotherSecret(secret))
+        .filter(
+            it ->
+                it.getValue().issuer != null
+                    && !it.getValue().revoked
+                    && it.getValue().isOfAnotherSecret(secret))
         .map(Map.Entry::getKey)
         .toList();
   }
