@@ -17,8 +17,9 @@ The distributor now [copies all that it publishes](bug-salvage-forgets-unanswere
 
 With the trail and the entities lost too, it still undid them (`salvage-without-the-trail`). So each manifest now has the newest 32 KiB of orders as well, about a thousand (`RecentOrders`). There is no salvage without the newest manifest.
 
-Reading the code found that a salvage's copies could be lost while its first record stayed, which made the next salvage drop all earlier decisions although it could read them.
-A second record now follows the copies, and they replace the earlier decisions only if no gap lies between the two. Otherwise a decision that the first salvage deleted can stand again, once its mentions have been sent again: nobody had revoked it.
+A salvage *deleted* the decisions on lost mentions, so only the absence of a copy said that they had ended. With its mark or its copies lost from the trail, such a decision stood again after the next salvage,
+once its mentions had been sent again (found by reading the code). Now `coref` revokes them, as it does [one that races a salvage](bug-salvage-revives-a-late-decision.md), and that is an order like any other, in the record, the trail and the manifest.
+So copies no longer replace earlier orders. Such a decision answers `revoked` in place of 404, and its revocation takes room among the manifest's newest orders (`SalvageTest.aDecisionThatASalvageEndedStaysSoIfThatPartOfTheTrailIsLost`).
 
 **Test.** `SalvageTest.erasuresAndDecisionsOutlastTheirSegmentAndRevisionsAreListed` and `ordersOutlastTheLogAndAWaitingFeedHearsThatItsMentionsDidNot`; `theNewestOrdersOutlastTheTrailAndEverySegmentOfTheirShardTwice`; `OrdersTest`.
 

@@ -29,9 +29,7 @@ import java.util.TreeSet;
  * would not do: that is written first, also for a request that is then refused. Like the trail, an
  * order has ids and no text.
  *
- * <p>A restore or a salvage may never be published, so its copies bear its salt. Those of a salvage
- * replace the decisions from before it began, since it deletes some, unless part of them is lost.
- * The newest orders are also among a snapshot's {@link RecentOrders}.
+ * <p>A restore or a salvage may never be published, so its copies bear its salt. The newest orders are also among a snapshot's {@link RecentOrders}.
  *
  * @param erasures the ids of mentions
  * @param requestedErasures those that the trail's entries name, whatever became of the request
@@ -105,8 +103,8 @@ public record Orders(
     return entries;
   }
 
-  /** A salvage appends this twice: before it reads the orders, and after its copies. */
-  public static byte[] boundOfSalvage(long salt) {
+  /** A salvage appends this before it reads. The next does not list earlier requests again. */
+  public static byte[] startOfSalvage(long salt) {
     return asBlanks(header(salt).toBytes());
   }
 
@@ -146,23 +144,17 @@ public record Orders(
             new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
     long restored = snapshot.restore() == null ? OWN : snapshot.restore().salt();
     long salvaged = snapshot.salvage() == null ? OWN : snapshot.salvage().salt();
-    byte[] bound = boundOfSalvage(salvaged);
-    // How many decisions precede the salvage, while none of its copies is known to be lost.
-    int replaced = -1;
+    byte[] start = startOfSalvage(salvaged);
     for (List<AuditRecord> some = store.readAudit(0);
         !some.isEmpty();
         some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
       for (AuditRecord record : some) {
         if (isGap(record)) {
           orders.gaps.add(record.number());
-          replaced = -1;
-        } else if (!Arrays.equals(record.bytes(), bound)) {
-          orders.add(record, restored, salvaged);
-        } else if (replaced < 0) {
-          replaced = orders.decisions.size();
+        } else if (Arrays.equals(record.bytes(), start)) {
           orders.requestedDecisions.clear();
         } else {
-          orders.decisions.subList(0, replaced).clear();
+          orders.add(record, restored, salvaged);
         }
       }
     }

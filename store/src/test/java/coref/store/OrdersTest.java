@@ -16,7 +16,7 @@ import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class OrdersTest {
   private static final long SALT = 7;
@@ -35,19 +35,18 @@ class OrdersTest {
     return orders.decisions().stream().map(it -> it.attribution().ticket()).distinct().toList();
   }
 
-  /** The salvage has deleted the first decision and kept the second, and the third has raced it. */
+  /** The salvage has copied the second decision, and the third has raced it. */
   @ParameterizedTest
-  @CsvSource({"-1, false", "0, false", "1, false", "4, true", "5, true", "6, false"})
-  void aSalvagesCopiesReplaceTheEarlierDecisionsOnlyIfAllAreLeft(int lost, boolean firstCounts)
+  @ValueSource(ints = {-1, 1, 2, 4, 5})
+  void aSalvagesCopiesAddToTheEarlierOrdersWhicheverRecordIsLost(int lost)
       throws IOException {
     List<byte[]> records =
         List.of(
             Orders.recordOf(event(1)),
             Orders.recordOf(event(2)),
-            Orders.boundOfSalvage(SALT),
+            Orders.startOfSalvage(SALT),
             Orders.recordOf(event(3)),
             Orders.recordsOf(Orders.partsOf(List.of(event(2))), SALT).get(0),
-            Orders.boundOfSalvage(SALT),
             Orders.recordOf(event(4)));
     try (LocalStorage files = LocalStorage.open(folder, 1)) {
       for (int i = 0; i < records.size(); i++) {
@@ -59,8 +58,7 @@ class OrdersTest {
 
       List<Long> tickets = ticketsOf(Orders.read(files.access(), salvaged));
 
-      assertThat(tickets).contains(2L, 3L);
-      assertThat(tickets.contains(1L)).isEqualTo(firstCounts);
+      assertThat(tickets).contains(1L, 2L, 3L);
     }
   }
 

@@ -25,6 +25,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
 
 /**
  * No snapshot is published before each of its erasures, decisions and revocations is among the
@@ -46,7 +47,8 @@ public record OrderKeeper(
     boolean salvages = source.salvage() != null && source.salvage().epoch() == next.epoch();
     if (salvages) {
       recent = recent.replacedBy(copy(next, new ListRecordStage(), source.salvage().salt()));
-      storage.access().appendAudit(Orders.boundOfSalvage(source.salvage().salt()));
+      // Those are its newest orders, so that none makes room before the decision that it ends.
+      recent = recent.plus(ownRevocations(next).stream().map(OrderKeeper::withoutText).toList());
     } else if (source.restore() != null && source.restore().epoch() == next.epoch()) {
       recent = recent.replacedBy(copy(next, new ListRecordStage(), source.restore().salt()));
     } else if (!source.format().equals(published.provenance().format())) {
@@ -67,18 +69,28 @@ public record OrderKeeper(
    * this snapshot is never published and the next attempt finds the mention sent again.
    */
   private List<LogEntry> orderOwnRevocations(Manifest next) throws IOException {
-    List<LogEntry> revocations = new ArrayList<>();
-    try (EpochWorkers running = workers.begin(next, settings.sliceMentions());
-        IngestLog.Appender log = storage.log().appender()) {
-      for (byte[] row : running.run(new ListOrphanedStage()).payloads()) {
-        DecisionState state = DecisionState.fromRow(row);
-        LogEntry entry = LogEntry.of(new DecisionEvent(state.decision(), true, state.revoked()));
-        log.append(entry).join();
-        storage.access().appendAudit(Orders.recordOf(entry));
-        revocations.add(entry);
-      }
+    List<DecisionEvent> revocations = ownRevocations(next);
+    try (IngestLog.Appender log = storage.log().appender()) {
+      revocations.stream().map(LogEntry::of).map(log::append).toList().forEach(CompletableFuture::join);
     }
-    return revocations;
+    List<LogEntry> orders = revocations.stream().map(OrderKeeper::withoutText).toList();
+    for (byte[] record : Orders.recordsOf(Orders.partsOf(orders), Orders.OWN)) {
+      storage.access().appendAudit(record);
+    }
+    return orders;
+  }
+
+  private List<DecisionEvent> ownRevocations(Manifest next) throws IOException {
+    try (EpochWorkers running = workers.begin(next, settings.sliceMentions())) {
+      return running.run(new ListOrphanedStage()).payloads().stream()
+          .map(DecisionState::fromRow)
+          .map(state -> new DecisionEvent(state.decision(), true, state.revoked()))
+          .toList();
+    }
+  }
+
+  private static LogEntry withoutText(DecisionEvent event) {
+    return LogEntry.of(event.withoutText());
   }
 
   private List<LogEntry> copy(Manifest next, Stage listing, long salt) throws IOException {

@@ -95,7 +95,7 @@ public final class Salvager {
     }
     Counters parts = new Counters();
     long salt = new SecureRandom().nextLong();
-    environment.storage().access().appendAudit(Orders.boundOfSalvage(salt));
+    environment.storage().access().appendAudit(Orders.startOfSalvage(salt));
     Orders orders = Orders.read(environment.storage().access(), published.provenance());
     // After the orders, each of which is therefore in this cut or in the snapshot.
     Cut cut = environment.storage().log().cut(published.cut());

@@ -22,6 +22,7 @@ import coref.server.client.IngestClient;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Orders;
 import coref.store.export.ExportFile;
@@ -422,7 +423,7 @@ class SalvageTest {
   void aSecondSalvageKeepsWhatTheFirstLeftOfTheDecisions() throws Exception {
     List<String> lost = idsOnShard(1);
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
-    String deleted = decide("same", lost.get(0), lost.get(10));
+    String ended = decide("same", lost.get(0), lost.get(10));
     String revoked = decide("same", lost.get(20), lost.get(30));
     String erased = decide("same", lost.get(40), lost.get(50));
     fixture.client().delete("/v1/decisions/" + revoked);
@@ -441,12 +442,40 @@ class SalvageTest {
     loseTheRecordOf(0);
     List<List<String>> list = salvage();
 
-    assertThat(fixture.get("/v1/decisions/" + deleted).status()).isEqualTo(404);
+    assertThat(statusOf(ended)).isEqualTo("revoked");
     assertThat(fixture.get("/v1/decisions/" + withItsMention).status()).isEqualTo(404);
     assertThat(statusOf(revoked)).isEqualTo("revoked");
     assertThat(statusOf(since)).isEqualTo("held");
     assertThat(lines(list, "maybe-undone")).isEmpty();
     assertThat(lines(list, "decision")).noneMatch(line -> line.contains(lost.get(60)));
+  }
+
+  /** The trail has the decision, and neither the first salvage's mark nor its copies. */
+  @Test
+  void aDecisionThatASalvageEndedStaysSoIfThatPartOfTheTrailIsLost() throws Exception {
+    List<String> lost = idsOnShard(1);
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    String ended = decide("same", lost.get(0), lost.get(10));
+    loseTheRecordOf(1);
+    List<AccessStore.AuditRecord> earlier = new ArrayList<>();
+    for (long from = 0; from < fixture.files.access().auditEnd(); ) {
+      earlier.addAll(fixture.files.access().readAudit(from));
+      from = earlier.get(earlier.size() - 1).number() + 1;
+    }
+    salvage();
+    fixture.resolve(everything());
+    stopOncePublished();
+    loseTheTrail();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      for (AccessStore.AuditRecord record : earlier) {
+        files.access().appendAudit(record.bytes());
+      }
+    }
+
+    lose(0, segment -> segment.family() == TableFamily.RECORD);
+    salvage();
+
+    assertThat(statusOf(ended)).isEqualTo("revoked");
   }
 
   /** Its gateway checked the mentions before the salvage was published, and logged it after. */

@@ -153,12 +153,12 @@ public final class DecisionStages {
   }
 
   /**
-   * Deletes the decision states on mentions that were lost. The notes are parts of a list of
+   * Revokes the decisions on mentions that were lost. The notes are parts of a list of
    * losses.
    */
   public static Counters dropOrphans(Workers workers, int generation) {
     workers.run(new OrphanDecisionCleanup.AskForMentionsStage());
     workers.run(new OrphanDecisionCleanup.ReportEntitiesStage(generation));
-    return workers.run(new OrphanDecisionCleanup.DeleteOrphansStage());
+    return workers.run(new OrphanDecisionCleanup.RevokeOrphansStage());
   }
 }

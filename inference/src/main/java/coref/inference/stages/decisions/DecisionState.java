@@ -34,6 +34,9 @@ public record DecisionState(
   /** So many of the newest events are all kept, for those that arrive out of order. */
   private static final int RECENT_EVENTS = 32;
 
+  private static final String LOST =
+      "One of its mentions was lost. Make it again after sending the mention.";
+
   private static final int IN_FORCE = 1;
   private static final int HAS_OTHERS = 2;
 
@@ -150,6 +153,14 @@ public record DecisionState(
   /** Whether it was made, and not revoked since. */
   public boolean isActive() {
     return lastMade > revoked.ticket();
+  }
+
+  /** Revoked by coref, since a mention is lost. That cannot be erased, so no note on it stays. */
+  DecisionState orphaned() {
+    Attribution attribution = new Attribution(lastMade, made.time(), "coref", LOST);
+    return withoutText()
+        .apply(new DecisionEvent(decision, true, attribution))
+        .withOutcome(false, List.of());
   }
 
   /** Whether coref has revoked it, for a lost mention. Only that repeats a decision's ticket. */

@@ -12,9 +12,9 @@ import coref.inference.schema.ShardLookup;
 import coref.model.Decision;
 
 /**
- * The three stages that delete each decision that stands on a mention that was lost, and find the
+ * The three stages that revoke each decision that stands on a mention that was lost, and find the
  * others that the loss may have made {@linkplain InferenceTables#STALE_DECISIONS stale}. A revoked
- * one stays unless the mention is erased, or a late retry could make it again. A rebuild must
+ * one stays unless the mention is erased, or a late retry or the next salvage could make it again. A rebuild must
  * follow.
  */
 final class OrphanDecisionCleanup {
@@ -57,7 +57,7 @@ final class OrphanDecisionCleanup {
     }
   }
 
-  record DeleteOrphansStage() implements Stage {
+  record RevokeOrphansStage() implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       LossList lost = new LossList();
@@ -72,7 +72,7 @@ final class OrphanDecisionCleanup {
             } else if (state.isActive()
                 && ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
               lost.add("decision", decision.kind().label(), decision.first(), decision.second());
-              shard.delete(InferenceTables.DECISION_STATES, key);
+              shard.put(InferenceTables.DECISION_STATES, key, state.orphaned().toRow());
             } else if (ends.stream().anyMatch(end -> end.entity == EntityIds.NONE)) {
               // An id that is lost cannot be erased, so no note on it may stay.
               shard.put(InferenceTables.DECISION_STATES, key, state.withoutText().toRow());

@@ -23,9 +23,6 @@ import java.util.Set;
  * RegroupRequest}, unless the {@link RegroupPlan} leaves it where it is.
  */
 record ResolveConstraintsStage(long stepBytes) implements Stage {
-  private static final String LOST =
-      "One of its mentions was lost. Make it again after sending the mention.";
-
   /** Steps grow after so many, so that they are certain to end. */
   private static final int STEPS_TO_GROW = 256;
 
@@ -107,11 +104,7 @@ record ResolveConstraintsStage(long stepBytes) implements Stage {
   private static void revokeAllOn(String missing, DecisionStoreWriter writer, Counters counters) {
     for (ActiveDecision one : activeOn(List.of(missing), writer.store())) {
       DecisionState before = writer.store().state(one.key);
-      Attribution attribution =
-          new Attribution(before.lastMade(), before.made().time(), "coref", LOST);
-      DecisionState after =
-          before.withoutText().apply(new DecisionEvent(one.decision, true, attribution));
-      writer.replace(one.key, before, after.withOutcome(false, List.of()));
+      writer.replace(one.key, before, before.orphaned());
       counters.add(DecisionStages.ORPHANED, 1);
     }
   }

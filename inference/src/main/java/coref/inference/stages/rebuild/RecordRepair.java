@@ -38,7 +38,7 @@ import java.util.TreeMap;
 
 /**
  * Makes a record that has lost segments fit for a {@link DerivedTableRebuild}: each mention that is
- * left has an entity id, no entity mixes people and companies, and no decision names a missing
+ * left has an entity id, no entity mixes people and companies, and no decision stands on a missing
  * mention.
  *
  * <p>On a damaged shard any row may be missing or out of date. An entity's row lists its members,
