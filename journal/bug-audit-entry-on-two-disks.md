@@ -14,8 +14,10 @@ so nothing confirmed is ever hidden. A reader that finds records above it tries 
 - The archiver could copy records that were then lost, and delete others that had taken their numbers.
 - A process remembered that it had made the trail's znodes, although they can be lost too.
 - Orders are records of the trail. Epochs and tickets wait already.
-- The table of users is left as it is. A revocation has to take effect on two disks, and the list of users has to agree with the 401. It gets a 503 until it is on three.
+- A revocation takes effect on two disks, and gets a 503 until it is on three. But `GET /v1/users` and `/v1/restrictions` showed it, so an admin could take it for saved, and see the token work again after two disks were lost (P129, P144).
+  They now get a 503 until the newest table is on three (`readDurableUsers`). Showing the table before it would hide what is in force. Without such a change they are answered while a voter is away.
 
 **Test.** `StorageFaultsTest.threeNodesConfirmOnlyWhatOutlastsTwoOfTheirDisks`, and the case.
 
 **Cost.** Two more transactions of ZooKeeper for each audit record, and one for each of those requests. While a record cannot reach a third disk, it is hidden, and the last page takes four seconds.
+If it is a change of users, they cannot be listed meanwhile, and no export can be made.

@@ -40,6 +40,11 @@ public interface AccessStore {
   /** A table at least as new as any that was stored before this call began. */
   Versioned readUsers() throws IOException;
 
+  /** The same, but one that will last. It fails while the newest cannot be made durable. */
+  default Versioned readDurableUsers() throws IOException {
+    return readUsers();
+  }
+
   /**
    * Replaces the table and appends to the trail. The table never changes without that record.
    *

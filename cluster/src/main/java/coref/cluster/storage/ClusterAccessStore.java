@@ -88,6 +88,29 @@ final class ClusterAccessStore implements AccessStore {
     return readNewest().document();
   }
 
+  @Override
+  public Versioned readDurableUsers() throws IOException {
+    while (true) {
+      catchUp();
+      long mark = mark().zxid();
+      Stat seen = ZooKeeperClients.call(() -> curator.checkExists().forPath(USERS));
+      ChunkedZnode read = readNewest();
+      // A version that is under the mark cannot be lost, so no other table gets its number.
+      boolean marked =
+          seen != null && seen.getMzxid() <= mark && seen.getVersion() == read.document().version();
+      try {
+        if (read.exists() && !marked) {
+          latest.disks().commit(session(), read.check());
+        }
+        return read.document();
+      } catch (IOException e) {
+        if (!isRefusal(e)) {
+          throw e;
+        }
+      }
+    }
+  }
+
   private ChunkedZnode readNewest() throws IOException {
     ChunkedZnode known = lastRead;
     ChunkedZnode read = latest.sessions().call(session -> readUsers(session, known));

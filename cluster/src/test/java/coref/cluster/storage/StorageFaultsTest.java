@@ -156,12 +156,14 @@ class StorageFaultsTest {
       AccessStore elsewhere = fixture.storage(1).access();
       assertThat(StorageTestCluster.retry(() -> elsewhere.readAudit(0))).hasSize(confirmed);
       assertThat(StorageTestCluster.retry(elsewhere::auditEnd)).isEqualTo(confirmed);
+      assertThatIOException().isThrownBy(elsewhere::readDurableUsers);
       assertThatIOException().isThrownBy(storage.pointer().purges()::requestPurge);
       assertThatIOException().isThrownBy(storage.pointer()::requestRefit);
       assertThatIOException().isThrownBy(() -> storage.pointer().publish(next));
       assertThatThrownBy(unconfirmed::get).hasCauseInstanceOf(IOException.class);
       StorageTestCluster.signal("CONT", voter);
       fixture.awaitVoters(3);
+      assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(users);
       StorageTestCluster.await(
           "the change's record", () -> access.readAudit(confirmed).size() == 1);
 
@@ -177,6 +179,7 @@ class StorageFaultsTest {
       fixture.kill(2);
       assertThat(StorageTestCluster.retry(fixture.storage(1).pointer()::latest).epoch()).isZero();
       assertThat(StorageTestCluster.retry(() -> elsewhere.readAudit(0))).hasSize(confirmed + 1);
+      assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(users);
 
       fixture.kill(0, 1);
       DurableFiles.deleteTree(Path.of(fixture.node(0).dir()));

@@ -95,6 +95,8 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   /** Whether the next gateway is told that others share its table of users. */
   volatile boolean clustered;
 
+  volatile boolean usersOnTwoDisks;
+
   volatile CompletableFuture<Void> shardsWaitFor = completedFuture(null);
   final AtomicInteger unansweredReads = new AtomicInteger();
   final AtomicInteger readsUntilFailure = new AtomicInteger(-1);
@@ -313,6 +315,14 @@ final class GatewayFixture implements Deployment, AutoCloseable {
       @Override
       public Versioned readUsers() throws IOException {
         return reachable().readUsers();
+      }
+
+      @Override
+      public Versioned readDurableUsers() throws IOException {
+        if (usersOnTwoDisks) {
+          throw new IOException("fewer than three voters");
+        }
+        return readUsers();
       }
 
       @Override

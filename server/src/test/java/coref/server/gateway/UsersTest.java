@@ -315,6 +315,22 @@ class UsersTest {
   }
 
   @Test
+  void aChangeOnTwoDisksIsInForceButIsNotShown() throws Exception {
+    fixture.clustered = true;
+    fixture.restartGateway();
+    String ana = tokenOfNewUser("ana", "admin");
+    String eve = tokenOfNewUser("eve", "read");
+    fixture.usersOnTwoDisks = true;
+    send(ana, "DELETE", "/v1/users/eve", "");
+
+    assertThat(send(eve, "GET", "/v1/status", "").status()).isEqualTo(401);
+    assertThat(send(ana, "GET", "/v1/users", "").status()).isEqualTo(503);
+    assertThat(send(ana, "GET", "/v1/restrictions", "").status()).isEqualTo(503);
+    fixture.usersOnTwoDisks = false;
+    assertThat(send(ana, "GET", "/v1/users", "").json().path("users").toString()).contains("ana");
+  }
+
+  @Test
   void aDownloadOutlastsAnElection() throws Exception {
     fixture.resolve(GatewayFixture.mentions(0, 30));
     fixture.clustered = true;

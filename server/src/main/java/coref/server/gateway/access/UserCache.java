@@ -46,6 +46,7 @@ public final class UserCache implements AutoCloseable {
 
   private final AccessStore store;
   private final BoundedThreadPool writer = new BoundedThreadPool("user-changes", 1);
+  private final BoundedThreadPool lister = new BoundedThreadPool("user-lists", 4);
   private final ScheduledExecutorService reader =
       Executors.newSingleThreadScheduledExecutor(ThreadPools.background("user-cache"));
   private volatile Copy copy;
@@ -108,7 +109,7 @@ public final class UserCache implements AutoCloseable {
                 table.withRevoked(table.unrevokedOfAnother(secret)),
                 AuditTrail.entryOfService("end_tokens", Map.of()),
                 false);
-    return newest()
+    return newestDurable()
         .thenCompose(
             table ->
                 table.unrevokedOfAnother(secret).isEmpty()
@@ -130,6 +131,15 @@ public final class UserCache implements AutoCloseable {
     return store.isShared()
         ? scheduleRead().copy().orTimeout(READ_TIMEOUT_SECONDS, SECONDS)
         : completedFuture(copy.table);
+  }
+
+  /** As {@link #newest}, to be shown: whoever sees a change takes it for saved. */
+  public CompletableFuture<UserTable> newestDurable() {
+    return store.isShared()
+        ? lister
+            .call(() -> copyOf(store.readDurableUsers()).table)
+            .orTimeout(READ_TIMEOUT_SECONDS, SECONDS)
+        : newest();
   }
 
   /** As {@link #newest}, for a request that is likely to be refused. These share few reads. */
@@ -182,12 +192,15 @@ public final class UserCache implements AutoCloseable {
   }
 
   private Copy read() throws IOException {
-    AccessStore.Versioned stored = store.readUsers();
-    Copy known = copy;
-    boolean same = known != null && known.stored.isSameAs(stored);
-    Copy now = new Copy(same ? known.table : UserTable.fromBytes(stored.bytes()), stored);
+    Copy now = copyOf(store.readUsers());
     copy = now;
     return now;
+  }
+
+  private Copy copyOf(AccessStore.Versioned stored) throws IOException {
+    Copy known = copy;
+    boolean same = known != null && known.stored.isSameAs(stored);
+    return new Copy(same ? known.table : UserTable.fromBytes(stored.bytes()), stored);
   }
 
   /**
@@ -224,6 +237,7 @@ public final class UserCache implements AutoCloseable {
   @Override
   public void close() {
     writer.close();
+    lister.close();
     reader.shutdownNow();
   }
 }

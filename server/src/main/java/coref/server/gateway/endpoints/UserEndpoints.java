@@ -280,7 +280,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   /** What has been taken away from everybody. An export keeps it, and a restore applies it. */
   public CompletableFuture<ApiResponse> restrictions(ApiRequest request) {
     return users
-        .newest()
+        .newestDurable()
         .thenApply(table -> ApiResponse.object(json -> writeRestrictions(table, json)));
   }
 
