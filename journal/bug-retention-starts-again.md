@@ -12,5 +12,10 @@
 
 ## Given up
 
-The time without a distributor, by which a 410 is still late. Only a wall clock could tell the next distributor how long that was, and one that is ahead would end an epoch within its retention, under a client that is paging through it.
-Late is the safe side: the epoch that is served meanwhile is whole and exact, and nobody could have retired it during that time anyway.
+The time without a distributor, by which a 410 is still late (`EpochLoopTest.theTimeWithoutADistributorDoesNotCountForTheRetention`). Read strictly, that breaks P34, but no fix can keep P19 and the first half of P34:
+
+1. Stop all nodes for a second in one run, and for an hour in another. Their disks are the same, and a monotonic clock begins anew with its machine. Only the wall clocks differ.
+2. So a service that gives a 410 in the second run gives one in the first too, if the wall clocks are an hour ahead. That ends an epoch within its retention, under a client that is paging through it.
+
+While other processes live, they could count. But only the distributor retires an epoch, so a gateway's own 410 would be contradicted by one that has restarted. That wait is the time which a fault may cost (P15).
+Late is the safe side: the epoch that is served meanwhile is whole and exact.

@@ -505,6 +505,24 @@ final class EpochLoopTest {
     assertThat(pointer().oldest()).isEqualTo(second.epoch());
   }
 
+  /** A known issue, which is expected to fail: no clock that may decide has seen that time. */
+  @Test
+  void theTimeWithoutADistributorDoesNotCountForTheRetention() throws Exception {
+    Manifest first = publish("a");
+    Manifest second = publish("b");
+    AtomicLong clock = new AtomicLong();
+    for (int term = 1; term <= 2; term++) {
+      GarbageCollector collector =
+          new GarbageCollector(local.storage, Duration.ofNanos(100), clock::get);
+      collector.onPublished(second);
+      collector.collect();
+      clock.addAndGet(1000);
+    }
+
+    boolean retained = pointer().at(first.epoch()).isPresent();
+    assertThatThrownBy(() -> assertThat(retained).isFalse()).isInstanceOf(AssertionError.class);
+  }
+
   /** Publishes a snapshot whose two files replace all before, and claim to have this size. */
   private Manifest publishFiles(long bytes) throws Exception {
     long epoch = pointer().latest().epoch() + 1;
