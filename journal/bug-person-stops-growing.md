@@ -14,11 +14,15 @@ A summary that keeps a sample of its values lost too: it cannot take mentions ou
 
 **Cost.** Such a person costs a refit. Namesakes with her birth date, or with none if she has none, lose the same evidence as she does.
 
-## Given up
+## Without room for the refit
 
-Until that refit has run the entity stops at its limit, and so for good if the disks have no room for it (`EntityLimitTest.anEntityStillStopsGrowingWhileItsRefitCannotRun`).
-So would an entity whose mentions share neither an identifier nor a name; we could not make the model form one.
+The entity still stopped at its limit while that refit could not run, and so for good on nearly full disks. Letting it grow past the limit is no cure: [a chain of "same"](bug-chain-outgrows-heap.md) did that, and the passes ran out of memory.
 
-A small heap no longer keeps the refit from running, since [its sample shrinks](bug-fit-outgrows-heap.md). For full disks, letting the entity grow past its limit is no cure. [A chain of "same"](bug-chain-outgrows-heap.md) did just that:
-at 17 times the row the passes ran out of memory, the epochs stood for minutes, and other mentions were quarantined. Only another model makes the row smaller, and a model is exchanged by a second set of tables, which needs the room.
-Rescoring just that entity in place would need less. It was not built: it would be a second way to change the model, with its own recovery.
+**Fix.** If the disks have no room when a row calls for a refit, or a refit is given up, the model in use lists the prolific entities itself. The entities whose mentions it then summarizes otherwise are built again in the tables in use (`InPlaceRescoring`).
+That is part of one pass, so it needs no recovery of its own. Treating their mentions as revised, as for common values, lost: each old summary would go to the entity's home.
+
+**Test.** `EntityLimitTest.anEntityGoesOnGrowingWhileTheDisksHaveNoRoomForItsRefit` and `oneThatHasOverflowedComesTogetherOnceItsRefitIsGivenUp`.
+
+**Cost.** Such an epoch reads all mentions once, and if the list has changed summarizes them twice more. A refit that has begun to rescore is still waited for, until it ends or is given up.
+
+An entity whose mentions share neither an identifier nor a name could not be listed; we could not make the model form one.

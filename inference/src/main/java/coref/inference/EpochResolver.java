@@ -237,7 +237,10 @@ public final class EpochResolver {
           (refit && !refitted)
               || outgrown
               || (endsLoad && RefitController.hasSeenRepeats(state.model(), size));
-      state = refitController.afterSearch(workers, previous, state, size, needed);
+      ModelState next = refitController.afterSearch(workers, previous, state, size, needed);
+      state =
+          refitController.listProlificWithoutRefit(
+              workers, state, next, epoch, published != null, totals);
     }
 
     int expanding = Long.signum(totals.get(CounterNames.EXPANDED));

@@ -2,19 +2,21 @@ package coref.inference;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
+import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;
+import coref.model.Model;
 import coref.model.mentions.Mention;
 import coref.model.mentions.Mention.Type;
 import java.util.ArrayList;
@@ -23,6 +25,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.SplittableRandom;
+import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -49,11 +52,71 @@ final class EntityLimitTest {
         .isBetween(2L, 15L);
   }
 
-  /** A known issue, which is expected to fail: with a model that is given, no refit runs. */
+  /** With {@code NOT_YET} the refit waits for room, and with {@code NONE} it is given up. */
+  @ParameterizedTest
+  @EnumSource(names = {"NOT_YET", "NONE"})
+  void anEntityGoesOnGrowingWhileTheDisksHaveNoRoomForItsRefit(RefitDiskSpace room) {
+    try (InMemoryResolver resolver = withOneFiler(() -> room)) {
+      Set<Long> id = entitiesOf("-", resolver);
+      for (int day = 1; day < 7; day++) {
+        MentionInput filings = send(filings(day + "-", 400, "Quorra Zyxwell", NUMBER));
+        resolver.advance(filings, false, (home, entity) -> Integer.MAX_VALUE);
+
+        assertThat(entitiesOf("-", resolver)).isEqualTo(id);
+      }
+    }
+  }
+
+  /** It fills up in passes that no snapshot shows. */
   @Test
-  void anEntityStillStopsGrowingWhileItsRefitCannotRun() {
-    long entities = entitiesOfOnePerson(InferenceSettings.STANDARD.withTaskBytes(2000));
-    assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
+  void oneThatHasOverflowedComesTogetherOnceItsRefitIsGivenUp() {
+    RefitDiskSpace[] room = {RefitDiskSpace.NOT_YET};
+    try (InMemoryResolver resolver = withOneFiler(() -> room[0])) {
+      Set<Long> id = entitiesOf("-", resolver);
+      for (int day = 1; day < 7; day++) {
+        resolver.advance(send(filings(day + "-", 400, "Quorra Zyxwell", NUMBER)), false);
+      }
+      assertThat(entitiesOf("-", resolver)).hasSizeGreaterThan(1);
+
+      room[0] = RefitDiskSpace.NONE;
+      resolver.resolve(send(List.of()));
+
+      assertThat(entitiesOf("-", resolver)).isEqualTo(id);
+    }
+  }
+
+  private InMemoryResolver withOneFiler(Supplier<RefitDiskSpace> room) {
+    ModelStore models = new FullDisks(new InMemoryModelStore(), room);
+    InMemoryResolver resolver =
+        new InMemoryResolver(new InMemoryWorkers(2, 2), models, InferenceSettings.STANDARD, null);
+    resolver.limitTaskBytes(2 << 20);
+    List<Mention> base = new ArrayList<>(new TestPopulation(1).mentions("m", 3000, 700));
+    base.addAll(filings("0-", 100, "Quorra Zyxwell", NUMBER));
+    resolver.advance(send(base), false);
+    assertThat(resolver.model().hasProlificEntities()).isFalse();
+    return resolver;
+  }
+
+  private record FullDisks(ModelStore models, Supplier<RefitDiskSpace> room) implements ModelStore {
+    @Override
+    public RefitDiskSpace diskSpaceForRefit() {
+      return room.get();
+    }
+
+    @Override
+    public String save(Model model) {
+      return models.save(model);
+    }
+
+    @Override
+    public Model load(String address) {
+      return models.load(address);
+    }
+
+    @Override
+    public boolean mayRefitImmediately() {
+      return false;
+    }
   }
 
   @Test

@@ -29,7 +29,8 @@ import java.util.TreeSet;
  * would not do: that is written first, also for a request that is then refused. Like the trail, an
  * order has ids and no text.
  *
- * <p>A restore or a salvage may never be published, so its copies bear its salt. The newest orders are also among a snapshot's {@link RecentOrders}.
+ * <p>A restore or a salvage may never be published, so its copies bear its salt. The newest orders
+ * are also among a snapshot's {@link RecentOrders}.
  *
  * @param erasures the ids of mentions
  * @param requestedErasures those that the trail's entries name, whatever became of the request

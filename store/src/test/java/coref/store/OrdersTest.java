@@ -38,8 +38,7 @@ class OrdersTest {
   /** The salvage has copied the second decision, and the third has raced it. */
   @ParameterizedTest
   @ValueSource(ints = {-1, 1, 2, 4, 5})
-  void aSalvagesCopiesAddToTheEarlierOrdersWhicheverRecordIsLost(int lost)
-      throws IOException {
+  void aSalvagesCopiesAddToTheEarlierOrdersWhicheverRecordIsLost(int lost) throws IOException {
     List<byte[]> records =
         List.of(
             Orders.recordOf(event(1)),

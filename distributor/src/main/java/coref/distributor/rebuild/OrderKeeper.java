@@ -71,7 +71,11 @@ public record OrderKeeper(
   private List<LogEntry> orderOwnRevocations(Manifest next) throws IOException {
     List<DecisionEvent> revocations = ownRevocations(next);
     try (IngestLog.Appender log = storage.log().appender()) {
-      revocations.stream().map(LogEntry::of).map(log::append).toList().forEach(CompletableFuture::join);
+      revocations.stream()
+          .map(LogEntry::of)
+          .map(log::append)
+          .toList()
+          .forEach(CompletableFuture::join);
     }
     List<LogEntry> orders = revocations.stream().map(OrderKeeper::withoutText).toList();
     for (byte[] record : Orders.recordsOf(Orders.partsOf(orders), Orders.OWN)) {

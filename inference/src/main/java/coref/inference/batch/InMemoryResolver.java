@@ -2,6 +2,7 @@ package coref.inference.batch;
 
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
@@ -20,11 +21,13 @@ public final class InMemoryResolver extends BatchJob implements AutoCloseable {
 
   /** With a null model, one is fitted. The answer does not depend on the threads. */
   public InMemoryResolver(int shards, int threads, InferenceSettings settings, Model model) {
-    this(new InMemoryWorkers(shards, threads), settings, model);
+    this(new InMemoryWorkers(shards, threads), new InMemoryModelStore(), settings, model);
   }
 
-  private InMemoryResolver(InMemoryWorkers workers, InferenceSettings settings, Model model) {
-    super(workers, new InMemoryModelStore(), settings, model);
+  /** It closes the workers. */
+  public InMemoryResolver(
+      InMemoryWorkers workers, ModelStore models, InferenceSettings settings, Model model) {
+    super(workers, models, settings, model);
     this.workers = workers;
   }
 

@@ -41,7 +41,7 @@ public final class EntityUpdates {
     exchange.send(MessageChannels.ASSIGNMENTS, handle).bytes(assignment.toRow());
   }
 
-  static void removeFromPage(long page, long handle, Exchange exchange) {
+  public static void removeFromPage(long page, long handle, Exchange exchange) {
     exchange.send(MessageChannels.PAGE_REMOVALS, page).fixed64(handle);
   }
 

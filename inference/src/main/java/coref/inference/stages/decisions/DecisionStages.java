@@ -152,10 +152,7 @@ public final class DecisionStages {
     return workers.run(new RepeatDecisionsStage(out.toBytes(), new TreeMap<>(requested)));
   }
 
-  /**
-   * Revokes the decisions on mentions that were lost. The notes are parts of a list of
-   * losses.
-   */
+  /** Revokes the decisions on mentions that were lost. The notes are parts of a list of losses. */
   public static Counters dropOrphans(Workers workers, int generation) {
     workers.run(new OrphanDecisionCleanup.AskForMentionsStage());
     workers.run(new OrphanDecisionCleanup.ReportEntitiesStage(generation));

@@ -14,8 +14,8 @@ import coref.model.Decision;
 /**
  * The three stages that revoke each decision that stands on a mention that was lost, and find the
  * others that the loss may have made {@linkplain InferenceTables#STALE_DECISIONS stale}. A revoked
- * one stays unless the mention is erased, or a late retry or the next salvage could make it again. A rebuild must
- * follow.
+ * one stays unless the mention is erased, or a late retry or the next salvage could make it again.
+ * A rebuild must follow.
  */
 final class OrphanDecisionCleanup {
   private OrphanDecisionCleanup() {}

@@ -5,7 +5,6 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
-import coref.inference.stages.decisions.DecisionEvent.Attribution;
 import coref.inference.stages.decisions.LocateMentionsStage.LocatedMention;
 import coref.inference.stages.decisions.RecheckStaleDecisionsStage.Progress;
 import coref.model.Decision;

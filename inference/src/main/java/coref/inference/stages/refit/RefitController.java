@@ -310,6 +310,54 @@ public final class RefitController {
             : FITTING);
   }
 
+  /**
+   * Runs after {@link #afterSearch}. If a refit cannot help an entity that nears its limit, the
+   * model in use lists the prolific entities itself, and only those are rescored.
+   *
+   * @param before the state that {@code afterSearch} was given
+   * @param last whether this is the epoch's last pass. An earlier one never has room
+   */
+  public ModelState listProlificWithoutRefit(
+      Workers workers,
+      ModelState before,
+      ModelState state,
+      long epoch,
+      boolean last,
+      Counters totals) {
+    boolean givenUp = state.model.refitGivenUp() != null;
+    boolean outgrown = totals.get(CounterNames.OUTGROWN) > 0;
+    boolean due =
+        (givenUp && (outgrown || (before.refit != null && state.refit == null)))
+            || (outgrown && last && models.diskSpaceForRefit() != RefitDiskSpace.ENOUGH);
+    // A rescoring takes its slices by the pages, which must stay.
+    if (!due || state.is(RefitPhase.RESCORING)) {
+      return state;
+    }
+    Model listing = withProlific(models.load(state.model.address()), workers, state.generation);
+    ModelRef amended = amend(state, listing).model;
+    if (amended.equals(state.model)) {
+      return state;
+    }
+    long gain =
+        InPlaceRescoring.run(
+            workers,
+            rescoring(epoch, state.model, state.generation),
+            rescoring(epoch, amended, state.generation),
+            totals);
+    return new ModelState(amended, state.generation, state.score + gain, state.refit);
+  }
+
+  private RoundContext rescoring(long epoch, ModelRef model, int generation) {
+    return new RoundContext(
+        epoch,
+        0,
+        settings,
+        models,
+        model.address(),
+        generation,
+        RoundContext.BlockingMode.RESCORING);
+  }
+
   /** The sample of another refit, or of a failed attempt, may hold what a purge is to remove. */
   private void forgetStaleFit(ModelState state) {
     if (!state.isFitting() || state.isForPurge() != fittingForPurge) {
@@ -487,15 +535,7 @@ public final class RefitController {
       Workers workers, ModelState state, long epoch, boolean dispatched, boolean advancing) {
     RefitProgress refit = state.refit;
     int other = 1 - state.generation;
-    RoundContext context =
-        new RoundContext(
-            epoch,
-            0,
-            settings,
-            models,
-            refit.model().address(),
-            other,
-            RoundContext.BlockingMode.RESCORING);
+    RoundContext context = rescoring(epoch, refit.model(), other);
     workers.run(new SummarizeForRefitStage(context, refit.slice(), dispatched, advancing));
     long score =
         refit.score() + workers.run(new RescoreEntitiesStage(context)).get(CounterNames.GAIN);
