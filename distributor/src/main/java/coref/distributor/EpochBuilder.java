@@ -364,6 +364,9 @@ final class EpochBuilder {
       if (isolated && last && action == null) {
         taken = taken.endingRecovery();
       }
+      // Its slice can rewrite several large entities whole, and a purge must not be given up for that.
+      RefitProgress refit = built.resolution().refit();
+      limited &= scope.kind() != PassScope.Kind.CLOSING || refit == null || !refit.forPurge();
       Manifest builtBefore = built;
       boolean wasFirst = first;
       Counters totalsBefore = new Counters();

@@ -383,6 +383,22 @@ final class EpochBuilderTest {
   }
 
   @Test
+  void thePurgesRefitIsNotGivenUpForASliceThatOverflows() throws IOException {
+    build(300, i -> filing(i, 0, 20));
+    ResolutionState before = snapshot.resolution();
+    ResolutionState purging = before.with(before.model(), ResolutionState.RefitProgress.FOR_PURGE);
+    snapshot = new Manifest(snapshot.epoch(), 0, snapshot.cut(), purging, snapshot.segments(), snapshot.report());
+    limitTasksTo(20_000);
+
+    while (snapshot.resolution().refit() != null) {
+      build(0, i -> null);
+    }
+
+    assertThat(snapshot.resolution().model().refitGivenUp()).isNull();
+    assertThat(snapshot.resolution().generation()).isNotEqualTo(before.generation());
+  }
+
+  @Test
   void aChainThatIsTooLargeForATaskTakesFewPassesAndComesApartWithItsHub() throws IOException {
     build(200, i -> mention("m" + i, "Maria" + i + " Okafor" + i, null, 0));
     long apart = snapshot.resolution().entities();
