@@ -364,7 +364,8 @@ final class EpochBuilder {
       if (isolated && last && action == null) {
         taken = taken.endingRecovery();
       }
-      // Its slice can rewrite several large entities whole, and a purge must not be given up for that.
+      // Its slice can rewrite several large entities whole, and a purge must not be given up for
+      // that.
       RefitProgress refit = built.resolution().refit();
       limited &= scope.kind() != PassScope.Kind.CLOSING || refit == null || !refit.forPurge();
       Manifest builtBefore = built;

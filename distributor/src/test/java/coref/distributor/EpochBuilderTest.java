@@ -387,7 +387,9 @@ final class EpochBuilderTest {
     build(300, i -> filing(i, 0, 20));
     ResolutionState before = snapshot.resolution();
     ResolutionState purging = before.with(before.model(), ResolutionState.RefitProgress.FOR_PURGE);
-    snapshot = new Manifest(snapshot.epoch(), 0, snapshot.cut(), purging, snapshot.segments(), snapshot.report());
+    snapshot =
+        new Manifest(
+            snapshot.epoch(), 0, snapshot.cut(), purging, snapshot.segments(), snapshot.report());
     limitTasksTo(20_000);
 
     while (snapshot.resolution().refit() != null) {

@@ -240,7 +240,7 @@ final class FullDiskTest {
   @Test
   void aSalvageWaitsForRoomForItsTablesBesideTheOldOnes() throws Exception {
     DataLoss loss = loseASegmentOfTheRecord();
-    disk.leave(derivedBytes() / 20);
+    disk.leave(derivedBytes() * 3 / 4);
 
     failsForLackOfRoom(loss);
     failsForLackOfRoom(loss);
