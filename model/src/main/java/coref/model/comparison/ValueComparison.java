@@ -53,7 +53,7 @@ public final class ValueComparison {
 
   /** The same link, at the costs of this source. */
   public static int under(int source, int link) {
-    return link | source << SOURCE_SHIFT;
+    return (link & ((1 << SOURCE_SHIFT) - 1)) | source << SOURCE_SHIFT;
   }
 
   public static int source(int link) {

@@ -200,6 +200,32 @@ public final class ValueWords {
     return at;
   }
 
+  /** The form and the words before the aliases, with zeros for the weights and the source. */
+  static byte[] bare(byte[] packed) {
+    byte[] bare = Arrays.copyOf(packed, mainLength(packed));
+    bare[0] = 0;
+    bare[1] &= 3;
+    for (int at = HEADER; at < bare.length; at += bare[at] + 2) {
+      bare[at + bare[at] + 1] = 0;
+    }
+    return bare;
+  }
+
+  /** Whether two values are equal when {@link #bare}. */
+  static boolean sameWords(byte[] one, byte[] other) {
+    int length = mainLength(one);
+    if (length != mainLength(other) || (one[1] & 3) != (other[1] & 3)) {
+      return false;
+    }
+    for (int at = HEADER; at < length; at += one[at] + 2) {
+      int end = at + one[at] + 1;
+      if (!Arrays.equals(one, at, end, other, at, end)) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   /** A number for the first six characters of a word of digits. */
   static long firstDigits(byte[] packed) {
     long number = 0;

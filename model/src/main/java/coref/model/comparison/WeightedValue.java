@@ -65,22 +65,15 @@ public final class WeightedValue implements Comparable<WeightedValue> {
     return ValueWords.mainLength(packed) < packed.length;
   }
 
-  public WeightedValue withoutAliases() {
-    if (!hasAliases()) {
-      return this;
-    }
-    byte[] main = Arrays.copyOf(packed, ValueWords.mainLength(packed));
-    return new WeightedValue(main, Hashes.of(main));
+  /** Without its aliases, weights and source: equal for values that {@link #saysTheSameAs}. */
+  public WeightedValue bare() {
+    byte[] bare = ValueWords.bare(packed);
+    return new WeightedValue(bare, Hashes.of(bare));
   }
 
-  public boolean equalsButForAliases(WeightedValue other) {
-    return Arrays.equals(
-        packed,
-        0,
-        ValueWords.mainLength(packed),
-        other.packed,
-        0,
-        ValueWords.mainLength(other.packed));
+  /** Whether the two differ at most in their aliases, weights and sources. */
+  public boolean saysTheSameAs(WeightedValue other) {
+    return ValueWords.sameWords(packed, other.packed);
   }
 
   public static int units(double nats) {

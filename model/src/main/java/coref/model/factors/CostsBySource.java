@@ -4,7 +4,9 @@ import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.ValueComparison;
 import coref.model.comparison.WeightedValue;
+import java.util.Comparator;
 import java.util.List;
+import java.util.stream.IntStream;
 
 /**
  * The {@link DisagreementCosts} of one single-valued field in each source. Two values differ at the
@@ -14,8 +16,19 @@ import java.util.List;
 public final class CostsBySource {
   private final DisagreementCosts[] bySource;
 
+  /** The sources that credit a repeated identifier, by ascending rate. None if only one does. */
+  private final int[] crediting;
+
   public CostsBySource(DisagreementCosts... bySource) {
     this.bySource = bySource;
+    int[] byRate =
+        IntStream.range(0, bySource.length)
+            .filter(source -> bySource[source].repeatedIdentifierCredit() != 0)
+            .boxed()
+            .sorted(Comparator.comparingLong(source -> bySource[source].repeatedIdentifierCredit()))
+            .mapToInt(Integer::intValue)
+            .toArray();
+    crediting = byRate.length > 1 ? byRate : new int[0];
   }
 
   /** By single-valued field. */
@@ -38,9 +51,51 @@ public final class CostsBySource {
     return bySource[link == ValueComparison.NONE ? 0 : ValueComparison.source(link)];
   }
 
-  /** What all mentions of a value earn. */
+  /** What all mentions of a value earn. Their credit is their own source's, whichever value leads. */
   long term(WeightedValue value, int link, long count) {
-    return (link == ValueComparison.NONE ? of(value) : of(link)).term(value, link, count);
+    return (link == ValueComparison.NONE ? of(value) : of(link)).term(value, link, count)
+        + (ValueComparison.conflictsWithTopValue(link)
+            ? 0
+            : of(value).repeatedIdentifierCredit(value, count));
+  }
+
+  int sources() {
+    return bySource.length;
+  }
+
+  /** The most that two sets gain by a merge if all their mentions give one value. */
+  long gainOfAgreeing(WeightedValue value, long some, long others) {
+    long gain = of(value).gainOfAgreeing(value, some, others);
+    for (int source : crediting) {
+      gain = Math.max(gain, bySource[source].gainOfAgreeing(value, some, others));
+    }
+    return gain;
+  }
+
+  boolean creditsAcrossSources() {
+    return crediting.length > 0;
+  }
+
+  /** Whether a value's mentions count as repeats of the commonest identifier. */
+  boolean repeats(WeightedValue value, WeightedValue top) {
+    return creditsAcrossSources() && of(value).credits(value) && value.saysTheSameAs(top);
+  }
+
+  /**
+   * What an identifier earns for being repeated across sources, beyond each source's own {@link
+   * #term}. Two sources' repeats join at the higher of their rates, as their names differ at the
+   * stricter costs. A mention of a third source does not change that rate.
+   *
+   * @param repeats by source
+   */
+  long creditAcrossSources(long[] repeats) {
+    long credit = 0;
+    long joined = 0;
+    for (int source : crediting) {
+      credit += bySource[source].creditOfJoining(joined, repeats[source]);
+      joined += repeats[source];
+    }
+    return credit;
   }
 
   /** By the vocabulary of the larger source, which knows more words. */
@@ -53,7 +108,7 @@ public final class CostsBySource {
         costs.field().compare(value, leader, costs.vocabulary()));
   }
 
-  private long strictness(int source) {
+  long strictness(int source) {
     return bySource[source].first()[ComparisonLevel.CONFLICT.ordinal()];
   }
 }

@@ -55,16 +55,12 @@ public record DisagreementCosts(
         - repeat[ValueComparison.inherited(link).ordinal()];
   }
 
-  /** What all mentions of a value earn. */
+  /** What all mentions of a value earn, but for the credit of a repeated identifier. */
   long term(WeightedValue value, int link, long count) {
     if (count == 0) {
       return 0;
     }
-    long repeats =
-        (count - 1) * value.weight * WeightedValue.UNIT
-            + (ValueComparison.conflictsWithTopValue(link)
-                ? 0
-                : repeatedIdentifierCredit(value, count));
+    long repeats = (count - 1) * value.weight * WeightedValue.UNIT;
     if (link == ValueComparison.NONE) {
       return repeats;
     }
@@ -131,13 +127,21 @@ public record DisagreementCosts(
    * placeholder that many entities were seen to have gets none, since it would draw them all
    * together.
    */
-  private long repeatedIdentifierCredit(WeightedValue value, long count) {
-    if (repeatedIdentifierCredit == 0
-        || count == 1
-        || (long) value.weight * WeightedValue.UNIT <= unique) {
-      return 0;
-    }
-    return Math.round(repeatedIdentifierCredit * logFactorialOf(count));
+  long repeatedIdentifierCredit(WeightedValue value, long count) {
+    return count > 1 && credits(value)
+        ? Math.round(repeatedIdentifierCredit * logFactorialOf(count))
+        : 0;
+  }
+
+  boolean credits(WeightedValue value) {
+    return repeatedIdentifierCredit != 0 && (long) value.weight * WeightedValue.UNIT > unique;
+  }
+
+  /** How much more an identifier's repeats earn together than in two parts. */
+  long creditOfJoining(long some, long others) {
+    return Math.round(
+        repeatedIdentifierCredit
+            * (logFactorialOf(some + others) - logFactorialOf(some) - logFactorialOf(others)));
   }
 
   private static double logFactorialOf(long n) {

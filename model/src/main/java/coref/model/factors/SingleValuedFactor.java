@@ -5,6 +5,7 @@ import coref.model.codec.ByteWriter;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.ValueComparison;
 import coref.model.comparison.WeightedValue;
+import java.util.Arrays;
 import java.util.Objects;
 import java.util.function.Consumer;
 
@@ -18,8 +19,9 @@ import java.util.function.Consumer;
  * compared only with the <i>top values</i>: the few commonest. A change that leaves those as they
  * are takes time only in the values that it touches.
  *
- * <p>A name with its aliases is one value. The true one is the commonest value of the commonest
- * main name.
+ * <p>A name with its aliases is one value, and each source has its own values, with its own
+ * weights. Values that {@linkplain WeightedValue#saysTheSameAs say the same} vote together for the
+ * true one, and an identifier's repeats are counted over all sources.
  */
 public final class SingleValuedFactor {
   /** More than any merge gains. */
@@ -37,7 +39,7 @@ public final class SingleValuedFactor {
 
   /**
    * The sum of the values' terms: the score, but for the costs of competing and of unrelated
-   * values.
+   * values, and the credit across sources.
    */
   private long terms;
 
@@ -53,8 +55,14 @@ public final class SingleValuedFactor {
   /** With {@link #valueCounts}: how many mentions declare aliases. */
   private long withAliases;
 
-  /** With {@link #valueCounts}: how many give the {@link #topValue}, whatever their aliases. */
+  /** With {@link #valueCounts}: how many give the {@link #topValue}, in whichever form. */
   private long withTopName;
+
+  /**
+   * With {@link #valueCounts}, if the costs credit across sources: the mentions of each that {@link
+   * CostsBySource#repeats}. Copies share it, so it is never changed.
+   */
+  private long[] repeats;
 
   public SingleValuedFactor(CostsBySource costs) {
     this.costs = costs;
@@ -109,7 +117,7 @@ public final class SingleValuedFactor {
         valueCounts == null && other.valueCounts == null
             ? 0
             : costs.of(topValue).first()[ComparisonLevel.TYPO.ordinal()];
-    return costs.of(heavier).gainOfAgreeing(heavier, mentions, other.mentions) + refund;
+    return costs.gainOfAgreeing(heavier, mentions, other.mentions) + refund;
   }
 
   /** By how much a merge falls short of {@link #maxGain}, if the sides' values plainly conflict. */
@@ -157,6 +165,7 @@ public final class SingleValuedFactor {
       conflictingMentions = other.conflictingMentions;
       withAliases = other.withAliases;
       withTopName = other.withTopName;
+      repeats = other.repeats;
       unrelated = other.unrelated;
       unrelatedRates = other.unrelatedRates;
     } else if (isUnanimousWith(other)) {
@@ -190,6 +199,7 @@ public final class SingleValuedFactor {
     conflictingMentions = delta.conflictingMentions;
     withAliases = delta.withAliases;
     withTopName = delta.withTopName;
+    repeats = costs.creditsAcrossSources() ? Arrays.copyOf(delta.repeats, costs.sources()) : null;
     unrelated = delta.unrelated;
     unrelatedRates = delta.unrelatedRates;
     topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
@@ -254,6 +264,13 @@ public final class SingleValuedFactor {
     return valueCounts != null ? withTopName : mentions;
   }
 
+  long repeats(int source) {
+    if (valueCounts != null) {
+      return repeats[source];
+    }
+    return topValue.source() == source && costs.repeats(topValue, topValue) ? mentions : 0;
+  }
+
   long terms() {
     return terms;
   }
@@ -304,10 +321,14 @@ public final class SingleValuedFactor {
   private void addUp(ValueCounts read) {
     valueCounts = read;
     topValue = valueCounts.topValues == 0 ? null : valueCounts.values[0];
+    repeats = costs.creditsAcrossSources() ? new long[costs.sources()] : null;
     for (int i = 0; i < valueCounts.distinct; i++) {
       mentions += count(i);
+      if (costs.repeats(value(i), topValue)) {
+        repeats[value(i).source()] += count(i);
+      }
       withAliases += value(i).hasAliases() ? count(i) : 0;
-      withTopName += value(i).equalsButForAliases(topValue) ? count(i) : 0;
+      withTopName += value(i).saysTheSameAs(topValue) ? count(i) : 0;
       terms += costs.term(value(i), comparison(i), count(i));
       conflictingMentions += ValueComparison.conflictsWithTopValue(comparison(i)) ? count(i) : 0;
       if (ValueComparison.isUnrelated(comparison(i))) {
@@ -316,9 +337,13 @@ public final class SingleValuedFactor {
       }
     }
     score = terms - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
+    score += costs.creditAcrossSources(repeats);
     for (int rank = 1; rank < valueCounts.topValues; rank++) {
-      score -=
-          costs.of(comparison(rank)).competingValueCost(comparison(rank), count(rank), mentions);
+      long votes = 0;
+      for (int other = 0; other < valueCounts.topValues; other++) {
+        votes += ValueCounts.votesFor(value(other), value(rank)) ? count(other) : 0;
+      }
+      score -= costs.of(comparison(rank)).competingValueCost(comparison(rank), votes, mentions);
     }
   }
 }

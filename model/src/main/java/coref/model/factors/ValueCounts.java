@@ -66,6 +66,12 @@ final class ValueCounts {
     return order != 0 ? order : one.compareTo(other);
   }
 
+  /** Whether one of a factor's values is the other, or says the same in another source. */
+  @SuppressWarnings("ReferenceEquality") // A factor has each value once.
+  static boolean votesFor(WeightedValue one, WeightedValue other) {
+    return one == other || (one.source() != other.source() && one.saysTheSameAs(other));
+  }
+
   /**
    * A count's four highest bits. Ranking by these keeps two values that are about as common from
    * swapping places with every mention.

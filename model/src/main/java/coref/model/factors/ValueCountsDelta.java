@@ -39,6 +39,7 @@ final class ValueCountsDelta {
   long conflictingMentions;
   long unrelated;
   long unrelatedRates;
+  long[] repeats = new long[0];
 
   ValueCountsDelta(ComparisonCache cache) {
     this.cache = cache;
@@ -59,6 +60,8 @@ final class ValueCountsDelta {
       putFirst(factor.topValue(), needed);
     } else if (withAliases > 0) {
       rankAll(factor, other, sign, needed);
+    } else {
+      putCommonestFirst();
     }
     anew |= unchanged(factor) != topValues || topValues != factor.topValues();
     if (anew && copied < factor.distinct()) {
@@ -76,10 +79,10 @@ final class ValueCountsDelta {
           rank < unchanged
               ? comparisons[row]
               : rank == 0 ? ValueComparison.NONE : bestComparison(row, rank);
-      rivalry += costs.of(comparisons[row]).competingValueCost(comparisons[row], after[row], total);
+      rivalry += costs.of(comparisons[row]).competingValueCost(comparisons[row], votes(row), total);
     }
     addUp(factor, anew);
-    return terms - rivalry - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
+    return terms + costs.creditAcrossSources(repeats) - rivalry - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
   }
 
   private void count(SingleValuedFactor factor, SingleValuedFactor other, int sign, int first) {
@@ -113,13 +116,43 @@ final class ValueCountsDelta {
     rank(needed);
     if (withAliases > 0) {
       putFirst(2 * withTopName > total ? factor.topValue() : commonestName(), needed);
+    } else {
+      putCommonestFirst();
     }
+  }
+
+  /** Of the top values, makes that one the first which has most {@link #votes}. */
+  private void putCommonestFirst() {
+    if (costs.sources() == 1 || topValues < 3) {
+      return;
+    }
+    int best = 0;
+    long most = votes(ranked[0]);
+    for (int rank = 1; rank < topValues; rank++) {
+      long votes = votes(ranked[rank]);
+      if (votes > after[ranked[rank]] && votes > most) {
+        best = rank;
+        most = votes;
+      }
+    }
+    int row = ranked[best];
+    System.arraycopy(ranked, 0, ranked, 1, best);
+    ranked[0] = row;
+  }
+
+  /** A top value's count, with those of the top values that say the same in other sources. */
+  private long votes(int row) {
+    long votes = 0;
+    for (int rank = 0; rank < topValues; rank++) {
+      votes += ValueCounts.votesFor(values[ranked[rank]], values[row]) ? after[ranked[rank]] : 0;
+    }
+    return votes;
   }
 
   private long changeOfName(WeightedValue name) {
     long change = 0;
     for (int row = 0; row < rows; row++) {
-      if (after[row] != before[row] && values[row].equalsButForAliases(name)) {
+      if (after[row] != before[row] && values[row].saysTheSameAs(name)) {
         change += after[row] - before[row];
       }
     }
@@ -129,7 +162,7 @@ final class ValueCountsDelta {
   private long mentionsOfName(WeightedValue name) {
     long mentions = 0;
     for (int row = 0; row < rows; row++) {
-      mentions += values[row].equalsButForAliases(name) ? after[row] : 0;
+      mentions += values[row].saysTheSameAs(name) ? after[row] : 0;
     }
     return mentions;
   }
@@ -138,12 +171,12 @@ final class ValueCountsDelta {
   private WeightedValue commonestName() {
     Object2LongOpenHashMap<WeightedValue> votes = new Object2LongOpenHashMap<>(rows);
     for (int row = 0; row < rows; row++) {
-      votes.addTo(values[row].withoutAliases(), after[row]);
+      votes.addTo(values[row].bare(), after[row]);
     }
     int best = 0;
     long most = 0;
     for (int row = 0; row < rows; row++) {
-      long count = after[row] == 0 ? 0 : votes.getLong(values[row].withoutAliases());
+      long count = after[row] == 0 ? 0 : votes.getLong(values[row].bare());
       if (count > most || (count == most && outranks(row, best))) {
         best = row;
         most = count;
@@ -159,7 +192,7 @@ final class ValueCountsDelta {
     for (int row = 0; row < rows; row++) {
       boolean common = after[row] > needed;
       if ((!found || (common == (after[best] > needed) ? outranks(row, best) : common))
-          && values[row].equalsButForAliases(name)) {
+          && values[row].saysTheSameAs(name)) {
         best = row;
         found = true;
       }
@@ -225,6 +258,12 @@ final class ValueCountsDelta {
     conflictingMentions = anew ? 0 : factor.conflictingMentions();
     unrelated = anew ? 0 : factor.unrelated();
     unrelatedRates = anew ? 0 : factor.unrelatedRates();
+    if (costs.creditsAcrossSources()) {
+      repeats = repeats.length < costs.sources() ? new long[costs.sources()] : repeats;
+      for (int source = 0; source < costs.sources(); source++) {
+        repeats[source] = anew ? 0 : factor.repeats(source);
+      }
+    }
     for (int row = 0; row < rows; row++) {
       long counted = anew ? 0 : before[row];
       if (after[row] != counted) {
@@ -233,6 +272,9 @@ final class ValueCountsDelta {
         }
         terms += costs.term(values[row], comparisons[row], after[row]);
         terms -= costs.term(values[row], comparisons[row], counted);
+        if (costs.repeats(values[row], values[ranked[0]])) {
+          repeats[values[row].source()] += after[row] - counted;
+        }
         conflictingMentions +=
             ValueComparison.conflictsWithTopValue(comparisons[row]) ? after[row] - counted : 0;
         if (ValueComparison.isUnrelated(comparisons[row])) {
@@ -259,6 +301,9 @@ final class ValueCountsDelta {
     long most = Long.MIN_VALUE;
     for (int rank = 0; rank < few; rank++) {
       int link = ValueComparison.after(options[rank], comparisons[ranked[rank]]);
+      if (ValueComparison.conflictsWithTopValue(comparisons[ranked[rank]])) {
+        link = ValueComparison.under(sourceOfConflict(few), link);
+      }
       long score = costs.of(link).score(link);
       if (score > most
           && !(ValueComparison.level(link) == ComparisonLevel.REFINEMENT && isTaken(rank, few))) {
@@ -267,6 +312,22 @@ final class ValueCountsDelta {
       }
     }
     return best;
+  }
+
+  /**
+   * The source at whose costs a row would differ from the true value. They apply also where it is
+   * linked to a rival, so that neither the rival's source nor its rank changes the price.
+   */
+  private int sourceOfConflict(int few) {
+    int mildest = ValueComparison.source(options[0]);
+    for (int rank = 1; rank < few; rank++) {
+      int source = ValueComparison.source(options[rank]);
+      if (!ValueComparison.conflictsWithTopValue(comparisons[ranked[rank]])
+          && costs.strictness(source) < costs.strictness(mildest)) {
+        mildest = source;
+      }
+    }
+    return mildest;
   }
 
   /**
