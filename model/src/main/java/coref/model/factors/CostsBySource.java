@@ -51,7 +51,9 @@ public final class CostsBySource {
     return bySource[link == ValueComparison.NONE ? 0 : ValueComparison.source(link)];
   }
 
-  /** What all mentions of a value earn. Their credit is their own source's, whichever value leads. */
+  /**
+   * What all mentions of a value earn. Their credit is their own source's, whichever value leads.
+   */
   long term(WeightedValue value, int link, long count) {
     return (link == ValueComparison.NONE ? of(value) : of(link)).term(value, link, count)
         + (ValueComparison.conflictsWithTopValue(link)

@@ -82,7 +82,10 @@ final class ValueCountsDelta {
       rivalry += costs.of(comparisons[row]).competingValueCost(comparisons[row], votes(row), total);
     }
     addUp(factor, anew);
-    return terms + costs.creditAcrossSources(repeats) - rivalry - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
+    return terms
+        + costs.creditAcrossSources(repeats)
+        - rivalry
+        - DisagreementCosts.unrelatedValueCost(unrelated, unrelatedRates);
   }
 
   private void count(SingleValuedFactor factor, SingleValuedFactor other, int sign, int first) {

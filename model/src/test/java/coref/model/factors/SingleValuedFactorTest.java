@@ -191,7 +191,8 @@ class SingleValuedFactorTest {
     assertExact(NOISE, random, step -> WeightedValue.of(values.apply(step)));
   }
 
-  private static void assertExact(CostsBySource costs, Random random, IntFunction<WeightedValue> values) {
+  private static void assertExact(
+      CostsBySource costs, Random random, IntFunction<WeightedValue> values) {
     List<SingleValuedFactor> added = new ArrayList<>();
     SingleValuedFactor factor = new SingleValuedFactor(costs);
     for (int step = 0; step < 1500; step++) {
