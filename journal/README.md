@@ -147,19 +147,23 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 One file for each bug that was mended after the review of `3a1c9726`: how it showed, its cause, the fix, its test, and what it cost. They are in the order of
 [their cases](../cases/README.md)' names. Those that are still open are [known issues](../README.md#known-issues).
 
+- [An aborted restore leaves its export's audit trail](bug-abort-keeps-the-trail.md)
 - [An abort missed a claim that it could not read](bug-abort-misses-the-claim.md)
 - [A restore was published after its abort was confirmed](bug-aborted-restore-is-published.md)
 - [`restore --above` was ignored on a second run](bug-above-is-ignored.md)
 - [`--out /dev/stdout >> FILE` destroyed the file](bug-appended-output.md)
 - [Of two `--attr` with one key, the first was dropped](bug-attr-given-twice.md)
+- [The trail showed an entry that was on two disks, and then lost it](bug-audit-entry-on-two-disks.md)
 - [One import made the audit trail unreadable for good](bug-audit-import-blocks-trail.md)
 - [A reader could open an entity without `audit --about` showing it](bug-audit-misses-entity.md)
+- [The backlog could say 0 for an epoch that lacked the mentions](bug-backlog-of-an-older-epoch.md)
 - [Parquet compressed with Brotli was refused](bug-brotli-parquet.md)
 - [No epoch was published during a bulk load](bug-bulk-load-holds-epochs.md)
 - [Bundled libraries had known advisories](bug-bundled-libraries.md)
 - [Thousands of one company's filings in one epoch stayed apart](bug-busy-company.md)
 - [A chain counted decisions that an erasure had deleted](bug-chain-counts-erased-decisions.md)
 - [A long chain of "same" held up the epochs](bug-chain-outgrows-heap.md)
+- [Several large chains of "same" kept every purge from finishing](bug-chain-stops-a-purge.md)
 - [A follower of the changes was not told of a restore](bug-changes-after-a-restore.md)
 - [A ZooKeeper client that was closed while it connected could end the JVM](bug-closed-client-ends-the-jvm.md)
 - [`cluster down` through a link stopped nothing](bug-cluster-down-by-a-link.md)
@@ -167,11 +171,14 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [In a vast corpus a placeholder identifier merged strangers](bug-common-values-at-size.md)
 - [Compare did not show a colleague's decision on the very pair](bug-compare-hides-a-decision.md)
 - [The page called different values equal](bug-compare-says-equal.md)
+- [The pages showed one attribute as two](bug-compare-splits-a-key.md)
 - [A copy of a cluster's folder ran on the original's data](bug-copied-cluster.md)
 - [Copies waited up to a quarter of an hour to move to a new zone](bug-copies-wait-for-a-zone.md)
+- [A salvage dropped mentions of which a copy had returned, and said that it gave up nothing](bug-copy-returns-during-salvage.md)
 - [The right `read` alone got a body that a revision had replaced](bug-corrected-body-in-conflicts.md)
 - [A search for a crowded name missed its largest entities, and a bearer of the value](bug-crowded-name-search.md)
 - [The Python client took an answer that broke off in its head for an empty one](bug-cut-in-the-head.md)
+- [`serve` forgot a damaged segment within ten seconds](bug-damage-leaves-the-list.md)
 - [`verify` passed an export whose trail was cut short](bug-damaged-audit-file.md)
 - [One damaged file of derived data stopped the epochs of `serve`](bug-damaged-derived-file.md)
 - [A damaged entry log was never freed, and no purge ended on its node](bug-damaged-entry-log.md)
@@ -183,14 +190,17 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Similar names were missed within the documented bounds](bug-dead-names-hide-live.md)
 - [Revoking and deciding again were applied out of order](bug-decided-again-under-load.md)
 - [A decision that was made again was listed last](bug-decided-again.md)
+- [Strangers joined an entity that a "same" made](bug-decided-pair-draws-strangers.md)
 - [A bookie deleted on the word of any ZooKeeper, and of its own index](bug-deleting-on-doubt.md)
 - [One stray disk, or one node with wrong seeds, destroyed a cluster](bug-disk-of-an-earlier-cluster.md)
 - [A drain waited for ever for a node that was back in service](bug-drain-waits-for-ever.md)
 - [Two drains at once left two nodes in service](bug-drains-at-once.md)
 - [A master that woke from a pause could still register a driver twice](bug-driver-registered-twice.md)
 - [A row was stored under another's id, which version 0.1 would have given it](bug-earlier-id-of-another-row.md)
+- [An election broke every running download](bug-election-breaks-downloads.md)
 - [A drain never ended if the node lost its files meanwhile](bug-emptied-while-draining.md)
 - [An empty body got a 500 on a cluster](bug-empty-body-at-a-cluster.md)
+- [A timed export of a new, empty service replaced the only backup](bug-empty-service-replaces-backup.md)
 - [Erased text could stay in error messages and in temporary files](bug-erased-text-left-over.md)
 - [Entities went on showing the text of erased and corrected mentions](bug-erased-value-shown.md)
 - [A waiting mention could not be erased, and a mistyped id got no 404](bug-erasing-a-waiting-mention.md)
@@ -202,12 +212,16 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [An export never ended while searches were logged](bug-export-chases-the-trail.md)
 - [`export` deleted a user's own files](bug-export-deletes-files.md)
 - [Two overlapping exports destroyed the backup](bug-exports-at-once.md)
+- [A Spark master that was recovering was said to refuse a kill](bug-false-refusal-to-kill.md)
 - [A new file's numbered rows vanished under the ids of erased ones](bug-file-after-its-erasure.md)
+- [`serve` ignored a missing file that was put back while it ran](bug-file-put-back-is-ignored.md)
 - [A fit that outgrew the heap was repeated for ever](bug-fit-outgrows-heap.md)
+- [A load that was sent twice kept a model of twice the corpus](bug-fit-to-repeats.md)
 - [A machine that flapped got innocent mentions quarantined](bug-flapping-machine-quarantines.md)
 - [A stranger's flood of new connections shut the others out](bug-flood-of-connections.md)
 - [A copy that no reader could get counted as whole](bug-forgetful-bookie-index.md)
 - [Data was offered for salvage while a running node had all of it](bug-former-bookie.md)
+- [The table of users kept every name that it ever had](bug-former-names-pile-up.md)
 - [A frame and its Parquet gave different text, and some of Parquet's was wrong](bug-frames-and-parquet-differ.md)
 - [One disk that stopped answering stopped the epochs for good](bug-frozen-disk.md)
 - [A distributor with a full disk kept its post for a quarter of an hour](bug-full-disk-keeps-post.md)
@@ -220,6 +234,8 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - ["SMITH, J. R." was not "J. R. Smith"](bug-initials-in-any-order.md)
 - [A stopped export left no export, and none was synced](bug-interrupted-export.md)
 - [`ShareClass` and `share_class` were two keys](bug-keys-without-punctuation.md)
+- [Three kills in one epoch left a merge half done](bug-kills-end-a-merge.md)
+- [Three kills in one epoch let a placeholder merge strangers](bug-kills-hide-a-placeholder.md)
 - [Large entities never merged, and stopped growing](bug-large-entities-merge.md)
 - [Manifests outgrew ZooKeeper, and a long retention killed the voters](bug-large-manifests.md)
 - [Near epoch 2^28 a service deleted its data, and from 2^27 its backups were refused](bug-last-epochs.md)
@@ -253,10 +269,12 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [New columns merged people with different names](bug-new-columns.md)
 - [Just after a grant, other nodes answered by the old rights](bug-new-right-not-yet-seen.md)
 - [Personal tokens outlasted a secret that was changed with the upgrade](bug-new-secret-with-upgrade.md)
+- [`--no-check` let one table displace another's rows](bug-no-check-skips-ids.md)
 - [A node that had missed the upgrade stopped the epochs](bug-node-of-the-old-version.md)
 - [A late decision's note could lie on the disks uncounted](bug-note-after-its-purge.md)
 - [A note on a mention that a salvage had lost could not be erased](bug-note-on-a-lost-mention.md)
 - [Acknowledged notes of decisions were not stored](bug-notes-of-decisions.md)
+- [A token that was listed as revoked worked again when its secret returned](bug-old-secret-revives-tokens.md)
 - [`resolve --out` wrote over its input](bug-out-is-an-input.md)
 - [A result that could not be written gave exit 0](bug-output-on-a-full-disk.md)
 - [Later evidence broke a decision](bug-outweighed-decision.md)
@@ -269,27 +287,34 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A prolific entity lost its name](bug-prolific-loses-its-name.md)
 - [A person who files often fell apart](bug-prolific-person.md)
 - [Once an old salvage's list was lost, no purge could succeed](bug-purge-after-lost-list.md)
+- [`purge --wait` returned while the log held an erased line that was sent again](bug-purge-before-the-resent-epoch.md)
 - [A wrong wall clock started a purge, and a purge's back-off was forgotten](bug-purge-by-the-wall-clock.md)
 - [A purge dropped the search that an epoch had carried over](bug-purge-drops-carried-search.md)
 - [No epoch was published during a purge, which also needed the disk twice](bug-purge-holds-epochs.md)
 - [A purge reported done while an aborted restore's copy stayed](bug-purge-misses-aborted-restore.md)
 - [`purge --wait` hung if anybody erased meanwhile](bug-purge-waits-for-weeks.md)
 - [The Python client never left a node that answered 429](bug-python-stays-at-429.md)
+- [The Python client never left a node whose certificate had expired](bug-python-stays-at-a-bad-certificate.md)
 - [Two ditto marks swallowed 600 rows](bug-quote-in-a-tsv.md)
+- [Taking a mention from an entity could leave a wrong score](bug-rare-values-keep-a-link.md)
 - [Spark launched 33,550 executors in a minute](bug-read-only-spark-folder.md)
 - [On a nearly full disk, lost derived tables were never made again](bug-rebuild-on-a-full-disk.md)
 - [One reader could close a node to everybody](bug-reconcile-stalls-gateway.md)
 - [`attr.mandate=FR-2019-42` found the bearer of `UK-2019-42`](bug-reference-with-other-letters.md)
+- [The trail had a decision that was refused for its ticket](bug-refused-decision-in-the-trail.md)
 - [Without TLS, a stranger could pass a handshake on and make its own calls](bug-relayed-handshake.md)
 - [A removed administrator could let themselves in again](bug-removed-admin-returns.md)
 - [A repeat with its nested keys in another order was a conflict](bug-repeat-in-another-layout.md)
 - [A conflict's winner depended on the layout in which it came first](bug-repeat-of-a-replaced-conflict.md)
+- [Repeating a failed `ingest` of a frame left rows out](bug-repeated-call-skips-rows.md)
 - [With the seeds replaced, one damaged list of voters kept the cluster down](bug-replaced-seeds.md)
 - [A replaced voter and two empty disks made a quorum of the past](bug-replaced-voter-returns.md)
+- [`coref salvage` said that nothing was lost, if `serve` had just restarted](bug-restart-during-salvage.md)
 - [A restore revived shared tokens if the secret had changed after the export](bug-restore-after-a-new-secret.md)
 - [A restore that could not fit was repeated for ever](bug-restore-into-a-smaller-heap.md)
 - [A kill just after a restore lost the copy of its erasures](bug-restore-loses-its-orders.md)
 - [A restore of over 3 TB was impossible](bug-restore-of-many-chunks.md)
+- [A restore stored entries of the trail twice](bug-restore-repeats-the-trail.md)
 - [A restore made revoked shared tokens valid again](bug-restore-revives-shared-tokens.md)
 - [An erasure that was acknowledged during a restore missed the restored epoch](bug-restore-skips-erasure.md)
 - [Mentions that were acknowledged during a restore missed their epoch](bug-restore-skips-fresh.md)
@@ -323,12 +348,15 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A flipped length could make a running follower forget an acknowledged write](bug-short-log-of-a-follower.md)
 - [A hung shard server was never given up](bug-silent-servers.md)
 - [Slices of two epochs all exited 0, and restored nothing](bug-slices-of-two-epochs.md)
+- [Slips of the commands](bug-slips-of-commands.md)
 - [Line numbers that drifted, and other slips of tables and limits](bug-slips-of-tables-and-limits.md)
+- [An export never ended over a slow link](bug-slow-downlink.md)
 - [An upload over a slow link never finished](bug-slow-uplink.md)
 - [The loss of one small file took `serve` back in time](bug-small-files-of-serve.md)
 - [Smaller slips of the commands](bug-small-slips-of-the-commands.md)
 - [The smaller part of a split kept the id](bug-smaller-part-keeps-id.md)
 - [`resolve --spark` exited 0 with yesterday's output](bug-spark-in-cluster-mode.md)
+- [Two Spark jobs with one output folder both exited 0](bug-spark-jobs-at-once.md)
 - [Spark's pages asked for the admin token over plain HTTP](bug-spark-pages-in-clear.md)
 - [`--spark` replaced a link or a pipe](bug-spark-replaces-a-link.md)
 - [On Spark, `link/../file` meant another file](bug-spark-steps-out-of-a-link.md)
@@ -339,12 +367,15 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A stranger could use up Spark's network memory](bug-stranger-fills-spark.md)
 - [A stranger could take over ZooKeeper's sessions](bug-stranger-keeps-session.md)
 - [A stranger could open ZooKeeper sessions](bug-stranger-opens-session.md)
+- [A struct about somebody else lent a row its identifier](bug-struct-lends-its-identifier.md)
+- [A Chinese name with its surname set apart was not found by its syllables](bug-surname-set-apart.md)
 - [A suspended machine kept its leases on the epoch and the tokens](bug-suspended-machine.md)
 - [Nodes that started on each other's disks erased the cluster](bug-swapped-disks.md)
 - [A table that the older version had sent gave conflicts when it was sent again](bug-tables-sent-again.md)
 - [The fix of `repeat-of-a-replaced-conflict` ranked whole numbers anew](bug-third-body-after-an-upgrade.md)
 - [A ticket that was lost with two disks outranked a later revocation](bug-ticket-on-two-disks.md)
 - [After an upgrade that was given up, the next one ignored revocations](bug-tickets-after-going-back.md)
+- [An upload that stopped kept its connection for four minutes, and not two](bug-timed-out-upload-stays-open.md)
 - [Changing the secret did not end personal tokens](bug-tokens-after-new-secret.md)
 - [An earlier file of the same name was overlooked while it waited at another node](bug-tomorrows-file-elsewhere.md)
 - [Tomorrow's file displaced today's rows](bug-tomorrows-file.md)
@@ -356,6 +387,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [With three voters, writes were on two disks](bug-two-of-three-disks.md)
 - [With two silent nodes, a command gave up before it had tried the others](bug-two-silent-urls.md)
 - [Two unloadable bookies of four, or one of three, never started again](bug-unloadable-bookies.md)
+- [A salvage that was never published revoked an acknowledged decision](bug-unpublished-salvage-revokes.md)
 - [After an upgrade that was given up, the next one reported a loss and never began](bug-upgrade-after-going-back.md)
 - [An upgrade moved mentions of a settled snapshot](bug-upgrade-moves-mentions.md)
 - [`ingest --wait` exited 0 after a salvage had given up its mentions](bug-wait-outlives-salvage.md)

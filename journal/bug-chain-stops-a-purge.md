@@ -5,3 +5,6 @@
 - **Fix:** for a purge it runs without the budget, as a single decision does. If the heap itself is too small, the refit is still given up.
 - **Test:** `EpochBuilderTest.thePurgesRefitIsNotGivenUpForASliceThatOverflows`.
 - **Cost:** none.
+
+The purge of the case now ends. The case still fails, since it also asks that no other refit is given up: without a budget, those could exhaust the heap ten times before epochs go on.
+That is part of the known issue on chains.
