@@ -304,6 +304,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [The trail had a decision that was refused for its ticket](bug-refused-decision-in-the-trail.md)
 - [Without TLS, a stranger could pass a handshake on and make its own calls](bug-relayed-handshake.md)
 - [A removed administrator could let themselves in again](bug-removed-admin-returns.md)
+- [One value from two sources counted as two](bug-renamed-across-sources.md)
 - [A repeat with its nested keys in another order was a conflict](bug-repeat-in-another-layout.md)
 - [A conflict's winner depended on the layout in which it came first](bug-repeat-of-a-replaced-conflict.md)
 - [Repeating a failed `ingest` of a frame left rows out](bug-repeated-call-skips-rows.md)
