@@ -157,6 +157,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [One import made the audit trail unreadable for good](bug-audit-import-blocks-trail.md)
 - [A reader could open an entity without `audit --about` showing it](bug-audit-misses-entity.md)
 - [The backlog could say 0 for an epoch that lacked the mentions](bug-backlog-of-an-older-epoch.md)
+- [On Spark, a glob in the folder `run{1}` read the files of `run1`](bug-braces-in-the-working-folder.md)
 - [Parquet compressed with Brotli was refused](bug-brotli-parquet.md)
 - [No epoch was published during a bulk load](bug-bulk-load-holds-epochs.md)
 - [Bundled libraries had known advisories](bug-bundled-libraries.md)
@@ -343,6 +344,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A salvage gave up a whole segment for its last bytes](bug-salvage-without-a-footer.md)
 - [A numbered table was refused after one of its names had been corrected](bug-same-file-after-a-correction.md)
 - [A page said "Nothing was saved" of a decision that stood](bug-saved-after-all.md)
+- [The users could not be listed with a voter down, though their table was on three disks](bug-saved-users-not-listed.md)
 - [`coref search` mixed two epochs under the heading of one](bug-search-over-epochs.md)
 - [`cluster up` on an existing folder ignored its settings](bug-settings-are-ignored.md)
 - [`settled` was said while probes were carried over, and a refit was given up without a word](bug-settled-too-early.md)

@@ -105,7 +105,7 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
   List<InputFile> list(String pattern) throws IOException {
     FileSystem system = system(pattern);
     target(pattern);
-    List<FileStatus> matches = HadoopGlob.matches(system, new Path(qualified(pattern)));
+    List<FileStatus> matches = HadoopGlob.matches(this, pattern);
     if (matches.isEmpty()) {
       throw new BadInputException(pattern + ": no such file, or not readable; check the path");
     }

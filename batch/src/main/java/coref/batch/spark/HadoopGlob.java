@@ -4,7 +4,6 @@ import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import java.io.File;
 import java.io.IOException;
-import java.net.URI;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
@@ -29,14 +28,18 @@ final class HadoopGlob {
   private HadoopGlob() {}
 
   /** In order. A hidden name matches only a part of the glob that begins as hidden names do. */
-  static List<FileStatus> matches(FileSystem system, Path glob) throws IOException {
-    if (system.exists(glob)) {
-      return List.of(system.getFileStatus(glob));
+  static List<FileStatus> matches(HadoopFiles files, String glob) throws IOException {
+    FileSystem system = files.system(glob);
+    Path whole = new Path(files.qualified(glob));
+    if (system.exists(whole)) {
+      return List.of(system.getFileStatus(whole));
     }
-    URI uri = glob.toUri();
     Set<FileStatus> matches = new TreeSet<>(Comparator.comparing(FileStatus::getPath));
-    for (String choice : withoutBraces(uri.getPath())) {
-      matches.addAll(search(system, new Path(uri.getScheme(), uri.getAuthority(), choice)));
+    // Before the working folder is put in front, whose braces are no part of the glob.
+    for (String choice : withoutBraces(glob)) {
+      if (!choice.isEmpty()) {
+        matches.addAll(search(system, new Path(files.qualified(choice))));
+      }
     }
     return List.copyOf(matches);
   }

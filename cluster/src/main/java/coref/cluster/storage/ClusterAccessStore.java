@@ -101,6 +101,7 @@ final class ClusterAccessStore implements AccessStore {
       try {
         if (read.exists() && !marked) {
           latest.disks().commit(session(), read.check());
+          markDurable(); // So that it can be shown when another voter is down.
         }
         return read.document();
       } catch (IOException e) {

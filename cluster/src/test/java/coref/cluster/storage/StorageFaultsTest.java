@@ -164,6 +164,10 @@ class StorageFaultsTest {
       StorageTestCluster.signal("CONT", voter);
       fixture.awaitVoters(3);
       assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(users);
+      StorageTestCluster.signal("STOP", voter);
+      assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(users);
+      StorageTestCluster.signal("CONT", voter);
+      fixture.awaitVoters(3);
       StorageTestCluster.await(
           "the change's record", () -> access.readAudit(confirmed).size() == 1);
 
