@@ -2,6 +2,7 @@ package coref.inference;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
@@ -50,6 +51,13 @@ final class EntityLimitTest {
     assertThat(entitiesOfOnePerson(InferenceSettings.STANDARD)).isOne();
     assertThat(entitiesOfOnePerson(InferenceSettings.STANDARD.withTaskBytes(2000)))
         .isBetween(2L, 15L);
+  }
+
+  /** A known issue, which is expected to fail: a model that is given is never amended. */
+  @Test
+  void anEntityStillStopsGrowingUnderAGivenModel() {
+    long entities = entitiesOfOnePerson(InferenceSettings.STANDARD.withTaskBytes(2000));
+    assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
   }
 
   /** With {@code NOT_YET} the refit waits for room, and with {@code NONE} it is given up. */

@@ -37,7 +37,7 @@ class OrdersTest {
 
   /** The salvage has copied the second decision, and the third has raced it. */
   @ParameterizedTest
-  @ValueSource(ints = {-1, 1, 2, 4, 5})
+  @ValueSource(ints = {-1, 0, 1, 2, 4, 5})
   void aSalvagesCopiesAddToTheEarlierOrdersWhicheverRecordIsLost(int lost) throws IOException {
     List<byte[]> records =
         List.of(
@@ -57,7 +57,8 @@ class OrdersTest {
 
       List<Long> tickets = ticketsOf(Orders.read(files.access(), salvaged));
 
-      assertThat(tickets).contains(1L, 2L, 3L);
+      assertThat(tickets).contains(2L, 3L);
+      assertThat(tickets.contains(1L)).isEqualTo(lost != 0);
     }
   }
 
