@@ -326,6 +326,18 @@ final class DecisionsTest {
     assertThat(resolver.resolution().entities()).isEqualTo(2);
   }
 
+  /** The feed of changes comes too late for that: later rounds and passes draw new ids. */
+  @Test
+  void anErasedEntitysIdIsBarredByTheRoundThatRetiresIt() {
+    add("s", 1, "Wei Dorsen", Map.of());
+    long alone = epoch(false).get("s0");
+
+    erase("s0");
+    epoch(false);
+
+    assertThat(resolver.shardFor(alone).successor(alone)).isEqualTo(alone);
+  }
+
   @Test
   void anEntityThatIsMergedAwayAndPartsAgainInOneEpochKeepsItsId() {
     add("a", 6, "Maria Okafor", MARIA);

@@ -89,8 +89,9 @@ public final class InvariantChecker {
   /** The entity that an id leads to. */
   public static long follow(long id, InMemoryResolver resolver) {
     while (resolver.shardFor(id).members(id) == null) {
-      id = resolver.shardFor(id).successor(id);
-      assertThat(id).as("a retired id's successor").isNotEqualTo(EntityIds.NONE);
+      long successor = resolver.shardFor(id).successor(id);
+      assertThat(successor).as("a retired id's successor").isNotIn(EntityIds.NONE, id);
+      id = successor;
     }
     return id;
   }

@@ -134,7 +134,9 @@ public final class SuperEntityWorker {
     for (IdInheritance.RetiredId retired : inheritance.retired()) {
       StoredEntity entity = retired.entity();
       boolean redirects = entity.published() && !context.rescoring();
-      EntityUpdates.retire(entity.id(), redirects ? retired.successor() : EntityIds.NONE, exchange);
+      // With no successor it leads to itself, so that no later round can draw it.
+      long successor = retired.successor() == EntityIds.NONE ? entity.id() : retired.successor();
+      EntityUpdates.retire(entity.id(), redirects ? successor : EntityIds.NONE, exchange);
       removeKeys(entity, group.center());
     }
     for (int successor = 0; successor < after.size(); successor++) {
