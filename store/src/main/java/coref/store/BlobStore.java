@@ -87,10 +87,17 @@ public interface BlobStore {
     return Optional.empty();
   }
 
+  /** Says whether a file has the bytes that a blob should have. */
+  interface FileCheck {
+    boolean isIntact(Path file) throws IOException;
+  }
+
   /**
-   * Reports that this node's file of the blob is bad, so that it is repaired, or listed as lost.
+   * Reports that this node's file of the blob was bad, so that it is repaired, or listed as lost.
+   *
+   * @param check since a sound file may have taken its place by now
    */
-  default void reportCorrupt(long id) {}
+  default void reportCorrupt(long id, FileCheck check) {}
 
   /** Writes the blob to a new file. */
   void fetch(long id, Path file) throws IOException;

@@ -176,7 +176,7 @@ final class LedgerBlobStore implements BlobStore {
   }
 
   @Override
-  public void reportCorrupt(long id) {
+  public void reportCorrupt(long id, FileCheck check) {
     try {
       BlobFiles.requestCheck(node, id);
     } catch (IOException e) {

@@ -477,7 +477,7 @@ class ClusterStorageTest extends StorageContract {
     Files.write(file, new byte[300_000]);
     blobs.fetch(blob, dir.resolve("fetched"));
     assertThat(dir.resolve("fetched")).hasSameBinaryContentAs(original);
-    blobs.reportCorrupt(blob);
+    blobs.reportCorrupt(blob, it -> false);
     StorageTestCluster.await("the repair", () -> Files.mismatch(file, original) < 0);
 
     blobs.delete(blob);

@@ -160,16 +160,21 @@ final class LocalBlobStore implements BlobStore {
   }
 
   @Override
-  public void reportCorrupt(long id) {
+  public void reportCorrupt(long id, FileCheck check) {
     ListedBlob blob = blobs.get(id);
-    if (blob != null) {
-      String found = fingerprintOf(blob);
-      corrupt.put(id, found);
-      try {
+    if (blob == null || isUnreadable(id)) {
+      return;
+    }
+    try {
+      // The mark outlasts a repair if it names sound bytes, so they must be those that were checked.
+      String found = checksumOf(blob);
+      if (!check.isIntact(fileOf(blob)) && found.equals(checksumOf(blob))) {
+        fingerprints.remove(id);
+        corrupt.put(id, found);
         DurableFiles.replaceChecked(markOf(id), found + "\n");
-      } catch (IOException e) {
-        LOG.warn("a restart will not know that blob {} is corrupt: {}", id, e.toString());
       }
+    } catch (IOException e) {
+      LOG.warn("could not note that blob {} is corrupt: {}", id, e.toString());
     }
   }
 

@@ -178,7 +178,7 @@ final class LocalSegment implements SegmentBytes {
     FileBytes blob = openIfIntact(path);
     if (blob == null) {
       badAsOf = changed;
-      blobs.reportCorrupt(segment.blob());
+      blobs.reportCorrupt(segment.blob(), this::isIntact);
     }
     return blob;
   }
@@ -190,7 +190,7 @@ final class LocalSegment implements SegmentBytes {
       blobs.fetch(segment.blob(), fetched);
       FileBytes fresh = openIfIntact(fetched);
       if (fresh == null) {
-        blobs.reportCorrupt(segment.blob());
+        blobs.reportCorrupt(segment.blob(), this::isIntact);
         throw new IOException("it is not the segment that its snapshot names");
       }
       fresh.moveTo(cached);
@@ -200,6 +200,14 @@ final class LocalSegment implements SegmentBytes {
     } finally {
       Files.deleteIfExists(fetched);
     }
+  }
+
+  private boolean isIntact(Path path) throws IOException {
+    FileBytes bytes = openIfIntact(path);
+    if (bytes != null) {
+      bytes.close();
+    }
+    return bytes != null;
   }
 
   private FileBytes openIfIntact(Path path) throws IOException {

@@ -106,13 +106,17 @@ public final class BlobModelStore implements ModelStore {
     long blob = Manifest.blobOfModel(address);
     try {
       byte[] bytes = blobs.read(blob);
-      if (!address.endsWith(":" + Model.versionOf(bytes))) {
-        blobs.reportCorrupt(blob);
+      if (!isAt(address, bytes)) {
+        blobs.reportCorrupt(blob, file -> isAt(address, Files.readAllBytes(file)));
         throw new IOException("it is corrupt, and not the model " + address);
       }
       return bytes;
     } catch (IOException e) {
       throw new BlobStore.UnreadableBlobException(blob, e);
     }
+  }
+
+  private static boolean isAt(String address, byte[] model) {
+    return address.endsWith(":" + Model.versionOf(model));
   }
 }

@@ -8,6 +8,15 @@ import coref.store.StorageContract;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.DataLoss;
+import coref.model.Model;
+import coref.store.BlobStore;
+import coref.store.lsm.SegmentCache;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import coref.store.worker.BlobModelStore;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.util.zip.CRC32C;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -44,7 +53,7 @@ final class LocalStorageTest extends StorageContract {
     LocalBlobStore blobs = new LocalBlobStore(other);
     long id = blobs.write(new byte[] {1, 2}, 1);
     Path file = Files.write(other.resolve(id + "-1.blob"), new byte[] {1, 3});
-    blobs.reportCorrupt(id);
+    blobs.reportCorrupt(id, it -> false);
 
     Files.setLastModifiedTime(file, FileTime.fromMillis(1000));
     assertThat(blobs.isUnreadable(id)).as("after a sweep of the cache").isTrue();
@@ -55,6 +64,42 @@ final class LocalStorageTest extends StorageContract {
     assertThat(blobs.isUnreadable(id)).isFalse();
     blobs.delete(id);
     assertThat(other).isEmptyDirectory();
+  }
+
+  @Test
+  void aFileThatIsPutBackJustAfterAFailedReadIsNotCalledCorrupt(@TempDir Path other)
+      throws IOException {
+    byte[] sound = {1, 2};
+    LocalBlobStore blobs = new LocalBlobStore(other);
+    long id = blobs.write(sound, 1);
+    Path file = other.resolve(id + "-1.blob");
+    InvocationHandler putsItBack =
+        (proxy, method, arguments) -> {
+          if (method.getName().equals("reportCorrupt")) {
+            Files.write(file, sound);
+          }
+          return method.invoke(blobs, arguments);
+        };
+    BlobStore racing =
+        (BlobStore)
+            Proxy.newProxyInstance(
+                getClass().getClassLoader(), new Class<?>[] {BlobStore.class}, putsItBack);
+    CRC32C crc = new CRC32C();
+    crc.update(sound);
+    Segment segment =
+        new Segment(TableFamily.RECORD, id, sound.length, (int) crc.getValue(), 0, Long.MAX_VALUE);
+
+    Files.write(file, new byte[] {1});
+    try (SegmentCache cache = new SegmentCache(other.resolve("segments"), racing)) {
+      assertThatThrownBy(() -> cache.open(List.of(segment)))
+          .isInstanceOf(BlobStore.UnreadableBlobException.class);
+    }
+    assertThat(blobs.isUnreadable(id)).as("as a segment").isFalse();
+
+    Files.write(file, new byte[] {1});
+    assertThatThrownBy(() -> BlobModelStore.bytesOf(racing, id + ":" + Model.versionOf(sound)))
+        .isInstanceOf(BlobStore.UnreadableBlobException.class);
+    assertThat(blobs.isUnreadable(id)).as("as a model").isFalse();
   }
 
   @Test

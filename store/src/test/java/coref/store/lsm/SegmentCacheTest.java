@@ -44,7 +44,7 @@ final class SegmentCacheTest {
     }
 
     @Override
-    public void reportCorrupt(long id) {
+    public void reportCorrupt(long id, FileCheck check) {
       suspicions.incrementAndGet();
     }
 
