@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.rebuild.Purger;
+import coref.distributor.rebuild.ReadableParts;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
@@ -268,6 +269,7 @@ public final class EpochLoop implements AutoCloseable {
             && !PURGE_FAILED.equals(attempts.current().cause());
     attempts.running(null);
     monitor.confirmForSalvage(dataLoss);
+    ReadableParts readable = new ReadableParts(storage, dataLoss, published.cut(), cut);
     Manifest next;
     if (purging) {
       next = buildWithPurge(published, cut, refitRequests, collector);
@@ -285,6 +287,7 @@ public final class EpochLoop implements AutoCloseable {
                           state.purgeFailures() + (purgeFailed ? 1 : 0))));
     }
     monitor.confirmForSalvage(dataLoss);
+    readable.requireNoMore();
     loadAndPublish(withErasuresCounted(builder.keepOrders(published, next), requests));
     debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();

@@ -18,6 +18,7 @@ import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.lsm.ShardView;
+import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -71,6 +72,7 @@ final class EpochLoopTest {
     void publish(Manifest next) throws IOException, DeposedException;
   }
 
+  private volatile Runnable duringAnEpoch = () -> {};
   private volatile boolean deposed;
   private volatile long unreadableEpoch = -1;
   private volatile PublishInterceptor publisher = next -> pointer().publish(next);
@@ -100,6 +102,7 @@ final class EpochLoopTest {
       MentionInput input,
       boolean refit) {
     refits.add(refit);
+    duringAnEpoch.run();
     workers.run(
         (shard, exchange, counters) ->
             input.read(
@@ -175,7 +178,12 @@ final class EpochLoopTest {
   }
 
   private void start(EpochLoop.SnapshotLoader loader, EpochLoop.Settings settings) {
-    loop = new EpochLoop(watchedStorage(), builder(), loader, settings);
+    start(watchedStorage(), loader, settings);
+  }
+
+  private void start(
+      Storage storage, EpochLoop.SnapshotLoader loader, EpochLoop.Settings settings) {
+    loop = new EpochLoop(storage, builder(), loader, settings);
     running =
         new FutureTask<>(
             () -> {
@@ -236,6 +244,29 @@ final class EpochLoopTest {
     append(ids);
     Manifest base = pointer().latest();
     return builder().build(base, local.storage.log().cut(base.cut()), 0);
+  }
+
+  @Test
+  void aSalvageUsesAPartialCopyThatReturnsMeanwhile() throws Exception {
+    append("a");
+    append("b");
+    append("c");
+    local.close();
+    Path file = folder.resolve("log/0.log");
+    byte[] withoutA = Files.readAllBytes(file);
+    withoutA[withoutA.length / 3 - 1] ^= 1;
+    byte[] onlyC = withoutA.clone();
+    onlyC[onlyC.length / 3 * 2 - 1] ^= 1;
+    Files.write(file, onlyC);
+    Path copy = Files.write(folder.resolve("copy"), withoutA);
+    open();
+    start(local.storage, candidate -> {}, SETTINGS);
+    await(() -> "LostLedgers".equals(pointer().attempts().cause()));
+
+    duringAnEpoch = () -> copy.toFile().renameTo(file.toFile());
+    pointer().consent(new DataLoss.SalvageConsent(pointer().dataLoss().fingerprint(), List.of()));
+    await(() -> pointer().latest().epoch() > 0);
+    assertThat(idsIn(pointer().latest())).containsOnly("b", "c");
   }
 
   @Test

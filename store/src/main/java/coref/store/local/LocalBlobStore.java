@@ -166,7 +166,8 @@ final class LocalBlobStore implements BlobStore {
       return;
     }
     try {
-      // The mark outlasts a repair if it names sound bytes, so they must be those that were checked.
+      // The mark outlasts a repair if it names sound bytes, so they must be those that were
+      // checked.
       String found = checksumOf(blob);
       if (!check.isIntact(fileOf(blob)) && found.equals(checksumOf(blob))) {
         fingerprints.remove(id);
