@@ -31,25 +31,29 @@ final class SparkInputs {
   private record ConvertedInput(InputFile ndjson, List<String> notes) implements Serializable {}
 
   /**
-   * The rows that have one id and revision: the range of their tables and of their bodies' hashes.
+   * The rows that have one id and revision, or one id: the range of their tables and of their
+   * bodies' hashes, or the words that their names share.
    */
-  private record Rows(int firstTable, int lastTable, long leastBody, long greatestBody)
+  private record Rows(int firstTable, int lastTable, long leastBody, long greatestBody, int words)
       implements Serializable {
     Rows plus(Rows other) {
       return new Rows(
           Math.min(firstTable, other.firstTable),
           Math.max(lastTable, other.lastTable),
           Math.min(leastBody, other.leastBody),
-          Math.max(greatestBody, other.greatestBody));
+          Math.max(greatestBody, other.greatestBody),
+          words & other.words);
     }
 
     boolean collide() {
-      return firstTable != lastTable && leastBody != greatestBody;
+      return firstTable != lastTable && (leastBody != greatestBody || words == 0);
     }
   }
 
   /** A task reads this much of a table at a time, to look for ids that overlap. */
   private static final long RANGE_BYTES = 32 << 20;
+
+  private static final long ANY_REVISION = Long.MIN_VALUE;
 
   private SparkInputs() {}
 
@@ -114,7 +118,7 @@ final class SparkInputs {
             .flatMapToPair(range -> rows(range._1(), range._2()).iterator())
             .reduceByKey(Rows::plus)
             .filter(id -> id._2().collide());
-    long count = colliding.count();
+    long count = colliding.map(id -> id._1()._1()).distinct().count();
     if (count == 0) {
       return Optional.empty();
     }
@@ -135,7 +139,11 @@ final class SparkInputs {
           rows.add(
               new Tuple2<>(
                   new Tuple2<>(mention.id(), mention.revision()),
-                  new Rows(table, table, body, body)));
+                  new Rows(table, table, body, body, -1)));
+          rows.add(
+              new Tuple2<>(
+                  new Tuple2<>(mention.id(), ANY_REVISION),
+                  new Rows(table, table, 0, 0, IdCollisionDetector.nameWords(mention))));
         });
     return rows;
   }

@@ -6,24 +6,32 @@ import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
+import java.util.Locale;
 import java.util.Optional;
+import java.util.regex.Pattern;
 
 /**
- * Finds rows of different tables that have the same id and revision but differ otherwise, as when
- * two databases both count their rows from 0. Only one row of each such pair would be resolved.
+ * Finds different rows of different tables that have the same id, as when two databases both count
+ * their rows from 0. Only one row of each such pair would be resolved. A row with another revision
+ * passes as a correction if the two names share a word.
  *
  * <p>Memory is bounded: when too many ids have been seen, only those whose hash ends in one more
  * zero bit are kept. The others are left to further passes over the tables. Thread-safe.
  */
 public final class IdCollisionDetector {
-  /** An eighth of the heap, at 32 bytes an id. */
+  /** An eighth of the heap, at 32 bytes an entry. */
   private static final int MAX_IDS =
       (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 8 / 32);
+
+  private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}\\p{N}]+");
 
   private final List<?> tables;
   private final int maxIds;
 
-  /** From the hash of an id and revision to its first row: the body's hash, then the table. */
+  /**
+   * From the hash of an id and revision to its first row: the body's hash, then the table. And from
+   * the hash of the id alone, which ends alike: the name's words, then the table.
+   */
   private final Long2LongMap firstRows = new Long2LongOpenHashMap();
 
   private volatile long sampleMask;
@@ -45,10 +53,20 @@ public final class IdCollisionDetector {
 
   /** Notes a row of the table with this index. */
   public void add(int table, Mention mention) {
-    long id = Hashes.of(Hashes.of(mention.id()), mention.revision());
+    long id = Hashes.of(mention.id());
     if ((id & sampleMask) == pass) {
-      add(id, bodyHash(mention) << Integer.SIZE | table, mention);
+      add(id, table, (int) bodyHash(mention), nameWords(mention), mention);
     }
+  }
+
+  /** A bit for each word of the name, so that names with no bit in common share no word. */
+  public static int nameWords(Mention mention) {
+    return BETWEEN_WORDS
+        .splitAsStream(mention.name().toLowerCase(Locale.ROOT))
+        .filter(word -> !word.isEmpty())
+        .mapToInt(word -> 1 << (int) Hashes.of(word))
+        .reduce((one, other) -> one | other)
+        .orElse(-1);
   }
 
   public static long bodyHash(Mention mention) {
@@ -67,12 +85,13 @@ public final class IdCollisionDetector {
     return true;
   }
 
-  private synchronized void add(long id, long row, Mention mention) {
-    long first = firstRows.computeIfAbsent(id, (long absent) -> row);
-    int table = (int) row;
-    int firstTable = (int) first;
-    boolean sameBody = first >>> Integer.SIZE == row >>> Integer.SIZE;
-    if (table != firstTable && !sameBody && collisions++ == 0) {
+  private synchronized void add(long id, int table, int body, int words, Mention mention) {
+    long ofRevision = first(id ^ Hashes.of(id, mention.revision()) << Integer.SIZE, body, table);
+    long ofId = first(id, words, table);
+    boolean conflicts = (int) ofRevision != table && (int) (ofRevision >>> Integer.SIZE) != body;
+    boolean stranger = (int) ofId != table && (ofId >>> Integer.SIZE & words) == 0;
+    if ((conflicts || stranger) && collisions++ == 0) {
+      int firstTable = (int) (conflicts ? ofRevision : ofId);
       exampleId = mention.id();
       exampleFirst = Math.min(table, firstTable);
       exampleLast = Math.max(table, firstTable);
@@ -82,6 +101,10 @@ public final class IdCollisionDetector {
       sampleMask = mask;
       firstRows.keySet().removeIf((long kept) -> (kept & mask) != 0);
     }
+  }
+
+  private long first(long key, int hash, int table) {
+    return firstRows.computeIfAbsent(key, (long absent) -> (long) hash << Integer.SIZE | table);
   }
 
   /** What was found, for the user; empty if nothing was. */

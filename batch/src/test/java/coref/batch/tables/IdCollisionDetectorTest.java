@@ -22,6 +22,15 @@ final class IdCollisionDetectorTest {
   }
 
   @Test
+  void strangersAreNoRevisions() {
+    for (int id = 0; id < 10; id++) {
+      collisions.add(0, row(id, "Ann Lee" + id, 0));
+      collisions.add(1, row(id, "Cy Fox" + id, 2));
+    }
+    assertThat(collisions.describe().orElseThrow()).contains("a.csv and b.csv");
+  }
+
+  @Test
   void anOverlapIsFoundAmongFarMoreIdsThanAreKept() {
     for (int table = 0; table < 2; table++) {
       for (int id = 0; id < 10_000; id++) {
