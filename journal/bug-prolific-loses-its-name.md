@@ -20,10 +20,4 @@
 
 **Cost.** A few more hashes in the model. Names are still left out if they are ever new and have no word in common.
 
-## Still open
-
-`cases/thousands-of-branches`, found while testing that fix. With 2,500 conflicting branch names under one identifier, a refit gives the identifier no weight, and those filings stand alone. Those with the steady name stay together.
-
-This is not the documented rule for [values that turn common](../docs/model.md#values-that-turn-common), which asks for many different first words: these names begin alike.
-By reading the code, the sample's search leaves the branches apart, and `FrequencyEstimator` then counts each as an entity that has the identifier. No fix has been tried.
-One to try: count an identifier's holders by their first words, as that rule does. It would also join subsidiaries that file under their parent's number, so it has to be measured.
+Testing that fix showed [another bug](bug-thousands-of-branches.md).

@@ -15,9 +15,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
 import java.util.function.IntFunction;
+import java.util.regex.Pattern;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /** Inputs whose right answer is plain to anyone. */
@@ -95,6 +97,55 @@ final class AbsurdResolutionsTest {
     columns.put("committees", String.join("; ", some(6, i -> word())));
     List<Mention> table = some(10, i -> person("c" + i, word() + " " + word(), columns));
     assertThat(entitiesOf(table, table, TestPopulation.MODEL)).isEqualTo(10);
+  }
+
+  /** The first name is that of every other filing. A star is a new word each time. */
+  @ParameterizedTest
+  @CsvSource({
+    "Quorra Zyxwell Ltd, Quorra Zyxwell * *, true",
+    "Quorra Zyxwell Ltd, Quorra Zyxwell * Ltd, false",
+    "Quorra Zyxwell Ltd, * Quorra Zyxwell, false",
+    "Quorra Zyxwell *, Quorra Zyxwell * *, true"
+  })
+  void aCompanysBranchesAreOneEntityAndStrangersWithItsNumberAreNot(
+      String first, String second, boolean oneOffice) {
+    List<Mention> bank = some(300, i -> numbered("b" + i, i % 2 == 0 ? first : second, oneOffice));
+    List<Mention> all = new ArrayList<>(bank);
+    all.addAll(some(3, i -> numbered("s" + i, "* * Ltd", false)));
+    Model model = fitBesideCompanies(all);
+    assertThat(entitiesOf(bank, all, model)).isOne();
+    assertThat(entitiesOf(all, all, model)).isEqualTo(4);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"Gemeinde *, false", "Quorra Fund #, true", "* Holdings Ltd, true"})
+  void companiesThatShareAWordAndAPlaceholderAreNoBranches(String name, boolean oneOffice) {
+    List<Mention> all = some(50, i -> numbered("c" + i, name.replace("#", "" + i), oneOffice));
+    assertThat(fitBesideCompanies(all).hasProlificEntities()).isFalse();
+  }
+
+  private Mention numbered(String id, String name, boolean oneOffice) {
+    String written = Pattern.compile("\\*").matcher(name).replaceAll(star -> word());
+    return company(id, written, "88120455", oneOffice ? "Vantrex" : word());
+  }
+
+  private Model fitBesideCompanies(List<Mention> mentions) {
+    TrainingSample sample = new TrainingSample(1);
+    mentions.forEach(sample::offer);
+    for (int c = 0; c < 400; c++) {
+      String brand = word();
+      String street = word();
+      for (String trade : List.of(" Trading Ltd", " " + word() + " Ltd")) {
+        String number = Integer.toString(random.nextInt(10_000_000, 80_000_000));
+        some(2, i -> company(word(), brand + trade, number, street)).forEach(sample::offer);
+      }
+    }
+    return ModelFitter.fit(sample);
+  }
+
+  private static Mention company(String id, String name, String number, String street) {
+    Map<String, String> attrs = Map.of("identifier", number, "address", "11 " + street + " Road");
+    return new Mention(id, null, Mention.Type.COMPANY, name, attrs, null);
   }
 
   /** With a null model, one is fitted to the corpus. */

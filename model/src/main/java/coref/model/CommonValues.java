@@ -41,7 +41,11 @@ public final class CommonValues {
 
   /** The hash under which an identifier is listed. */
   static long identifierOf(Features features, boolean person) {
-    return hash(person ? 2 : 3, Hashes.of(features.identifier()));
+    return identifierOf(features.identifier(), person);
+  }
+
+  static long identifierOf(String identifier, boolean person) {
+    return hash(person ? 2 : 3, Hashes.of(identifier));
   }
 
   private static long hash(int kind, long text) {

@@ -83,7 +83,9 @@ public final class Model {
         bySource(alone, sources, Mention.Type.PERSON),
         bySource(alone, sources, Mention.Type.COMPANY),
         CommonValues.NONE,
-        ProlificEntities.NONE);
+        alone.stream()
+            .map(model -> model.prolific)
+            .reduce(ProlificEntities.NONE, ProlificEntities::with));
   }
 
   private static TypeWeights bySource(
@@ -94,24 +96,40 @@ public final class Model {
     return new TypeWeights(bySource);
   }
 
-  /** Hard EM: resolves the sample, estimates the weights as if that were true, and repeats. */
+  /** A fit that has counted one company's branches as many is made again, with their names cut. */
   private static Model fitOneSource(TrainingSample sample, Clusterer clusterer) {
+    Fit first = fitWeights(sample, clusterer, ProlificEntities.NONE);
+    return first.branches.isEmpty()
+        ? first.model
+        : fitWeights(sample, clusterer, first.branches).model.with(first.branches);
+  }
+
+  /** A model, and the companies whose branches its last search left apart. */
+  private record Fit(Model model, ProlificEntities branches) {}
+
+  /** Hard EM: resolves the sample, estimates the weights as if that were true, and repeats. */
+  private static Fit fitWeights(
+      TrainingSample sample, Clusterer clusterer, ProlificEntities branches) {
     WeightEstimator persons = sample.fit(Mention.Type.PERSON);
-    WeightEstimator companies = sample.fit(Mention.Type.COMPANY);
+    WeightEstimator companies = sample.fit(Mention.Type.COMPANY, branches::withStem);
     Model model = ofOneSource(sample, persons.initialWeights(), companies.initialWeights());
     int sampled = persons.observations().size() + companies.observations().size();
     int rounds = Math.max(1, Math.min(MAX_EM_ITERATIONS, MAX_CLUSTERED_MENTIONS / (sampled + 1)));
+    int[] companyOf = {};
     for (int round = 0; round < rounds; round++) {
+      companyOf = model.resolve(companies, model.companies, clusterer);
       model =
           ofOneSource(
               sample,
               persons.estimate(model.resolve(persons, model.persons, clusterer)),
-              companies.estimate(model.resolve(companies, model.companies, clusterer)));
+              companies.estimate(companyOf));
     }
-    return ofOneSource(
-        sample,
-        sample.refine(model.persons.bySource().get(0)),
-        sample.refine(model.companies.bySource().get(0)));
+    return new Fit(
+        ofOneSource(
+            sample,
+            sample.refine(model.persons.bySource().get(0)),
+            sample.refine(model.companies.bySource().get(0))),
+        ProlificEntities.ofBranches(companies.branchStems(companyOf)));
   }
 
   private static Model ofOneSource(TrainingSample sample, Weights persons, Weights companies) {
@@ -203,9 +221,9 @@ public final class Model {
     return new Model(corpusSize, sources, persons, companies, values, prolific);
   }
 
-  /** The same with these prolific entities. Summaries that were stored do not stay valid. */
+  /** The same with these prolific entities too. Summaries that were stored do not stay valid. */
   public Model with(ProlificEntities entities) {
-    return new Model(corpusSize, sources, persons, companies, common, entities);
+    return new Model(corpusSize, sources, persons, companies, common, prolific.with(entities));
   }
 
   /** A summary of no mentions, to add others to. */

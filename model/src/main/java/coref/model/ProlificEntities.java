@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.function.LongPredicate;
 import java.util.stream.Collectors;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -24,7 +25,7 @@ import java.util.stream.Stream;
  * list them all, as a bank's customers. Their mentions are summarized without lists, texts and
  * fields that change from filing to filing, and without whatever else the entity has ever new
  * values of. So such an entity's row stops growing, and its score still depends only on its
- * mentions and the model. Immutable.
+ * mentions and the model. A company with many branch names is listed at any size. Immutable.
  */
 public final class ProlificEntities {
   public static final ProlificEntities NONE = new ProlificEntities(new long[0]);
@@ -55,6 +56,32 @@ public final class ProlificEntities {
   /** Each entry is a mention's key, {@link #fieldUnder} one, or of {@link #stemsUnder} one. */
   public ProlificEntities(long[] entries) {
     this.listed = new LongOpenHashSet(entries);
+  }
+
+  /** Lists the companies with these identifiers, whose names are then cut to these stems. */
+  static ProlificEntities ofBranches(Map<String, List<String>> stems) {
+    LongSet entries = new LongOpenHashSet();
+    stems.forEach(
+        (identifier, stem) -> {
+          long key = CommonValues.identifierOf(identifier, /* person= */ false);
+          entries.add(key);
+          entries.add(fieldUnder(key, NAME));
+          entries.add(stemUnder(key, stem));
+          stem.forEach(word -> entries.add(wordUnder(key, word)));
+        });
+    return new ProlificEntities(entries.toLongArray());
+  }
+
+  /** These and some more. */
+  ProlificEntities with(ProlificEntities more) {
+    return new ProlificEntities(
+        LongStream.concat(listed.longStream(), more.listed.longStream()).toArray());
+  }
+
+  /** A company's features, with its name cut to the stem that is listed for its identifier. */
+  Features withStem(Features all) {
+    long key = identifierKey(all, /* person= */ false);
+    return listed.contains(key) ? all.withName(shortened(all.name(), key)) : all;
   }
 
   public static long identifierKey(Features features, boolean person) {

@@ -23,6 +23,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Supplier;
+import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -265,6 +266,11 @@ public final class TrainingSample {
 
   /** The fit of one type's weights to this sample. */
   WeightEstimator fit(Mention.Type type) {
+    return fit(type, UnaryOperator.identity());
+  }
+
+  /** The same, with each mention's features as {@code reading} gives them. */
+  WeightEstimator fit(Mention.Type type, UnaryOperator<Features> reading) {
     Map<Long, byte[]> drawn = mentions(uniform, type);
     Map<Long, byte[]> bySurnameBlock = mentions(surnameBlocks, type);
     Map<Long, byte[]> all = new TreeMap<>(drawn);
@@ -279,7 +285,9 @@ public final class TrainingSample {
         (id, mention) ->
             observations.add(
                 new SampledMention(
-                    Features.of(decode(mention)).withFields(field -> keys.contains(field.key())),
+                    reading
+                        .apply(Features.of(decode(mention)))
+                        .withFields(field -> keys.contains(field.key())),
                     drawn.containsKey(id),
                     uniform.isComplete() || bySurnameBlock.containsKey(id))));
     return new WeightEstimator(

@@ -112,6 +112,10 @@ public record Features(
     return tokens;
   }
 
+  public Features withName(ParsedName other) {
+    return new Features(other, otherNames, birthDate, identifier, gender, fields, document);
+  }
+
   /** The same with only some of its fields. */
   public Features withFields(Predicate<TokenizedField> wanted) {
     List<TokenizedField> kept = fields.stream().filter(wanted).toList();

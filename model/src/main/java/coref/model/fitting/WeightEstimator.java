@@ -79,6 +79,13 @@ public final class WeightEstimator {
     return estimate(new FrequencyEstimator(entities, person), entities, entities);
   }
 
+  /** By identifier, the {@linkplain BranchStemEstimator stems} that a partition shows. */
+  public Map<String, List<String>> branchStems(int[] partition) {
+    long drawn = observations.stream().filter(SampledMention::uniform).count();
+    return BranchStemEstimator.estimate(
+        group(Arrays.stream(partition).asLongStream().toArray()), (double) drawn / corpusSize);
+  }
+
   /**
    * @param entities for counting entities and namesakes
    * @param examples for learning how the mentions of an entity differ; none for a guess

@@ -65,7 +65,7 @@ public record FindProlificEntitiesStage(long interval, int generation, long[] pl
     // Well below what calls for a refit, so that the refit surely lists the entity that did.
     long values = settings.prolificBytes() / 2 / Summary.BYTES_PER_VALUE;
     if (values > Integer.MAX_VALUE) {
-      return model.with(ProlificEntities.NONE);
+      return model;
     }
     long[] placeholders = model.commonValues().values();
     workers.run(new FindProlificEntitiesStage(values / SAMPLED, generation, placeholders));
