@@ -18,9 +18,11 @@ import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -117,5 +119,28 @@ final class PurgeStepTest {
     pointer.publish(next);
     collector.onPublished(next);
     return next;
+  }
+
+  @Test
+  void aStepCountsTheHoldersOfValuesAgain() throws Exception {
+    Map<String, String> number = Map.of("identifier", "40417735");
+    List<Mention> holders =
+        IntStream.range(0, 40)
+            .mapToObj(i -> new Mention("h" + i, null, Mention.Type.PERSON, "Bo Day", number, null))
+            .toList();
+    local.storage.log().appender().append(LogEntry.of(holders).get(0)).join();
+    Manifest published = publish(ERASED.with(REWRITING, 0));
+
+    assertThat(sketchedValues(builder.purger().step(published)))
+        .isNotEmpty()
+        .containsAll(sketchedValues(published));
+  }
+
+  private List<Long> sketchedValues(Manifest manifest) throws IOException {
+    List<Long> values = new ArrayList<>();
+    try (ShardView view = local.environment.segments().open(manifest.segments().get(0))) {
+      view.scan(InferenceTables.VALUE_SKETCHES, (value, row) -> values.add(value));
+    }
+    return values;
   }
 }

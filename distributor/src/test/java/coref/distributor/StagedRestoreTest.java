@@ -6,21 +6,28 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.context.InferenceSettings;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.model.mentions.Mention;
 import coref.store.BlobStore;
 import coref.store.Orders;
 import coref.store.export.SnapshotClaim;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
+import coref.store.lsm.ShardView;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.StagedChunk;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.worker.BlobModelStore;
 import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
@@ -153,6 +160,57 @@ final class StagedRestoreTest {
 
     assertThatThrownBy(() -> builder.rebuilder().requireNotAborted(next))
         .hasMessageContaining("aborted");
+  }
+
+  @Test
+  void anExportThatWasNotSettledIsShownAsItWasAndThenRefitted() throws IOException {
+    String model = stageWithModel(/* unsettled= */ true);
+
+    Manifest restored = firstEpoch();
+
+    assertThat(restored.resolution().model().version()).isEqualTo(model);
+    assertThat(restored.resolution().refit().phase()).isEqualTo(RefitPhase.FITTING);
+  }
+
+  @Test
+  void theHoldersOfValuesAreCountedAlsoIfTheExportsModelIsKept() throws IOException {
+    stageWithModel(/* unsettled= */ false);
+
+    Manifest restored = firstEpoch();
+
+    assertThat(restored.resolution().refit()).isNull();
+    List<Long> sketched = new ArrayList<>();
+    for (List<Segment> stack : restored.segments()) {
+      try (ShardView view = local.environment.segments().open(stack)) {
+        view.scan(InferenceTables.VALUE_SKETCHES, (value, row) -> sketched.add(value));
+      }
+    }
+    assertThat(sketched).isNotEmpty();
+  }
+
+  /** Stages 400 holders of one identifier instead, and returns the version of their model. */
+  private String stageWithModel(boolean unsettled) throws IOException {
+    BlobStore blobs = local.storage.blobs();
+    ModelRef model = firstEpoch().resolution().model();
+    byte[] bytes = BlobModelStore.bytesOf(blobs, model.address());
+    RestoreStaging staging = new RestoreStaging(blobs);
+    staging.clear();
+    String mentions = "";
+    String assignments = "";
+    for (int i = 0; i < 400; i++) {
+      mentions +=
+          "{\"id\":\"m%d\",\"type\":\"person\",\"name\":\"Bo Day\",\"attrs\":{\"identifier\":\"4041773\"}}\n"
+              .formatted(i);
+      assignments += "m%d\t%s\n".formatted(i, ENTITY);
+    }
+    List<StagedChunk> chunks =
+        List.of(
+            upload("mentions", mentions),
+            upload("assignments", assignments),
+            staging.upload(StagedChunk.MODEL, new ByteArrayInputStream(bytes)));
+    SnapshotClaim claim = new SnapshotClaim(9, 400, 1, 0, model.version());
+    staging.submit(new RestoreSubmission(claim, 0, 1, 0, chunks, false, unsettled));
+    return model.version();
   }
 
   private Manifest firstEpoch() throws IOException {

@@ -5,7 +5,6 @@ import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.comparison.WeightedValue;
 import coref.model.features.Features;
-import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.Arrays;
@@ -91,10 +90,8 @@ public final class CommonValues {
     return entityCounts.get(value);
   }
 
-  /** Whether the mention is weighed differently under the other list. */
-  public boolean differsFor(Mention mention, CommonValues other) {
-    Features features = Features.withoutFields(mention);
-    boolean person = mention.type() == Mention.Type.PERSON;
+  /** Whether these features are weighed differently under the other list. */
+  boolean differsFor(Features features, boolean person, CommonValues other) {
     long name = nameOf(features, person);
     return entityCounts.get(name) != other.entityCounts.get(name)
         || ignoresIdentifier(features, person) != other.ignoresIdentifier(features, person);

@@ -210,10 +210,24 @@ public final class Model {
 
   /**
    * The same weights, and these common values too. Stored summaries stay valid under it, but for
-   * those of mentions for which the list {@linkplain CommonValues#differsFor differs}.
+   * those of mentions that it {@linkplain #weighsDifferently weighs differently}.
    */
   public Model with(CommonValues more) {
     return withOnly(common.with(more));
+  }
+
+  /**
+   * Whether the other model, which has only other common values, summarizes the mention otherwise.
+   */
+  public boolean weighsDifferently(Mention mention, Model other) {
+    Features all = Features.withoutFields(mention);
+    boolean person = mention.type() == Mention.Type.PERSON;
+    if (common.differsFor(all, person, other.common)) {
+      return true;
+    }
+    // A name that is cut to its stem weighs as that does.
+    return !prolific.isEmpty()
+        && common.differsFor(prolific.reduce(all, weights(mention), common), person, other.common);
   }
 
   /** The same with these common values in place of its own. */

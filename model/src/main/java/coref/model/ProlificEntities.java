@@ -126,11 +126,11 @@ public final class ProlificEntities {
         .toList();
   }
 
-  private static long wordUnder(long key, String word) {
+  static long wordUnder(long key, String word) {
     return Hashes.of(fieldUnder(key, STEM_WORD), Hashes.of(word));
   }
 
-  private static long stemUnder(long key, List<String> stem) {
+  static long stemUnder(long key, List<String> stem) {
     return Hashes.of(fieldUnder(key, STEM), Hashes.of(String.join(" ", stem)));
   }
 

@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.model.codec.ByteWriter;
 import coref.model.comparison.FixedPoint;
+import coref.model.features.Features;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import java.time.LocalDate;
@@ -354,5 +355,28 @@ class ModelTest {
       assertThatThrownBy(() -> Model.fromBytes(flipped)).isInstanceOf(BadInputException.class);
       assertThatThrownBy(() -> Model.fromBytes(cut)).isInstanceOf(BadInputException.class);
     }
+  }
+
+  @Test
+  void aNameThatIsCutToItsStemIsWeighedAnewWhenTheStemTurnsCommon() {
+    Map<String, String> number = Map.of("identifier", "40417735");
+    Mention bare = new Mention("a", null, Mention.Type.COMPANY, "Dorsen Mills", number, null);
+    Mention branch =
+        new Mention("b", null, Mention.Type.COMPANY, "Dorsen Mills Leeds", number, null);
+    long key = ProlificEntities.identifierKey(Features.of(bare), false);
+    List<String> stem = Features.of(bare).name().words();
+    long[] entries = {
+      key,
+      ProlificEntities.fieldUnder(key, ProlificEntities.NAME),
+      ProlificEntities.stemUnder(key, stem),
+      ProlificEntities.wordUnder(key, stem.get(0)),
+      ProlificEntities.wordUnder(key, stem.get(1))
+    };
+    Model cutting = MODEL.with(new ProlificEntities(entries));
+    long name = CommonValues.nameOf(Features.of(bare), false);
+    CommonValues listed = CommonValues.NONE.with(Map.of(name, 300L));
+
+    assertThat(cutting.with(listed).weighsDifferently(branch, cutting)).isTrue();
+    assertThat(MODEL.with(listed).weighsDifferently(branch, MODEL)).isFalse();
   }
 }

@@ -9,6 +9,8 @@ import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.stages.admission.RefillValueSketches;
 import coref.query.index.TermIndexRefill;
 import coref.store.BlobStore;
 import coref.store.snapshot.ErasureState;
@@ -47,7 +49,7 @@ public final class Purger {
   /** For tests, whose shards are all small. */
   public static final String STEP_BYTES_PROPERTY = "coref.purgeStepBytes";
 
-  /** They keep hashes of values that no mention has any more. The last one is filled anew. */
+  /** They keep hashes of values that no mention has any more. Both are filled anew. */
   private static final Set<Table> DROPPED =
       Set.of(InferenceTables.VALUE_SKETCHES, IndexTables.TERM_INDEX);
 
@@ -148,6 +150,7 @@ public final class Purger {
             TermIndexRefill.run(pipeline, first, end);
             return null;
           });
+      refillSketches(passes, base, first, end);
     }
     ErasureState erasures = base.erasures();
     if (end < base.sharding().shards() || (rewriting && first > 0)) {
@@ -161,6 +164,19 @@ public final class Purger {
     return passes.result(
         withCopiesOfModels(base.resolution(), epoch),
         withCopyOfLossList(base.provenance(), epoch).with(purged));
+  }
+
+  private void refillSketches(RebuildPassExecutor passes, Manifest base, int first, int end) {
+    ModelRef model = base.resolution().model();
+    long mentions = base.resolution().mentions();
+    Slice next = Slice.firstOf(mentions, settings.sliceMentions() * base.sharding().shards());
+    for (; model != null && next != null; next = next.next()) {
+      Slice slice = next;
+      passes.run(
+          pipeline ->
+              RefillValueSketches.run(
+                  pipeline, passes.models(), model.address(), mentions, slice, first, end));
+    }
   }
 
   /** Takes as many shards as are a step, and as the disks have room for. */

@@ -6,6 +6,8 @@ import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
@@ -108,6 +110,10 @@ final class Restorer {
                   claim().entities(),
                   restored.mentions(),
                   restored.entities()));
+    }
+    if (slices.get(0).unsettled() && restored.model() != null) {
+      // An export lacks the work that was left, and a refit's review does all of that again.
+      restored = restored.with(restored.model(), new RefitProgress(RefitPhase.OWED, null, null, 0));
     }
     long revision = passes.run(workers -> new BodyImporter(workers, settings).highestRevision());
     Provenance.RestoreInfo restore =

@@ -201,11 +201,18 @@ public record ResolutionState(
     /** Fitting one that will be used, or waiting for room to rescore under it. */
     FITTING,
     RESCORING,
-    REVIEWING
+    REVIEWING,
+    /** To begin with the next epoch. This one has to show an export as it was. */
+    OWED
   }
 
   /** One of a number of equal shares of the corpus, of which an epoch takes one. */
   public record Slice(int index, int of) implements Serializable {
+    /** The first of as many as so many mentions need. */
+    public static Slice firstOf(long mentions, long perSlice) {
+      return new Slice(0, Math.toIntExact((mentions + perSlice - 1) / perSlice));
+    }
+
     /** Where this share of the numbers from 0 to {@code span} begins. */
     public long first(long span) {
       return span / of * index;

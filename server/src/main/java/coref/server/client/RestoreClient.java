@@ -135,7 +135,13 @@ public final class RestoreClient {
   private String nameOf(ExportFolder slice, long above) throws IOException {
     ExportFolder.Header header = slice.header();
     return new RestoreSubmission(
-            header.claim(), 0, header.parts() * submissionsOf(slice), above, List.of(), renumber)
+            header.claim(),
+            0,
+            header.parts() * submissionsOf(slice),
+            above,
+            List.of(),
+            renumber,
+            !header.settled())
         .export();
   }
 
@@ -244,7 +250,8 @@ public final class RestoreClient {
                   header.parts() * count,
                   above,
                   some,
-                  renumber));
+                  renumber,
+                  !header.settled()));
     }
     return complete;
   }

@@ -58,7 +58,12 @@ public record ExportFolder(Path folder) {
    * @param digests of each further kind of file that was exported
    */
   public record Header(
-      SnapshotClaim claim, int part, int parts, String digest, Map<ExportFile, String> digests) {
+      SnapshotClaim claim,
+      int part,
+      int parts,
+      String digest,
+      Map<ExportFile, String> digests,
+      boolean settled) {
     public boolean has(ExportFile kind) {
       return ExportFile.FIRST.contains(kind) || digests.containsKey(kind);
     }
@@ -173,7 +178,8 @@ public record ExportFolder(Path folder) {
           json.path("part").asInt(0),
           json.path("parts").asInt(1),
           json.path("digest").textValue(),
-          digests);
+          digests,
+          json.path("settled").asBoolean(true));
     } catch (JacksonException e) {
       throw new InvalidExportException(
           folder.resolve(SNAPSHOT) + " is not JSON: " + e.getOriginalMessage());

@@ -12,6 +12,7 @@ import java.util.List;
  * @param snapshot what the whole export claims
  * @param above the restored epoch is higher than this, and than the export's
  * @param renumber whether the export's epoch is disregarded: the way out when the numbers end
+ * @param unsettled whether the exported snapshot had work left
  */
 public record RestoreSubmission(
     SnapshotClaim snapshot,
@@ -19,7 +20,8 @@ public record RestoreSubmission(
     int parts,
     long above,
     List<StagedChunk> chunks,
-    boolean renumber) {
+    boolean renumber,
+    boolean unsettled) {
   public RestoreSubmission {
     if (snapshot == null || chunks == null || chunks.stream().anyMatch(chunk -> chunk == null)) {
       throw new BadInputException("\"snapshot\" and \"chunks\" are required");
@@ -42,7 +44,7 @@ public record RestoreSubmission(
 
   public RestoreSubmission(
       SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
-    this(snapshot, part, parts, above, chunks, false);
+    this(snapshot, part, parts, above, chunks, false, false);
   }
 
   /** The restored epoch is higher than this. */

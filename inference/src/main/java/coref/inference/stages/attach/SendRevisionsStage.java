@@ -68,9 +68,7 @@ public record SendRevisionsStage(RoundContext context, String storedUnder, boole
           InferenceTables.MENTIONS,
           (handle, row) -> {
             if (!lookup.isQuarantined(handle)
-                && model
-                    .commonValues()
-                    .differsFor(ShardLookup.mentionOf(row), former.commonValues())) {
+                && model.weighsDifferently(ShardLookup.mentionOf(row), former)) {
               again.add(handle);
             }
             return true;

@@ -8,12 +8,9 @@ import coref.inference.context.ModelStore;
 import coref.inference.context.RoundContext;
 import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.FusingWorkers;
-import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
-import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LongMentions;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -21,9 +18,8 @@ import coref.inference.schema.ResolutionState.QuarantineCounts;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
-import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.DetectCommonValuesStage;
-import coref.inference.stages.admission.DetectCommonValuesStage.ModelToCheck;
+import coref.inference.stages.admission.RefillValueSketches;
 import coref.inference.stages.admission.UpdateQuarantineStage;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.fitting.FindProlificEntitiesStage;
@@ -166,7 +162,7 @@ public final class DerivedTableRebuild {
       return ResolutionState.EMPTY;
     }
     if (fitted == null) {
-      fitted = model == null ? fit(previous, size, shards) : keep(model, previous, size);
+      fitted = model == null ? fit(previous, size, shards) : keep(model, previous, size, shards);
     }
     RefitProgress refit = fitted.equals(previous.model()) ? restarted(previous.refit()) : null;
     RoundContext context =
@@ -197,10 +193,15 @@ public final class DerivedTableRebuild {
   }
 
   /** A model that is given counts as tried on this corpus, so that no refit follows by itself. */
-  private ModelRef keep(Model given, ResolutionState previous, CorpusSize size) {
-    return previous.model() != null && given.version().equals(previous.model().version())
-        ? previous.model()
-        : passes.run(workers -> save(given, size));
+  private ModelRef keep(Model given, ResolutionState previous, CorpusSize size, long shards) {
+    if (previous.model() != null && given.version().equals(previous.model().version())) {
+      return previous.model();
+    }
+    ModelRef saved = passes.run(workers -> save(given, size));
+    if (previous.model() == null) {
+      sketch(saved.address(), shards);
+    }
+    return saved;
   }
 
   /** The old model cannot be read, as after an upgrade, but the sketches show what it listed. */
@@ -210,16 +211,8 @@ public final class DerivedTableRebuild {
             workers ->
                 ModelFitter.fit(
                     ModelFitter.collectSample(workers, new Counters(), settings.fitBytes())));
-    if (previous.model() == null) { // An export has no sketches.
-      ModelToCheck checked = new ModelToCheck(models, passes.run(workers -> models.save(model)));
-      for (Slice slice = firstSlice(shards); slice != null; slice = slice.next()) {
-        Stage sketch = new SketchStoredMentionsStage(checked, slice);
-        passes.run(
-            workers -> {
-              workers.run(sketch);
-              return workers.run(DetectCommonValuesStage.of(null, null, mentions, mentions));
-            });
-      }
+    if (previous.model() == null) {
+      sketch(passes.run(workers -> models.save(model)), shards);
     }
     return passes.run(
         workers -> {
@@ -230,30 +223,18 @@ public final class DerivedTableRebuild {
         });
   }
 
-  private record SketchStoredMentionsStage(ModelToCheck model, Slice slice) implements Stage {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      DetectCommonValuesStage.OccurrenceSender uses = model.sender();
-      long first = shard.sharding().firstKey(shard.index());
-      long span = shard.sharding().lastKey(shard.index()) - first;
-      shard.scan(
-          InferenceTables.MENTIONS,
-          first + slice.first(span),
-          first + slice.last(span),
-          (handle, row) -> {
-            if (shard.get(InferenceTables.QUARANTINE, handle) == null) {
-              Mention mention = ShardLookup.mentionOf(row);
-              uses.offer(ShardLookup.keyOf(mention.id()), mention);
-            }
-            return true;
-          });
-      uses.send(exchange);
+  /** An export has no sketches. */
+  private void sketch(String model, long shards) {
+    for (Slice next = firstSlice(shards); next != null; next = next.next()) {
+      Slice slice = next;
+      passes.run(
+          workers ->
+              RefillValueSketches.run(workers, models, model, mentions, slice, 0, (int) shards));
     }
   }
 
   private Slice firstSlice(long shards) {
-    long perSlice = settings.sliceMentions() * shards;
-    return new Slice(0, Math.toIntExact((mentions + perSlice - 1) / perSlice));
+    return Slice.firstOf(mentions, settings.sliceMentions() * shards);
   }
 
   private ModelRef save(Model model, CorpusSize size) {

@@ -252,6 +252,9 @@ public final class RefitController {
       CorpusSize size,
       boolean requested) {
     forgetStaleFit(state);
+    if (state.is(RefitPhase.OWED)) {
+      return request(state);
+    }
     long added = size.mentions - previous.mentions();
     if (requested) {
       state = request(state);
