@@ -26,3 +26,12 @@ That is part of one pass, so it needs no recovery of its own. Treating their men
 **Cost.** Such an epoch reads all mentions once, and if the list has changed summarizes them twice more. A refit that has begun to rescore is still waited for, until it ends or is given up.
 
 An entity whose mentions share neither an identifier nor a name could not be listed; we could not make the model form one.
+
+## Under a given model: no bug
+
+It was listed as a known issue, from reading the code, that the entity still stops under `resolve --model`, which never amends its model. But `BatchJob` lifts the limit, in one process and on Spark, and no service runs under a given model.
+The test that showed it had built an `EpochResolver` with both, as no command does.
+
+With `resolve --model`, 330,000 filings of one company that list 10.6 million distinct customers were one entity, in 38 seconds and a heap of 7 GiB. By the standard settings, a row is full at some 8 million.
+
+**Test.** `EntityLimitTest.aBatchJobHasNoSuchLimitUnderAGivenModel`, which fails if `BatchJob` keeps the limit.

@@ -2,7 +2,6 @@ package coref.inference;
 
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
@@ -53,11 +52,14 @@ final class EntityLimitTest {
         .isBetween(2L, 15L);
   }
 
-  /** A known issue, which is expected to fail: a model that is given is never amended. */
+  /** A model that is given is never amended, so a limit would hold for good. */
   @Test
-  void anEntityStillStopsGrowingUnderAGivenModel() {
-    long entities = entitiesOfOnePerson(InferenceSettings.STANDARD.withTaskBytes(2000));
-    assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
+  void aBatchJobHasNoSuchLimitUnderAGivenModel() {
+    InferenceSettings settings = InferenceSettings.STANDARD.withTaskBytes(2000);
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 1, settings, TestPopulation.MODEL)) {
+      filingsOfOnePerson().forEach(filing -> resolver.resolve(send(filing)));
+      assertThat(resolver.resolution().entities()).isOne();
+    }
   }
 
   /** With {@code NOT_YET} the refit waits for room, and with {@code NONE} it is given up. */
@@ -432,14 +434,16 @@ final class EntityLimitTest {
   }
 
   private static long entitiesOfOnePerson(InferenceSettings settings) {
+    return entitiesAfter(filingsOfOnePerson(), settings);
+  }
+
+  /** One for each epoch. */
+  private static List<List<Mention>> filingsOfOnePerson() {
     Mention model = new TestPopulation(1).mention("m", 0, 0);
-    return entitiesAfter(
-        IntStream.range(0, 30)
-            .mapToObj(
-                i -> new Mention("m" + i, null, model.type(), model.name(), model.attrs(), null))
-            .map(List::of)
-            .toList(),
-        settings);
+    return IntStream.range(0, 30)
+        .mapToObj(i -> new Mention("m" + i, null, model.type(), model.name(), model.attrs(), null))
+        .map(List::of)
+        .toList();
   }
 
   private static long entitiesAfter(List<List<Mention>> epochs, InferenceSettings settings) {
