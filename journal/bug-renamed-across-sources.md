@@ -19,4 +19,4 @@ A party with its former name in one source and its present name in another was s
 No wrong answer was found from that: three to eight companies that share an identifier in two or three sources stayed apart.
 
 The same tester's `one-person-in-two-sources` and `former-name-in-two-sources` had this cause. A second tester compared planted parties that span sources, before values carried their source and now:
-wrong merges fell from 88 to 36 of 840 pairs, and wrong splits from 34 to 7 of 756. But strangers who both repeat one identifier now merge across sources as they do within one, by [the model's rule](../docs/model.md): 27 of 224 pairs, against 23.
+wrong merges fell from 88 to 36 of 840 pairs, and wrong splits from 34 to 7 of 756. But strangers who both repeat one identifier now merge across sources as they do within one, by [the model's rule](../docs/model.md): 27 of 224 pairs, against 23. That is [a known issue](bug-one-number-across-sources.md).

@@ -1,0 +1,24 @@
+# Two companies that share only an identifier are merged
+
+**How it showed.** `cases/one-number-across-sources`, after a find by a tester of [the fix for renamed companies](bug-renamed-across-sources.md). One company had 40 filings in a noisy list, and another had 8 in a clean one.
+They shared only a number, and 4 of 6 such pairs were merged, where before that fix none was. Within one source, every version merges them.
+
+**Cause.** An identifier that two names both repeat pays for their difference. That is what joins a renamed company, and since that fix it holds across sources too.
+
+## Given up
+
+We tried two cheaper credits across sources (`CostsBySource.creditAcrossSources`). The pairs had 40 and 8, 12 and 12, or 40 and 40 filings, with one side in a list with 25% errors and the other in a clean one. Of 120 pairs of each kind, on two seeds:
+
+| the credit across two sources | joined, sharing only the identifier (wrong) | joined, renamed at one address (right) |
+| --- | --- | --- |
+| at the higher of their rates, as now | 64 | 120 |
+| at the lower | 40 | 80 |
+| none, as before that fix | 0 | 0 |
+
+Each parts strangers only at those sizes at which it parts every renamed company too. The first column is lower only because the search does not try every pair whose names have no initials in common. Within the clean list, all three join 33 of 60 such strangers.
+
+Asking for a second value in common would tell these two columns apart. But the first column is also, byte for byte, what a company files that was renamed and has moved, so no model can get both right.
+And that is the likelier reading. In the ordinary and the mixed generated corpus of 200,000, 28 pairs of company names with different first words each repeat a true identifier and share no address, postcode, phone, email or associate.
+All 28 are one company, and all are joined today. That says what our generator assumes; fec_committees and ofac_sanctions have no identifiers to check it with.
+
+So the rule stays. A source whose numbers are another register's can give them under a key of their own, and the case's control shows that the pairs then stay apart.
