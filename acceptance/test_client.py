@@ -184,6 +184,12 @@ def test_a_node_with_a_bad_certificate_is_left(service: Service, monkeypatch: py
         Client("https://127.0.0.1:1", service.token).snapshot()
 
 
+def test_a_set_in_a_frame_has_one_order() -> None:
+    names = [f"Ann Lee{n:02}" for n in range(20)]
+    frame = pd.DataFrame({"id": ["1"], "type": ["person"], "name": ["Bo Day"], "associates": [set(names)]})
+    assert next(iter(frames.mentions(frame))).attrs["associates"] == "; ".join(names)
+
+
 def test_the_mentions_of_a_frame_can_be_sent_again(service: Service) -> None:
     mentions = frames.mentions(pd.DataFrame({"id": ["a", "b", "c"], "name": ["Ada", "Bo", "Cy"]}), type="person")
     assert next(iter(mentions)).id == "a"

@@ -232,6 +232,44 @@ def test_a_maintenance_page_confirms_nothing(page: bytes) -> None:
         server.shutdown()
 
 
+def test_a_maintenance_page_is_no_empty_answer() -> None:
+    class Page(BaseHTTPRequestHandler):
+        def do_GET(self) -> None:
+            self.send_response(200)
+            self.end_headers()
+            self.wfile.write(b'{"message": "We will be back soon."}')
+
+    with HTTPServer(("127.0.0.1", 0), Page) as server:
+        threading.Thread(target=server.serve_forever, daemon=True).start()
+        for words in ("audit", "user list", "quarantine", "search Ann Lee"):
+            Service(f"http://127.0.0.1:{server.server_port}", "token").run(*words.split(), expect=1)
+        server.shutdown()
+
+
+def test_search_prints_the_numbers_of_a_mention_as_they_are(tmp_path: Path) -> None:
+    line = '{"id":"%s","type":"person","name":"%s","sum":%s}\n'
+    (tmp_path / "in.ndjson").write_text(
+        line % ("sum-1", "Ottoline Vasquez", "1234567890123456.78") + line % ("sum-2", "Perpetua Okoro", "1e9999999999")
+    )
+    with started(tmp_path / "data", 0) as service:
+        service.run("ingest", tmp_path / "in.ndjson", "--wait")
+        assert "1234567890123456.78" in service.run("search", "Ottoline", "Vasquez", "--json").stdout
+        assert "sum-2" in service.run("search", "Perpetua", "Okoro", "--json").stdout
+
+
+def test_an_output_that_ends_in_a_slash_needs_spark(tmp_path: Path) -> None:
+    (tmp_path / "in.csv").write_text("id,type,name\n1,person,Ann Lee\n")
+    coref("resolve", tmp_path / "in.csv", "--out", f"{tmp_path}/out.parquet/", expect=2)
+
+
+def test_spark_passes_over_no_file_for_its_name(tmp_path: Path) -> None:
+    (folder := tmp_path / "in").mkdir()
+    (folder / "leeds.csv").write_text("id,type,name\n1,person,Ann Lee\n")
+    (folder / "Z\udcfcrich.csv").write_text("id,type,name\n2,person,Bo Day\n")
+    job = coref("resolve", folder, "--out", tmp_path / "out.tsv", "--spark", "local[1]", expect=2)
+    assert "only 1 of its 2 files" in job.stderr
+
+
 def test_spark_steps_out_of_a_link_as_the_system_does(tmp_path: Path) -> None:
     (tmp_path / "real/day").mkdir(parents=True)
     (tmp_path / "link").symlink_to(tmp_path / "real/day")

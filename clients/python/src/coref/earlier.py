@@ -39,7 +39,8 @@ def _holds_dict(value: Any) -> bool:
 
 def _text(value: Any) -> str:
     if pd.api.types.is_list_like(value):
-        return "; ".join(filter(None, map(_text, value)))
+        items = map(_text, value)
+        return "; ".join(filter(None, sorted(items) if isinstance(value, set | frozenset) else items))
     if pd.isna(value):
         return ""
     if isinstance(value, float) and value.is_integer():

@@ -174,7 +174,9 @@ def _text(value: Any, in_id: bool = False) -> str:
     if isinstance(value, bytes):
         return value.decode()
     if pd.api.types.is_list_like(value):
-        return "; ".join(filter(None, (_text(item, in_id) for item in value)))
+        items = [_text(item, in_id) for item in value]
+        # A set has another order in each process.
+        return "; ".join(filter(None, sorted(items) if isinstance(value, set | frozenset) else items))
     if pd.isna(value):
         return ""
     if pd.api.types.is_bool(value):

@@ -76,6 +76,12 @@ public final class ResolveCommand implements Callable<Integer> {
     if (options.model != null) {
       read.add(Path.of(LocalFile.of(Path.of(options.model)).path()));
     }
+    for (String output : options.outputs()) {
+      if (output.endsWith("/")) {
+        throw new BadInputException(
+            output + ": only Spark writes a folder; name a file, or add --spark");
+      }
+    }
     AtomicOutputFile.check(options.outputs().stream().map(Path::of).toList(), read);
     options.input.check(files);
     for (int i = 0; i < files.size(); i++) {

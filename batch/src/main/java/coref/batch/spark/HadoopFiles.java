@@ -112,10 +112,19 @@ record HadoopFiles(Broadcast<SerializableConfiguration> configuration) implement
     List<InputFile> files = new ArrayList<>();
     for (FileStatus match : matches) {
       if (match.isDirectory()) {
-        if (system instanceof RawLocalFileSystem local) {
-          LocalFile.list(local.pathToFile(match.getPath()).toPath()); // It refuses a dead link.
+        // Hadoop passes over a dead link, which this refuses, and over a name that it cannot
+        // decode.
+        int there =
+            system instanceof RawLocalFileSystem local
+                ? LocalFile.list(local.pathToFile(match.getPath()).toPath()).size()
+                : 0;
+        List<InputFile> listed = listFolder(match.getPath().toString());
+        if (listed.size() < there) {
+          throw new BadInputException(
+              "%s: Spark finds only %d of its %d files; give them names in UTF-8, and set LC_ALL=C.UTF-8"
+                  .formatted(match.getPath(), listed.size(), there));
         }
-        files.addAll(listFolder(match.getPath().toString()));
+        files.addAll(listed);
       } else {
         files.add(file(match, match.getPath().getName(), false));
       }

@@ -51,10 +51,10 @@ public final class PurgeCommand implements Callable<Integer> {
   }
 
   private void awaitPurge(CorefClient client) throws IOException, InterruptedException {
-    long request = client.get("/v1/status").at("/purge/requests").asLong();
+    long request = client.get("/v1/status", "erasures_pending").at("/purge/requests").asLong();
     long wanted = Long.MAX_VALUE;
     for (String said = ""; ; Thread.sleep(POLL_MILLIS)) {
-      JsonNode status = client.get("/v1/status");
+      JsonNode status = client.get("/v1/status", "erasures_pending");
       // Until then the log may hold an erased mention's line that was sent again, and is not
       // counted.
       if (status.at("/purge/requests_taken").asLong() >= request) {

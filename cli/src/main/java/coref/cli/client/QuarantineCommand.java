@@ -39,7 +39,7 @@ public final class QuarantineCommand implements Callable<Integer> {
       return 0;
     }
     for (String path = LISTING; path != null; ) {
-      JsonNode page = client.get(path);
+      JsonNode page = client.get(path, "mentions");
       page.path("mentions").forEach(out::println);
       path = page.hasNonNull("next") ? LISTING + "&cursor=" + page.path("next").asText() : null;
     }

@@ -71,7 +71,7 @@ public final class SalvageCommand implements Callable<Integer> {
         told = lost.path("ledgers");
         progress.printf("Going on without %d ledgers...%n", told.size());
       }
-      JsonNode epochs = client.get("/v1/status/epochs").path("epochs");
+      JsonNode epochs = client.get("/v1/status/epochs", "epochs").path("epochs");
       String error = epochs.path("error").asText("");
       if (!error.isEmpty()
           && !error.equals(failure)
@@ -133,7 +133,7 @@ public final class SalvageCommand implements Callable<Integer> {
   }
 
   private static JsonNode lost(CorefClient client) throws IOException, InterruptedException {
-    return client.get("/v1/salvage").path("lost");
+    return client.get("/v1/salvage", "lost").path("lost");
   }
 
   private void consent(CorefClient client, Set<String> gone)

@@ -25,7 +25,7 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
   public static SearchResultPrinter of(CorefClient client, SearchRequest query, int mentions)
       throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
-      JsonNode found = client.get(path(query));
+      JsonNode found = client.get(path(query), "entities");
       long epoch = found.path("epoch").asLong();
       // By id, since two of them may have become one since the search.
       Map<String, JsonNode> entities = new LinkedHashMap<>();
@@ -66,10 +66,11 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
   private static JsonNode listing(CorefClient client, String id, int most)
       throws IOException, InterruptedException {
     String path = "/v1/entities/" + id + "?limit=";
-    ObjectNode entity = (ObjectNode) client.get(path + most);
+    ObjectNode entity = (ObjectNode) client.get(path + most, "mentions");
     while (entity.hasNonNull("next") && entity.get("mentions").size() < most) {
       int left = most - entity.get("mentions").size();
-      JsonNode page = client.get(path + left + "&cursor=" + entity.get("next").asText());
+      JsonNode page =
+          client.get(path + left + "&cursor=" + entity.get("next").asText(), "mentions");
       page.get("mentions").forEach(entity.withArrayProperty("mentions")::add);
       entity.set("next", page.get("next"));
     }

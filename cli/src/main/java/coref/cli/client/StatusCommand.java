@@ -30,7 +30,7 @@ public final class StatusCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    JsonNode status = service.client(TIMEOUT).get("/v1/status");
+    JsonNode status = service.client(TIMEOUT).get("/v1/status", "snapshot");
     PrintWriter out = spec.commandLine().getOut();
     if (json) {
       out.println(status);

@@ -47,7 +47,7 @@ public final class UserCommand {
   @Command(name = "list", description = "Prints each user's name, rights and token ids, as TSV.")
   void list(@Mixin ClientOptions service) throws IOException, InterruptedException {
     PrintWriter out = spec.commandLine().getOut();
-    for (JsonNode user : service.client(TIMEOUT).get("/v1/users").path("users")) {
+    for (JsonNode user : service.client(TIMEOUT).get("/v1/users", "users").path("users")) {
       StringJoiner tokens = new StringJoiner(",");
       for (JsonNode token : user.path("tokens")) {
         if (!token.path("revoked").asBoolean()) {

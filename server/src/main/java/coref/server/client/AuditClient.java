@@ -32,7 +32,7 @@ public record AuditClient(CorefClient client) {
     filters.forEach((name, value) -> query.append('&' + name + '=' + CorefClient.encode(value)));
     long end = Long.MAX_VALUE;
     for (String cursor = from; cursor != null; ) {
-      JsonNode page = client.get(query + "&cursor=" + CorefClient.encode(cursor));
+      JsonNode page = client.get(query + "&cursor=" + CorefClient.encode(cursor), "entries");
       for (JsonNode entry : page.path("entries")) {
         sink.accept(entry);
       }
@@ -47,7 +47,7 @@ public record AuditClient(CorefClient client) {
     try (Writer out = Files.newBufferedWriter(file, UTF_8)) {
       read(Map.of(), "0", entry -> out.write(entry + "\n"));
     } catch (ErrorResponseException e) {
-      if ((e.status() != 403 && e.status() != 404) || Files.size(file) > 0) {
+      if ((!e.is(403) && !e.is(404)) || Files.size(file) > 0) {
         throw e;
       }
     }
@@ -73,7 +73,7 @@ public record AuditClient(CorefClient client) {
         }
         if (lines.length() >= IMPORT_CHARS || !entries.hasNextValue()) {
           // With this, a try whose answer is lost is shown once, however late it is stored.
-          long end = client.get(PATH + "?cursor=" + PAST_THE_END).path("end").asLong();
+          long end = client.get(PATH + "?cursor=" + PAST_THE_END, "entries").path("end").asLong();
           CorefClient.confirm(client.post(PATH + "?end=" + end, lines.toString()), "imported");
           lines.setLength(0);
         }

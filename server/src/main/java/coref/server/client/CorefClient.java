@@ -6,8 +6,11 @@ import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.cfg.JsonNodeFeature;
 import com.fasterxml.jackson.databind.node.MissingNode;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.MentionJson;
@@ -46,6 +49,13 @@ import java.util.function.LongSupplier;
  */
 public final class CorefClient {
   private static final ObjectMapper JSON = new ObjectMapper(MentionJson.factoryForAnswers());
+
+  /** A double would change the numbers in a mention's unknown fields. */
+  private static final ObjectReader EXACT =
+      JSON.reader()
+          .with(DeserializationFeature.USE_BIG_DECIMAL_FOR_FLOATS)
+          .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
+
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
@@ -135,12 +145,22 @@ public final class CorefClient {
     return call(path, HttpRequest.newBuilder());
   }
 
+  /** The same, if it has this field. A proxy's maintenance page would pass for an empty answer. */
+  public JsonNode get(String path, String field) throws IOException, InterruptedException {
+    JsonNode answer = get(path);
+    if (!answer.has(field)) {
+      throw new IOException("The answer was none of coref's; check the URL.");
+    }
+    return answer;
+  }
+
   /** The same, or empty for a 404. */
-  public Optional<JsonNode> find(String path) throws IOException, InterruptedException {
+  public Optional<JsonNode> find(String path, String field)
+      throws IOException, InterruptedException {
     try {
-      return Optional.of(get(path));
+      return Optional.of(get(path, field));
     } catch (ErrorResponseException e) {
-      if (e.status() == 404) {
+      if (e.is(404)) {
         return Optional.empty();
       }
       throw e;
@@ -148,12 +168,12 @@ public final class CorefClient {
   }
 
   public JsonNode latest() throws IOException, InterruptedException {
-    return get("/v1/snapshots/latest");
+    return get("/v1/snapshots/latest", "epoch");
   }
 
   /** Whether mentions wait, whichever gateway acknowledged them. */
   boolean hasBacklog() throws IOException, InterruptedException {
-    return get("/v1/backlog?all=true").path("waiting").asLong() > 0;
+    return get("/v1/backlog?all=true", "waiting").path("waiting").asLong() > 0;
   }
 
   /** Returns once these lines of NDJSON are acknowledged. */
@@ -187,10 +207,10 @@ public final class CorefClient {
   /** Whether the newest snapshot has the id as erased. */
   public boolean isErased(String id) throws IOException, InterruptedException {
     try {
-      find("/v1/mentions/" + encode(id));
+      find("/v1/mentions/" + encode(id), "mention");
       return false;
     } catch (ErrorResponseException e) {
-      if (e.status() == 410) {
+      if (e.is(410)) {
         return true;
       }
       throw e;
@@ -416,7 +436,11 @@ public final class CorefClient {
 
   private static JsonNode parse(byte[] body) {
     try {
-      return JSON.readTree(body);
+      try {
+        return EXACT.readTree(body);
+      } catch (IOException | NumberFormatException beyondDecimals) {
+        return JSON.readTree(body);
+      }
     } catch (IOException notJson) {
       return MissingNode.getInstance();
     }

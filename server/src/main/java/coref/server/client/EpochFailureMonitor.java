@@ -45,7 +45,7 @@ public final class EpochFailureMonitor {
       return;
     }
     askedAt = now;
-    JsonNode epochs = client.get("/v1/status/epochs").path("epochs");
+    JsonNode epochs = client.get("/v1/status/epochs", "epochs").path("epochs");
     failure = describe(epochs);
     long epoch = failure == null ? -1 : epochs.path("next").asLong();
     failingSince = epoch == failingEpoch ? failingSince : now;

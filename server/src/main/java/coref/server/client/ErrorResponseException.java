@@ -29,6 +29,11 @@ public final class ErrorResponseException extends IOException {
     return status;
   }
 
+  /** Whether the service itself has given this status, and not a proxy. */
+  public boolean is(int given) {
+    return status == given && problem.has("detail") && problem.path("status").asInt() == given;
+  }
+
   /** The problem document, or a missing node if the answer was none. */
   public JsonNode problem() {
     return problem;

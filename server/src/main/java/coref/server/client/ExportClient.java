@@ -44,7 +44,7 @@ public final class ExportClient {
   public JsonNode write(String epoch, int part, int parts)
       throws IOException, InterruptedException {
     HandleRange.of(part, parts);
-    JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch));
+    JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch), "epoch");
     try (ExportReplacement replacement = ExportReplacement.begin(folder)) {
       requireNoStepBack(epoch.equals("latest") ? snapshot : client.latest());
       download(snapshot, part, parts, replacement.staging());
@@ -104,7 +104,7 @@ public final class ExportClient {
     try {
       client.download(path, into.resolve(kind.fileName(part)));
     } catch (ErrorResponseException e) {
-      if (kind != ExportFile.SUPERSEDED || e.status() != 403) {
+      if (kind != ExportFile.SUPERSEDED || !e.is(403)) {
         throw e;
       }
     }

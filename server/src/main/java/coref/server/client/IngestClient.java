@@ -198,7 +198,7 @@ public final class IngestClient {
   }
 
   private long lastSalvage() throws IOException, InterruptedException {
-    return epoch(client.get("/v1/salvage").path("lost").path("last_salvage"));
+    return epoch(client.get("/v1/salvage", "lost").path("lost").path("last_salvage"));
   }
 
   private void requireNoSalvage() throws IOException, InterruptedException {

@@ -76,13 +76,13 @@ public final class NumberedRowsCheck {
       throws IOException, InterruptedException {
     Optional<JsonNode> answer;
     try {
-      answer = client.find("/v1/mentions/" + CorefClient.encode(row.id()));
+      answer = client.find("/v1/mentions/" + CorefClient.encode(row.id()), "mention");
     } catch (ErrorResponseException e) {
-      if (e.status() == 410) {
+      if (e.is(410)) {
         erased.incrementAndGet();
         return;
       }
-      if (e.status() == 403 && vouchedFor) {
+      if (e.is(403) && vouchedFor) {
         return;
       }
       if (e.status() == 403) {

@@ -116,7 +116,7 @@ public final class RestoreClient {
         throw refusal(folder + " and " + folders.get(0) + " are slices of different exports.");
       }
     }
-    JsonNode state = client.get(PATH);
+    JsonNode state = client.get(PATH, "state");
     if (state.path("state").asText().equals("receiving")
         && !state.path("export").asText().equals(export)) {
       throw refusal(
@@ -171,7 +171,7 @@ public final class RestoreClient {
    * @return whether it has all of it already, and is restoring it
    */
   private boolean isUnderWay(String export, long above) throws IOException, InterruptedException {
-    JsonNode state = client.get(PATH);
+    JsonNode state = client.get(PATH, "state");
     String other = state.path("export").asText();
     switch (state.path("state").asText()) {
       case "not_empty" -> throw refusal("The service is not empty; restore into a new one.");
@@ -263,7 +263,7 @@ public final class RestoreClient {
     } catch (ErrorResponseException e) {
       // An earlier try, whose answer was lost, may have been restored since.
       if (e.status() == 409
-          && client.get(PATH).path("export").asText().equals(submission.export())) {
+          && client.get(PATH, "state").path("export").asText().equals(submission.export())) {
         return true;
       }
       throw e;
@@ -306,7 +306,7 @@ public final class RestoreClient {
     EpochFailureMonitor failures = new EpochFailureMonitor(client, FAILING_TIMEOUT);
     String told = null;
     for (long seenAt = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {
-      JsonNode answer = client.get(PATH);
+      JsonNode answer = client.get(PATH, "state");
       String state = answer.path("state").asText();
       boolean ours = answer.path("export").asText().equals(export);
       if (state.equals("restored") && ours) {

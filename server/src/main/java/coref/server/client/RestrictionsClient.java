@@ -38,7 +38,7 @@ record RestrictionsClient(CorefClient client) {
 
   /** Writes no file if the service is of an older version. */
   void exportTo(Path file) throws IOException, InterruptedException {
-    Optional<JsonNode> restrictions = client.find(PATH);
+    Optional<JsonNode> restrictions = client.find(PATH, "log_searches");
     if (restrictions.isPresent()) {
       Files.writeString(file, restrictions.get() + "\n");
     }

@@ -74,7 +74,7 @@ final class FreshnessBenchmark {
         missing.clear();
       }
       for (AcknowledgedRequest request; (request = waiting.poll()) != null; ) {
-        if (client.find(request.path).isPresent()) {
+        if (client.find(request.path, "mention").isPresent()) {
           millis.add((double) (System.nanoTime() - request.at) / MILLISECONDS.toNanos(1));
         } else {
           missing.add(request);

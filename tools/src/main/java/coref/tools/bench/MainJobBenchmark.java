@@ -159,7 +159,10 @@ public final class MainJobBenchmark {
   private void requireSameCorpus(long number) throws IOException, InterruptedException {
     BenchQuery query = QueryMix.lookUp(mentionSequence.get(number));
     String name =
-        client.find(query.path()).map(found -> found.at("/mention/name").asText()).orElse("");
+        client
+            .find(query.path(), "mention")
+            .map(found -> found.at("/mention/name").asText())
+            .orElse("");
     if (!name.equals(query.about().name())) {
       throw new BadInputException(
           "The service holds mentions of another corpus; use an empty one, or the --mentions, --seed and --profile that filled it.");

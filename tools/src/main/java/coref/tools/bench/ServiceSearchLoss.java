@@ -64,7 +64,7 @@ public final class ServiceSearchLoss {
     Map<String, Fragment> pieces = new LinkedHashMap<>();
     for (String id : ids) {
       Optional<JsonNode> found =
-          placed.add(id) ? client.find("/v1/mentions/" + encode(id)) : Optional.empty();
+          placed.add(id) ? client.find("/v1/mentions/" + encode(id), "mention") : Optional.empty();
       if (found.isEmpty()) {
         continue;
       }
