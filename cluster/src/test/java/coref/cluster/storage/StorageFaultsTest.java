@@ -9,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowable;
 
 import coref.cluster.bookkeeper.LedgerClient;
+import coref.cluster.bookkeeper.LedgerInventory;
+import coref.cluster.bookkeeper.naming.Bookies;
+import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeAddress;
@@ -435,6 +438,45 @@ class StorageFaultsTest {
                 && health.fullyReplicated()
                 && health.poorlySpread() == 0;
           });
+    }
+  }
+
+  /** As when writers avoid a bookie that was slow, and has stayed registered. */
+  @Test
+  void whatMissesAZoneThatIsUpIsSpreadWithoutWaitingForAnAudit() throws Exception {
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 2)) {
+      fixture.up(4, "a", "a", "b", "c");
+      List<NodeAddress> withoutC =
+          fixture.cluster.nodes().subList(0, 3).stream().map(NodeConfig::address).toList();
+      try (LedgerClient ledgers =
+          StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
+        ledgers.policy().setZones(null);
+        ledgers.policy().setPreferredNodes(shard -> withoutC);
+        // The second comes when the bookies have had a look at their ledgers.
+        for (int round = 0; round < 2; round++) {
+          long id =
+              StorageTestCluster.retry(
+                  () -> {
+                    WriteAdvHandle blob =
+                        ledgers
+                            .create(
+                                LedgerIds.newBlob(1, 0),
+                                ShardAwareEnsemblePolicy.forShard(0),
+                                EnumSet.noneOf(WriteFlag.class))
+                            .get();
+                    blob.writeAsync(0, new byte[BlobFiles.ENTRY_BYTES]).get();
+                    Thread.sleep(5_000);
+                    blob.closeAsync().get();
+                    return blob.getId();
+                  });
+          StorageTestCluster.await(
+              "a copy in c",
+              () ->
+                  LedgerInventory.bookiesOf(
+                          new LedgerInventory(ledgers).describe(List.of(id)).get(0))
+                      .contains(Bookies.id(fixture.node(3).address())));
+        }
+      }
     }
   }
 

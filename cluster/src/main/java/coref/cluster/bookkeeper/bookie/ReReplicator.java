@@ -50,6 +50,9 @@ final class ReReplicator {
    */
   private static final Duration STEP_IN_AFTER = Duration.ofSeconds(30);
 
+  /** Once all is spread, it looks at the new and the open ledgers once in so many steps. */
+  private static final int RESTING_STEPS = 5;
+
   private final LedgerClient ledgers;
   private final LocalBookie bookie;
   private final LedgerInventory inventory;
@@ -72,11 +75,15 @@ final class ReReplicator {
 
   private int backoffStepsLeft;
 
-  /** Times how long the same bookies have been writable. */
-  private final FailureDetector<Set<BookieId>> unchanged;
+  private final Arrivals arrivals;
 
-  /** The zones over which its ledgers were spread when last checked; null to check again. */
-  private Set<String> spreadOver;
+  /** The zones that could be written to at the last step. */
+  private Set<String> spreadOver = Set.of();
+
+  /** Its closed ledgers that were found to be spread over those, and are not looked at again. */
+  private final Set<Long> wellSpread = new HashSet<>();
+
+  private int restingStepsLeft;
 
   ReReplicator(LedgerClient ledgers, LocalBookie bookie, Duration lostAfter) {
     this.ledgers = ledgers;
@@ -86,12 +93,12 @@ final class ReReplicator {
     this.admin = new BookKeeperAdmin(ledgers.client(), LedgerClient.settings());
     this.failureDetector = new FailureDetector<>(lostAfter);
     this.writable = inventory.watchWritable();
-    this.unchanged = new FailureDetector<>(lostAfter);
+    this.arrivals = new Arrivals(lostAfter, System::nanoTime);
   }
 
   void checkAllAgain() {
     clearOf = null;
-    spreadOver = null;
+    wellSpread.clear();
   }
 
   void step(Set<BookieId> draining) throws IOException {
@@ -117,32 +124,39 @@ final class ReReplicator {
   }
 
   /**
-   * Moves copies to a zone that has returned or is new. It waits until lost copies are rebuilt, and
-   * until no more bookies arrive: the first of a zone would otherwise be sent a copy of everything.
+   * Moves copies to a zone that has returned or is new, or whose bookies a writer has avoided. It
+   * waits until lost copies are rebuilt, and until no more bookies arrive: the first of a zone would
+   * otherwise be sent a copy of everything.
    */
   void spread(BookieZones zones) throws IOException {
     Set<BookieId> targets = writable.get();
     Set<String> available = zones.zonesOf(targets);
-    if (unchanged.timedOut(List.of(targets)).isEmpty()) {
-      // What is written while a zone is away misses it.
-      spreadOver = available.equals(spreadOver) ? spreadOver : null;
-      return;
+    if (!available.equals(spreadOver)) {
+      spreadOver = available;
+      wellSpread.clear();
     }
-    if (available.size() < 2
-        || available.equals(spreadOver)
+    restingStepsLeft = Math.max(0, restingStepsLeft - 1);
+    if (!arrivals.haveEnded(targets)
+        || available.size() < 2
         || rebuilding
-        || backoffStepsLeft > 0) {
+        || backoffStepsLeft > 0
+        || restingStepsLeft > 0) {
       return;
     }
     Set<BookieId> up = bookiesUp.get();
+    Set<Long> own = new HashSet<>(bookie.ledgers());
+    wellSpread.retainAll(own);
     List<Long> poorlySpread = new ArrayList<>();
     inventory.forEach(
-        bookie.ledgers(),
+        Sets.difference(own, wellSpread).stream().sorted().toList(),
         ledger -> {
           if (zones.poorlySpread(ledger, available).findAny().isPresent()
-              && isFinished(ledger)
               && LedgerInventory.bookiesOf(ledger).contains(bookie.id())) {
-            poorlySpread.add(ledger.getLedgerId());
+            if (isFinished(ledger)) {
+              poorlySpread.add(ledger.getLedgerId());
+            }
+          } else if (ledger.isClosed()) {
+            wellSpread.add(ledger.getLedgerId());
           }
         });
     int moved = 0;
@@ -170,7 +184,7 @@ final class ReReplicator {
     }
     backoffStepsLeft = failures > 0 ? BACKOFF_STEPS : 0;
     // Another's move can make this bookie responsible for the next.
-    spreadOver = poorlySpread.isEmpty() ? available : null;
+    restingStepsLeft = poorlySpread.isEmpty() ? RESTING_STEPS : 0;
   }
 
   /** A stream can be ended at any time. A blob is left to its writer, which may be dead. */
