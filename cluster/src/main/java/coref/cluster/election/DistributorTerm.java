@@ -51,22 +51,19 @@ final class DistributorTerm {
     leaderZnodes = new LeaderZnodes(curator, leaderZnode);
     MembershipCache members = standby.members();
     Storage storage = standby.storage().fencedBy(leaderZnode);
-    placementController =
-        new PlacementController(
-            curator,
-            leaderZnode,
-            members::get,
-            storage.pointer(),
-            standby.servers(),
-            node.lostAfter().dividedBy(2));
     pointer = storage.pointer();
-    EpochAttempts inherited = pointer.attempts();
-    policy =
-        new ResignationPolicy(
-            retention(node),
-            inherited.areFailingAfter(pointer.latest()) ? inherited.failures() : 0,
+    placementController =
+        ResignationPolicy.withGrace(
+            () ->
+                new PlacementController(
+                    curator,
+                    leaderZnode,
+                    members::get,
+                    pointer,
+                    standby.servers(),
+                    node.lostAfter().dividedBy(2)),
             System::nanoTime);
-    placementController.advance();
+    policy = ResignationPolicy.withGrace(this::takeOver, System::nanoTime);
     driver.setPlacement(placementController::current);
     TaskEnvironment environment =
         new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
@@ -86,6 +83,14 @@ final class DistributorTerm {
                     .withFitBytes(Runtime.getRuntime().maxMemory() * 2 / 3),
                 node.idleDelay(),
                 node.erasureDeadline()));
+  }
+
+  /** Reads how the predecessors have fared, and places the shards. */
+  private ResignationPolicy takeOver() throws IOException {
+    EpochAttempts inherited = pointer.attempts();
+    int failures = inherited.areFailingAfter(pointer.latest()) ? inherited.failures() : 0;
+    placementController.advance();
+    return new ResignationPolicy(retention(node), failures, System::nanoTime);
   }
 
   private static Duration retention(NodeConfig node) {

@@ -1,5 +1,7 @@
 package coref.cluster.election;
 
+import com.google.common.util.concurrent.Uninterruptibles;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.function.LongSupplier;
@@ -14,6 +16,8 @@ final class ResignationPolicy {
 
   /** Attempts fail quickly while ZooKeeper elects a leader, and no other node would do better. */
   private static final Duration OUTAGE_GRACE = Duration.ofSeconds(20);
+
+  private static final Duration RETRY_PAUSE = Duration.ofMillis(200);
 
   /** From a snapshot's retirement until the bookies have given back its space. */
   private static final Duration GC_DELAY = Duration.ofMinutes(5);
@@ -32,6 +36,30 @@ final class ResignationPolicy {
     this.nanoTime = nanoTime;
     predecessorFailed = inheritedFailures >= MAX_FAILED_EPOCHS;
     healthyAt = nanoTime.getAsLong();
+  }
+
+  /** A step of setting up a term, which may be repeated. */
+  interface Step<T> {
+    T take() throws IOException;
+  }
+
+  /**
+   * Gives the step the grace that failing epochs have. A read of the epoch pointer has a query's
+   * deadline, which a process that starts on a busy core can miss, and so can its successors.
+   */
+  static <T> T withGrace(Step<T> step, LongSupplier nanoTime) throws IOException {
+    Long failedAt = null;
+    while (true) {
+      try {
+        return step.take();
+      } catch (IOException e) {
+        failedAt = failedAt == null ? nanoTime.getAsLong() : failedAt;
+        if (nanoTime.getAsLong() - failedAt > OUTAGE_GRACE.toNanos()) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(RETRY_PAUSE);
+      }
+    }
   }
 
   void onEpochBuilt() {

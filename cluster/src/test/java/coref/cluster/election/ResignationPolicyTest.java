@@ -2,7 +2,9 @@ package coref.cluster.election;
 
 import static java.time.Duration.ZERO;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatIOException;
 
+import java.io.IOException;
 import java.time.Duration;
 import org.junit.jupiter.api.Test;
 
@@ -25,6 +27,22 @@ class ResignationPolicyTest {
     pass(Duration.ofHours(3));
     assertThat(policy.reasonToResign(Duration.ofSeconds(45), 0, false, false)).isEmpty();
     assertThat(policy.reasonToResign(Duration.ofSeconds(61), 0, false, false)).isPresent();
+  }
+
+  @Test
+  void aTermThatBeginsWithFailedReadsIsGivenUpOnlyIfTheyLast() throws IOException {
+    ResignationPolicy.Step<String> read =
+        () -> {
+          pass(Duration.ofSeconds(15));
+          if (now < Duration.ofSeconds(45).toNanos()) {
+            throw new IOException("no answer in time");
+          }
+          return "epoch";
+        };
+    assertThat(ResignationPolicy.withGrace(read, () -> now)).isEqualTo("epoch");
+
+    now = -Duration.ofSeconds(15).toNanos();
+    assertThatIOException().isThrownBy(() -> ResignationPolicy.withGrace(read, () -> now));
   }
 
   @Test
