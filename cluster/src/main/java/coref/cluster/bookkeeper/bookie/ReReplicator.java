@@ -125,8 +125,8 @@ final class ReReplicator {
 
   /**
    * Moves copies to a zone that has returned or is new, or whose bookies a writer has avoided. It
-   * waits until lost copies are rebuilt, and until no more bookies arrive: the first of a zone would
-   * otherwise be sent a copy of everything.
+   * waits until lost copies are rebuilt, and until no more bookies arrive: the first of a zone
+   * would otherwise be sent a copy of everything.
    */
   void spread(BookieZones zones) throws IOException {
     Set<BookieId> targets = writable.get();
