@@ -234,6 +234,7 @@ final class EpochBuilder {
     private Counters totals = new Counters();
     private Manifest built;
     private boolean isolated;
+    private boolean closing;
     private boolean first = true;
     private LongSupplier freeBytes;
     private DiskBudget.Allowance allowance;
@@ -361,13 +362,10 @@ final class EpochBuilder {
         taken = taken.beginningLoad(expectedCorpus);
       }
       isolated |= action == RecoveryAction.RESOLVE;
+      closing = scope.kind() == PassScope.Kind.CLOSING;
       if (isolated && last && action == null) {
         taken = taken.endingRecovery();
       }
-      // Its slice can rewrite several large entities whole, and a purge must not be given up for
-      // that.
-      RefitProgress refit = built.resolution().refit();
-      limited &= scope.kind() != PassScope.Kind.CLOSING || refit == null || !refit.forPurge();
       Manifest builtBefore = built;
       boolean wasFirst = first;
       Counters totalsBefore = new Counters();
@@ -515,8 +513,9 @@ final class EpochBuilder {
 
     private Result resolve(
         FusingWorkers pipeline, PassPosition pass, MentionInput taken, boolean refit) {
-      models.startEpoch(
-          built, () -> refitDiskSpace(pass), first || base.resolution().mentions() == 0);
+      // Recovery ends with a refit in slices, since it may have begun with one that was not.
+      boolean refitsAtOnce = (first && !closing) || base.resolution().mentions() == 0;
+      models.startEpoch(built, () -> refitDiskSpace(pass), refitsAtOnce);
       ResolutionState previous = built.resolution().atSameEpoch(base.resolution());
       return environment.host(
           () -> epochStages.resolve(pipeline, base.epoch() + 1, pass, previous, taken, refit));

@@ -154,7 +154,7 @@ final class PassPlanner {
       return true;
     } catch (ShardOverflowException e) {
       if (scope.kind() == Kind.CLOSING) {
-        abandonOptionalWork(e.getMessage());
+        closeWithoutLimit(scope);
         return true;
       }
       if (isOutOfBlames(scope.kind())) {
@@ -170,6 +170,15 @@ final class PassPlanner {
         runner.run(scope, null, last, false);
       }
       return halves.isEmpty();
+    }
+  }
+
+  /** The optional work cannot be halved, and may have to rewrite several large entities whole. */
+  private void closeWithoutLimit(PassScope closing) throws IOException {
+    try {
+      runner.run(closing, null, true, false);
+    } catch (ShardOverflowException e) {
+      abandonOptionalWork(e.getMessage());
     }
   }
 

@@ -29,13 +29,16 @@ import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.BlobModelStore;
 import java.io.IOException;
+import java.nio.ByteBuffer;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.SplittableRandom;
 import java.util.function.Consumer;
 import java.util.function.IntFunction;
@@ -53,6 +56,7 @@ import org.junit.jupiter.params.provider.ValueSource;
 @Tag("slow")
 final class EpochBuilderTest {
   private static final String LONG_TEXT = "appointed director of the company ".repeat(30);
+  private static final int CHAIN = 30;
 
   @TempDir Path folder;
   private LocalTestEnvironment local;
@@ -398,6 +402,73 @@ final class EpochBuilderTest {
 
     assertThat(snapshot.resolution().model().refitGivenUp()).isNull();
     assertThat(snapshot.resolution().generation()).isNotEqualTo(before.generation());
+  }
+
+  @Test
+  void norIsOneThatWasAskedFor() throws IOException {
+    build(300, i -> filing(i, 0, 20));
+    int generation = snapshot.resolution().generation();
+    limitTasksTo(20_000);
+
+    do {
+      snapshot = builder.build(snapshot, snapshot.cut(), 1);
+    } while (snapshot.resolution().refit() != null);
+
+    assertThat(snapshot.resolution().model().refitGivenUp()).isNull();
+    assertThat(snapshot.resolution().generation()).isNotEqualTo(generation);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 10})
+  void aRefitRewritesNoMoreChainsAtOnceThanTheHeapCanHold(int sliceMentions) throws IOException {
+    makeFourFullChains(InferenceSettings.STANDARD.withSliceMentions(sliceMentions));
+    ResolutionState before = snapshot.resolution();
+    Table mirror = InferenceTables.of(1 - before.generation()).entities();
+
+    Set<ByteBuffer> seen = new HashSet<>();
+    do {
+      snapshot = builder.build(snapshot, snapshot.cut(), 1);
+      int earlier = seen.size();
+      scan(mirror, row -> seen.add(ByteBuffer.wrap(row)));
+      assertThat(seen.size() - earlier).as("chains that the epoch has rewritten").isLessThan(2);
+    } while (snapshot.resolution().generation() == before.generation()
+        && snapshot.resolution().refit() != null);
+
+    assertThat(snapshot.resolution().generation()).isNotEqualTo(before.generation());
+    requireExactAndObeyed();
+  }
+
+  @Test
+  void norDoesAStepOfRegrouping() throws IOException {
+    makeFourFullChains(InferenceSettings.STANDARD);
+    for (int first = 0; first < 4 * CHAIN; first += CHAIN) {
+      decide(Decision.Kind.SAME, "m" + (first + 1), "m" + (first + 2), 1000 + first);
+    }
+
+    build(0, i -> null);
+
+    assertThat(snapshot.report().totals()).containsEntry(DecisionStages.UNFINISHED, 3L);
+    requireExactAndObeyed();
+  }
+
+  /** Afterwards the heap is one that holds any of them, and no two. */
+  private void makeFourFullChains(InferenceSettings search) throws IOException {
+    build(4 * CHAIN, i -> withCodes("m" + i));
+    for (int i = 0; i < 4 * CHAIN; i++) {
+      if (i % CHAIN > 0) {
+        decide(Decision.Kind.SAME, "m" + (i - i % CHAIN), "m" + i, i);
+      }
+    }
+    do {
+      build(0, i -> null);
+    } while (!snapshot.resolution().settled());
+    List<Integer> rows = new ArrayList<>();
+    scan(
+        InferenceTables.of(snapshot.resolution().generation()).entities(),
+        row -> rows.add(row.length));
+    assertThat(rows).hasSize(4);
+    long largest = Collections.max(rows);
+    use(search.withTaskBytes(12 * largest).withWorkerHeapBytes(0));
   }
 
   @Test

@@ -366,6 +366,23 @@ final class QuarantineTest {
     assertThat(quarantine()).isEmpty();
   }
 
+  @Test
+  void aRefitThatTheHeapCannotHoldAtOnceIsMadeInSlices() throws Exception {
+    send(0, 60, id -> false);
+    int generation = publish().generation();
+    boolean[] searched = {false};
+    beforeStage =
+        stage -> {
+          searched[0] &= !stage.contains("ReadMentionsStage");
+          searched[0] |= stage.contains("InitialClusteringStage");
+          if (stage.contains("RescoreEntitiesStage") && !searched[0]) {
+            throw new IllegalStateException(new OutOfMemoryError("Java heap space"));
+          }
+        };
+    pointer.requestRefit();
+    assertThat(settle().generation()).isNotEqualTo(generation);
+  }
+
   /** A known issue: 13 kills look like those that do not end. */
   @ParameterizedTest
   @ValueSource(ints = {12, 13, Integer.MAX_VALUE})

@@ -76,6 +76,9 @@ public final class MessageChannels {
   // Finding the prolific entities.
   public static final int SAMPLED_VALUES = 57;
 
+  // Refitting.
+  public static final int ROWS_TO_MEASURE = 53;
+
   // Settling the ids.
   public static final int DEPARTURES = 60;
   public static final int ID_CLAIMS = 61;

@@ -2,6 +2,7 @@ package coref.inference.stages.decisions;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.inference.context.InferenceSettings;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
@@ -95,7 +96,9 @@ public final class DecisionStages {
    */
   public static Counters resolveConstraints(Workers workers, RoundContext context) {
     Counters counters = workers.run(new LocateMentionsStage(context.generation()));
-    counters.add(workers.run(new ResolveConstraintsStage(context.settings().movableBytes())));
+    InferenceSettings settings = context.settings();
+    counters.add(
+        workers.run(new ResolveConstraintsStage(settings.movableBytes(), settings.chainBytes())));
     return counters;
   }
 

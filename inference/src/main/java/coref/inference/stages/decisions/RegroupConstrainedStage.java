@@ -29,6 +29,7 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.Deque;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -108,13 +109,42 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
         });
     List<StoredEntity> before = new ArrayList<>();
     List<UnpackedEntity> whole = new ArrayList<>();
+    Map<Long, AffectedEntity> anchors = new HashMap<>();
+    for (Group group : groups.keySet()) {
+      if (group.anchor() != EntityIds.NONE) {
+        anchors.put(group.anchor(), affected.computeIfAbsent(group.anchor(), load));
+        affected.remove(group.anchor());
+      }
+    }
+    // All that share a key with a long chain would send themselves to it, at each decision. So it
+    // looks for others only when a "different" no longer keeps them away.
+    boolean freed = lifted.stream().anyMatch(ExtractedMention::freed);
+    LongPredicate probed =
+        !anchors.isEmpty() && !freed ? SuperEntityWorker.NO_KEYS : SuperEntityWorker.ALL_KEYS;
+    long room =
+        context.settings().chainBytes()
+            - anchors.values().stream().mapToLong(anchor -> anchor.entity.bytes()).sum();
+    // These come before the anchors, and are let go at once unless the heap has room for both.
+    Deque<AffectedEntity> unsampled = removeTooLarge(affected);
+    while (!unsampled.isEmpty()) {
+      AffectedEntity large = unsampled.removeFirst();
+      UnpackedEntity unpacked = ownSum(large.remaining(worker, exchange));
+      // Before the sampling, which might attach them to a group that belongs elsewhere.
+      absorb(unpacked, loose, unit -> unit.entity() == large.entity.id());
+      if (unsampled.isEmpty() && (anchors.isEmpty() || large.entity.bytes() <= room)) {
+        whole.add(unpacked);
+        before.add(large.entity);
+      } else {
+        worker.storeUnchanged(
+            new SuperEntity(center, List.of(large.entity), List.of(unpacked), true, probed));
+      }
+    }
     // The rest of their chains would draw them back.
     List<UnpackedEntity> incomplete = new ArrayList<>();
     groups.forEach(
         (group, units) -> {
           if (group.anchor() != EntityIds.NONE) {
-            AffectedEntity anchor = affected.computeIfAbsent(group.anchor(), load);
-            affected.remove(group.anchor());
+            AffectedEntity anchor = anchors.get(group.anchor());
             if (anchor.entity.bytes() > context.settings().chainBytes()) {
               for (MoveUnit unit : units) {
                 if (unit.entity() != group.anchor()) {
@@ -133,25 +163,6 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
             incomplete.add(ownSum(units));
           }
         });
-    Deque<AffectedEntity> unsampled = removeTooLarge(affected);
-    while (!unsampled.isEmpty()) {
-      AffectedEntity large = unsampled.removeFirst();
-      UnpackedEntity unpacked = ownSum(large.remaining(worker, exchange));
-      // Before the sampling, which might attach them to a group that belongs elsewhere.
-      absorb(unpacked, loose, unit -> unit.entity() == large.entity.id());
-      if (unsampled.isEmpty()) {
-        whole.add(unpacked);
-        before.add(large.entity);
-      } else {
-        worker.storeUnchanged(
-            new SuperEntity(
-                center,
-                List.of(large.entity),
-                List.of(unpacked),
-                true,
-                SuperEntityWorker.ALL_KEYS));
-      }
-    }
     List<List<MoveUnit>> intact =
         new ArrayList<>(loose.stream().map(UnpackedEntity::units).toList());
     List<List<MoveUnit>> inPieces = new ArrayList<>(intact);
@@ -176,12 +187,6 @@ public record RegroupConstrainedStage(RoundContext context) implements Stage {
       after.add(entity);
     }
     after.addAll(incomplete);
-    // All that share a key with a long chain would send themselves to it, at each decision. So it
-    // looks for others only when a "different" no longer keeps them away.
-    boolean anchored = groups.keySet().stream().anyMatch(one -> one.anchor() != EntityIds.NONE);
-    boolean freed = lifted.stream().anyMatch(ExtractedMention::freed);
-    LongPredicate probed =
-        anchored && !freed ? SuperEntityWorker.NO_KEYS : SuperEntityWorker.ALL_KEYS;
     worker.storeUnchanged(new SuperEntity(center, before, after, true, probed));
   }
 

@@ -30,6 +30,7 @@ import java.util.stream.IntStream;
  *
  * <p>A step takes out a limited amount of text, and leaves the rest to further steps. If it cuts a
  * group short that has no anchor, what it takes becomes an entity, and the anchor of the next step.
+ * Anchors are rewritten whole and at the same time, so a step has only as many as the heap holds.
  */
 final class RegroupPlan {
   /** The mentions of one must-link group in one entity. */
@@ -49,17 +50,20 @@ final class RegroupPlan {
    * @param constraints the new ones of each mention
    * @param finished the mentions whose groups earlier steps have completed
    * @param stepBytes a step ends once it has more text than this, and so much makes an anchor
+   * @param chainBytes the most text that the anchors of a step may have, if they are several
    */
   RegroupPlan(
       List<LocatedMention> mentions,
       List<long[]> constraints,
       ConstraintResolver resolver,
       Set<String> finished,
-      long stepBytes) {
+      long stepBytes,
+      long chainBytes) {
     this.mentions = mentions;
     this.constraints = constraints;
     this.resolver = resolver;
-    this.anchors = findAnchors(stepBytes);
+    Map<Part, Long> parts = bytesOfParts();
+    this.anchors = findAnchors(parts, stepBytes);
     Map<Integer, IntList> toMove = new LinkedHashMap<>();
     for (int i = 0; i < mentions.size(); i++) {
       if (!finished.contains(mentions.get(i).id()) && !isInPlace(i)) {
@@ -67,8 +71,11 @@ final class RegroupPlan {
       }
     }
     long inStep = 0;
+    long inAnchors = 0;
     for (Map.Entry<Integer, IntList> group : toMove.entrySet()) {
-      boolean waits = inStep > stepBytes;
+      long ofAnchor = parts.getOrDefault(new Part(group.getKey(), anchors[group.getKey()]), 0L);
+      inAnchors += ofAnchor;
+      boolean waits = inStep > stepBytes || (ofAnchor > 0 && inAnchors > Math.max(ofAnchor, chainBytes));
       long ofGroup = 0;
       for (int mention : group.getValue()) {
         if (waits || ofGroup > stepBytes) {
@@ -83,7 +90,7 @@ final class RegroupPlan {
     extracted.sort(null);
   }
 
-  private long[] findAnchors(long minBytes) {
+  private Map<Part, Long> bytesOfParts() {
     Map<Part, Long> bytes = new LinkedHashMap<>();
     for (int i = 0; i < mentions.size(); i++) {
       if (constraints.get(i).length > 0) {
@@ -91,6 +98,10 @@ final class RegroupPlan {
         bytes.merge(part, (long) mentions.get(i).bytes(), Long::sum);
       }
     }
+    return bytes;
+  }
+
+  private long[] findAnchors(Map<Part, Long> bytes, long minBytes) {
     long[] found = new long[mentions.size()];
     Arrays.fill(found, EntityIds.NONE);
     LongSet taken = new LongOpenHashSet();

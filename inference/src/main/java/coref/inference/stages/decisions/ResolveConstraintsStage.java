@@ -21,7 +21,7 @@ import java.util.Set;
  * Judges the decisions on the rechecked mentions, and gives each of those its {@link
  * RegroupRequest}, unless the {@link RegroupPlan} leaves it where it is.
  */
-record ResolveConstraintsStage(long stepBytes) implements Stage {
+record ResolveConstraintsStage(long stepBytes, long chainBytes) implements Stage {
   /** Steps grow after so many, so that they are certain to end. */
   private static final int STEPS_TO_GROW = 256;
 
@@ -64,7 +64,7 @@ record ResolveConstraintsStage(long stepBytes) implements Stage {
     Set<String> finished = progress.finished();
     List<long[]> ends = constraints.values().stream().map(one -> one.toLongArray()).toList();
     long bytes = stepBytes * (1 + progress.steps() / STEPS_TO_GROW);
-    RegroupPlan plan = new RegroupPlan(mentions, ends, resolver, finished, bytes);
+    RegroupPlan plan = new RegroupPlan(mentions, ends, resolver, finished, bytes, chainBytes);
     plan.sendRequests(exchange);
     if (!plan.isLastStep()) {
       RecheckStaleDecisionsStage.markUnfinished(

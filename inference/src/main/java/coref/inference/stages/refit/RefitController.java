@@ -31,6 +31,7 @@ import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
 import coref.model.mentions.Mention;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.BiFunction;
 
@@ -193,14 +194,17 @@ public final class RefitController {
         state.model.madeFor() <= size.mentions && size.hasGrown(REFIT_GROWTH, state.model);
     boolean due =
         input.beginsLoad() || (isCheap(previous, size.mentions) && (requested || outgrown));
-    if (!due || !models.mayRefitImmediately()) {
+    long epoch = previous.epoch() + 1;
+    if (!due
+        || !models.mayRefitImmediately()
+        || (previous.decisions() > 0 && !waitingChains(workers, state, epoch, null).isEmpty())) {
       return state;
     }
     abandon(workers, state);
     CommonValues common = models.load(state.model.address()).commonValues();
     ModelRef model = fit(workers, input, size, common, state.generation);
     RefitProgress refit = new RefitProgress(RefitPhase.RESCORING, model, new Slice(0, 1), 0);
-    return rescore(workers, state.with(refit), previous.epoch() + 1, false, true);
+    return rescore(workers, state.with(refit), epoch, false, true);
   }
 
   /**
@@ -533,17 +537,25 @@ public final class RefitController {
     return new ModelState(tried, state.generation, state.score, stays ? null : FITTING);
   }
 
+  private Set<Long> waitingChains(Workers workers, ModelState state, long epoch, Slice slice) {
+    return LongChains.thatHaveToWait(
+        workers, rescoring(epoch, state.model, state.generation), slice);
+  }
+
   /** Unless it is advancing, it only keeps the earlier slices up to date. */
   private ModelState rescore(
       Workers workers, ModelState state, long epoch, boolean dispatched, boolean advancing) {
     RefitProgress refit = state.refit;
     int other = 1 - state.generation;
     RoundContext context = rescoring(epoch, refit.model(), other);
-    workers.run(new SummarizeForRefitStage(context, refit.slice(), dispatched, advancing));
+    // A refit that is made at once has asked before its fit.
+    Set<Long> waiting =
+        advancing && dispatched ? waitingChains(workers, state, epoch, refit.slice()) : Set.of();
+    workers.run(new SummarizeForRefitStage(context, refit.slice(), dispatched, advancing, waiting));
     long score =
         refit.score() + workers.run(new RescoreEntitiesStage(context)).get(CounterNames.GAIN);
     workers.run(new BlockingStage(context, false));
-    Slice next = advancing ? refit.slice().next() : refit.slice();
+    Slice next = advancing && waiting.isEmpty() ? refit.slice().next() : refit.slice();
     if (next != null) {
       return state.with(
           new RefitProgress(RefitPhase.RESCORING, refit.model(), next, score, refit.forPurge()));

@@ -19,6 +19,7 @@ import coref.model.Model;
 import coref.model.Summary;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
+import java.util.Set;
 
 /**
  * Summarizes mentions under a new model, for the same entities in the other generation's tables:
@@ -31,9 +32,10 @@ import coref.model.mentions.Mention;
  * @param context of the generation that is being filled
  * @param dispatched whether the epoch's revisions have reached their entities yet
  * @param advancing whether the slice is taken, or left for a later epoch
+ * @param waiting the {@link LongChains} whose part of the slice is left for a later epoch anyway
  */
 record SummarizeForRefitStage(
-    RoundContext context, Slice slice, boolean dispatched, boolean advancing) implements Stage {
+    RoundContext context, Slice slice, boolean dispatched, boolean advancing, Set<Long> waiting) implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
@@ -48,11 +50,8 @@ record SummarizeForRefitStage(
         (handle, row) -> {
           Assignment assignment = Assignment.fromRow(row);
           long turn = turn(assignment);
-          if (turn > last && slice.index() == 0) {
-            return true;
-          }
           byte[] changed = shard.get(InferenceTables.CHANGES, handle);
-          if (changed == null && (turn < first || turn > last)) {
+          if (changed == null && (turn < first || turn > last || waiting.contains(assignment.entity()))) {
             return true;
           }
           Mention replaced = changed == null ? null : MentionChange.fromRow(changed).replaced();
@@ -99,7 +98,7 @@ record SummarizeForRefitStage(
         });
   }
 
-  private static long turn(Assignment assignment) {
+  static long turn(Assignment assignment) {
     long unit = assignment.page() == EntityIds.NONE ? assignment.entity() : assignment.page();
     return Sharding.key(Hashes.of(unit, 0));
   }

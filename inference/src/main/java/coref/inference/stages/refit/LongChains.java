@@ -1,0 +1,100 @@
+package coref.inference.stages.refit;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ResolutionState.Slice;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+
+/**
+ * Finds the chains of "same" that a slice of a refit has to leave to a later epoch. A slice
+ * rewrites the whole row of each entity that it has mentions of, and a single chain's row may be
+ * all that the heap can hold.
+ */
+final class LongChains {
+  private static final String ASKED = "decided_entities";
+
+  private LongChains() {}
+
+  /**
+   * The entities that have to wait. There is always another that does not.
+   *
+   * @param live of the generation in use
+   * @param slice null for all mentions, even those that have been rescored
+   */
+  static Set<Long> thatHaveToWait(Workers workers, RoundContext live, Slice slice) {
+    if (workers.run(new FindDecidedEntitiesStage(live.generation(), slice)).get(ASKED) == 0) {
+      return Set.of();
+    }
+    Map<Long, Long> rowBytes = new TreeMap<>();
+    for (byte[] payload : workers.run(new MeasureRowsStage(live)).payloads()) {
+      ByteReader in = new ByteReader(payload);
+      rowBytes.put(in.fixed64(), in.varint());
+    }
+    Set<Long> waiting = new HashSet<>();
+    long taken = 0;
+    for (Map.Entry<Long, Long> row : rowBytes.entrySet()) {
+      if (taken > 0 && taken + row.getValue() > live.settings().chainBytes()) {
+        waiting.add(row.getKey());
+      } else {
+        taken += row.getValue();
+      }
+    }
+    return waiting;
+  }
+
+  private record FindDecidedEntitiesStage(int generation, Slice slice) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      ShardLookup live = new ShardLookup(shard, InferenceTables.of(generation));
+      ShardLookup mirror = new ShardLookup(shard, InferenceTables.of(1 - generation));
+      LongSet asked = new LongOpenHashSet();
+      shard.scan(
+          InferenceTables.CONSTRAINTS,
+          (handle, row) -> {
+            Assignment assignment = live.assignment(handle);
+            if (assignment != null
+                && (slice == null || (isInSlice(assignment) && mirror.assignment(handle) == null))
+                && asked.add(assignment.entity())) {
+              exchange.send(MessageChannels.ROWS_TO_MEASURE, assignment.entity());
+            }
+            return true;
+          });
+      counters.add(ASKED, asked.size());
+    }
+
+    private boolean isInSlice(Assignment assignment) {
+      long turn = SummarizeForRefitStage.turn(assignment);
+      return turn >= slice.first(Long.MAX_VALUE) && turn <= slice.last(Long.MAX_VALUE);
+    }
+  }
+
+  private record MeasureRowsStage(RoundContext live) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      LongSet measured = new LongOpenHashSet();
+      exchange.forEach(
+          MessageChannels.ROWS_TO_MEASURE,
+          (entity, in) -> {
+            byte[] row = measured.add(entity) ? shard.get(live.tables().entities(), entity) : null;
+            if (row != null && row.length > live.settings().movableBytes()) {
+              counters.addPayload(new ByteWriter().fixed64(entity).varint(row.length).toBytes());
+            }
+          });
+    }
+  }
+}
