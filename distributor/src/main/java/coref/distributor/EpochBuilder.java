@@ -89,6 +89,7 @@ final class EpochBuilder {
   private final EpochStages epochStages;
   private final DiskBudget diskBudget;
   private final AttemptLog attempts;
+  private final LongSupplier clock;
 
   EpochBuilder(
       TaskEnvironment environment,
@@ -110,6 +111,7 @@ final class EpochBuilder {
             environment.segments().freeBytes(),
             clock);
     this.attempts = new AttemptLog(environment.storage().pointer());
+    this.clock = clock;
     this.environment = environment;
     this.factory = factory;
     this.search = search;
@@ -213,6 +215,10 @@ final class EpochBuilder {
 
   EpochWorkers.Factory workers() {
     return factory;
+  }
+
+  LongSupplier clock() {
+    return clock;
   }
 
   AttemptLog attempts() {

@@ -117,6 +117,7 @@ public final class EpochLoop implements AutoCloseable {
   private final CutDebouncer debouncer;
   private final AttemptLog attempts;
   private final QuarantineRetrySchedule retries;
+  private final RefitRetrySchedule refits;
   private final IdleSearchScheduler idle;
   private final PurgeSchedule purges;
   private final Semaphore wakeUps = new Semaphore(0);
@@ -157,6 +158,7 @@ public final class EpochLoop implements AutoCloseable {
     this.settings = settings;
     this.attempts = builder.attempts();
     this.retries = new QuarantineRetrySchedule(storage.pointer(), System::nanoTime);
+    this.refits = new RefitRetrySchedule(storage.pointer(), builder.clock());
     this.purges =
         new PurgeSchedule(
             settings.erasureDeadline(),
@@ -239,7 +241,7 @@ public final class EpochLoop implements AutoCloseable {
         dataLoss.ledgers().isEmpty()
             ? rebuilder.jobFor(published, mentionsWait)
             : Optional.of(() -> builder.salvager().salvage(published, dataLoss));
-    long refitRequests = Math.max(published.refitRequests(), storage.pointer().refitRequests());
+    long refitRequests = refits.requests(published);
     boolean retry = retries.isDue(published.resolution().quarantine());
     boolean purgeDue = purges.isDue(published.erasures()) && !Purger.waitsForRefit(published);
     if (rebuild.isEmpty()

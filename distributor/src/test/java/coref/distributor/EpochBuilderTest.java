@@ -418,6 +418,26 @@ final class EpochBuilderTest {
     assertThat(snapshot.resolution().generation()).isNotEqualTo(generation);
   }
 
+  /** It reviews no entity. */
+  @Test
+  void thePurgesRefitDoesNotMakeUpForOneThatWasGivenUp() throws IOException {
+    build(30, i -> company("m" + i, i, 0));
+    ResolutionState before = snapshot.resolution();
+    ResolutionState purging =
+        before.with(
+            before.model().withRefitGivenUp("killed"), ResolutionState.RefitProgress.FOR_PURGE);
+    snapshot =
+        new Manifest(
+            snapshot.epoch(), 0, snapshot.cut(), purging, snapshot.segments(), snapshot.report());
+
+    while (snapshot.resolution().refit() != null) {
+      build(0, i -> null);
+    }
+
+    assertThat(snapshot.resolution().generation()).isNotEqualTo(before.generation());
+    assertThat(snapshot.resolution().model().refitGivenUp()).isEqualTo("killed");
+  }
+
   @ParameterizedTest
   @ValueSource(ints = {1000, 10})
   void aRefitRewritesNoMoreChainsAtOnceThanTheHeapCanHold(int sliceMentions) throws IOException {

@@ -10,6 +10,7 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Table;
 import coref.inference.dataflow.Workers;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
 import coref.query.index.PassPosition;
@@ -64,6 +65,7 @@ final class EpochLoopTest {
   private EpochLoop loop;
   private FutureTask<Void> running;
   private final List<Boolean> refits = new CopyOnWriteArrayList<>();
+  private final AtomicLong clock = new AtomicLong();
   private final AtomicInteger idleTurns = new AtomicInteger();
   private final AtomicInteger unsettledEpochs = new AtomicInteger();
 
@@ -143,7 +145,7 @@ final class EpochLoopTest {
 
   private EpochBuilder builder() {
     return new EpochBuilder(
-        local.environment, local.workers, SETTINGS.search(), models -> this::storeIds);
+        local.environment, local.workers, SETTINGS.search(), models -> this::storeIds, clock::get);
   }
 
   private Storage watchedStorage() {
@@ -321,6 +323,23 @@ final class EpochLoopTest {
     append("a");
     assertThat(awaitIdle().epoch()).isEqualTo(2);
     assertThat(refits).containsExactly(true, true, false);
+  }
+
+  @Test
+  void aRefitThatWasGivenUpIsRequestedAgainUnattended() throws Exception {
+    Manifest empty = pointer().latest();
+    long blob = local.storage.blobs().write(new byte[1], 1);
+    ModelRef model = new ModelRef("v", blob + ":v", 1, 0, 1).withRefitGivenUp("killed");
+    ResolutionState givenUp = empty.resolution().with(model, null);
+    pointer().publish(new Manifest(1, 0, empty.cut(), givenUp, empty.segments(), empty.report()));
+    start(candidate -> {});
+    assertThat(awaitIdle().epoch()).isOne();
+
+    clock.addAndGet(RefitRetrySchedule.FIRST_DELAY.toNanos());
+
+    await(() -> pointer().latest().epoch() > 1);
+    awaitIdle();
+    assertThat(refits).containsExactly(true);
   }
 
   @Test

@@ -39,6 +39,7 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -55,6 +56,7 @@ import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 /**
@@ -383,12 +385,43 @@ final class QuarantineTest {
     assertThat(settle().generation()).isNotEqualTo(generation);
   }
 
-  /** A known issue: 13 kills look like those that do not end. */
+  /** Thirteen kills look like those that do not end, and so put it off. */
   @ParameterizedTest
-  @ValueSource(ints = {12, 13, Integer.MAX_VALUE})
-  void killsGiveARefitUpOnlyAfterTenInItsLastPass(int kills) throws Exception {
+  @CsvSource({"12, 0", "13, 1", "30, 5"})
+  void killsOnlyPutARefitOff(int kills, int minutes) throws Exception {
+    send(0, 60, id -> false);
+    int generation = publish().generation();
+    killDistributorsInTheFit(kills);
+    send(60, 66, id -> false);
+    pointer.requestRefit();
+
+    int waited = 0;
+    while (settle().model().refitGivenUp() != null) {
+      waited += minutesUntilARefitIsRequested();
+    }
+
+    ResolutionState after = pointer.latest().resolution();
+    assertThat(waited).isEqualTo(minutes);
+    assertThat(after.generation()).isNotEqualTo(generation);
+    assertThat(after.model().timesGivenUp()).isZero();
+    assertThat(quarantine()).isEmpty();
+  }
+
+  @Test
+  void aRefitThatKillsEachDistributorIsTriedEverLessOftenWhileEpochsGoOn() throws Exception {
     send(0, 60, id -> false);
     publish();
+    killDistributorsInTheFit(Integer.MAX_VALUE);
+    pointer.requestRefit();
+    for (int minutes : List.of(1, 4, 16)) {
+      send(sent.size(), sent.size() + 3, id -> false);
+      assertThat(settle().model().refitGivenUp()).isNotNull();
+      assertThat(minutesUntilARefitIsRequested()).isEqualTo(minutes);
+    }
+    assertThat(quarantine()).isEmpty();
+  }
+
+  private void killDistributorsInTheFit(int kills) {
     int[] left = {kills};
     beforeStage =
         stage -> {
@@ -396,10 +429,21 @@ final class QuarantineTest {
             throw new ProcessDeathError();
           }
         };
-    send(60, 66, id -> false);
-    pointer.requestRefit();
-    assertThat(settle().model().refitGivenUp() != null).isEqualTo(kills > 12);
-    assertThat(quarantine()).isEmpty();
+  }
+
+  /** By a new distributor. */
+  private int minutesUntilARefitIsRequested() throws IOException {
+    AtomicLong clock = new AtomicLong();
+    RefitRetrySchedule schedule = new RefitRetrySchedule(pointer, clock::get);
+    Manifest published = pointer.latest();
+    for (int minutes = 0; minutes < 100; minutes++) {
+      clock.set(Duration.ofMinutes(minutes).toNanos());
+      schedule.requests(published);
+      if (schedule.requests(published) > published.refitRequests()) {
+        return minutes;
+      }
+    }
+    throw new AssertionError("no refit is requested");
   }
 
   @Test

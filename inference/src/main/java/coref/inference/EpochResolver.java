@@ -14,6 +14,7 @@ import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.DetectCommonValuesStage;
@@ -251,6 +252,7 @@ public final class EpochResolver {
             + expanding;
     // A recovery pass has not asked whether a refit is due.
     boolean settled = unsettled == 0 && state.refit() == null && (recovery == null || abandons);
+    boolean madeUp = settled && state.model().refitGivenUp() == null;
     ResolutionState resolution =
         new ResolutionState(
             epoch,
@@ -258,7 +260,7 @@ public final class EpochResolver {
             previous.entities() + totals.get(CounterNames.ENTITIES),
             state.score(),
             previous.conflicts() + totals.get(CounterNames.CONFLICTS),
-            state.model(),
+            madeUp ? state.model().withRefitGivenUp(null) : state.model(),
             state.generation(),
             unsettled,
             state.refit(),
@@ -272,11 +274,15 @@ public final class EpochResolver {
     return new Result(resolution, totals, rounds);
   }
 
-  /** If so, the search that was carried over gets another epoch, without the refit. */
+  /**
+   * If so, the search that was carried over gets another epoch, without the refit. A purge would
+   * leave it none, since it begins its refit again at once.
+   */
   private static boolean mayBlameRefit(ResolutionState previous, boolean requested) {
-    return (requested || previous.refit() != null)
-        && previous.model() != null
-        && previous.model().refitGivenUp() == null;
+    RefitProgress refit = previous.refit();
+    return previous.model() != null
+        && (requested
+            || (refit != null && (!refit.forPurge() || previous.model().refitGivenUp() == null)));
   }
 
   /** Goes on where the last pass has left the decisions {@link DecisionStages#UNFINISHED}. */

@@ -173,6 +173,27 @@ final class EntityLimitTest {
     }
   }
 
+  @Test
+  void andTheRefitThatIsOwedForItEndsTheMerge() {
+    try (InMemoryResolver resolver = new InMemoryResolver(2, 1, InferenceSettings.STANDARD, null)) {
+      List<Mention> apart = new ArrayList<>(new TestPopulation(1).mentions("m", 300, 70));
+      apart.addAll(copies("a", "Maria Okafor", HOUSED));
+      apart.addAll(copies("b", "Maria Lindqvist", BORN));
+      resolver.resolve(send(apart));
+      resolver.limitTaskBytes(8 << 10);
+      resolver.advance(send(links()), false);
+      RecoveryPass pass = new RecoveryPass(RecoveryAction.ABANDON_REFIT, KeyRange.NONE, "killed");
+      resolver.advance(send(List.of()).during(pass), false);
+      assertThat(resolver.resolve(send(List.of())).model().refitGivenUp()).isNotNull();
+      assertThat(entitiesOf("a", resolver)).isNotEqualTo(entitiesOf("b", resolver));
+
+      resolver.advance(send(List.of()), true);
+
+      assertThat(resolver.resolve(send(List.of())).model().refitGivenUp()).isNull();
+      assertThat(entitiesOf("a", resolver)).hasSize(1).isEqualTo(entitiesOf("b", resolver));
+    }
+  }
+
   private InMemoryResolver beginMergeInSteps() {
     InMemoryResolver resolver =
         new InMemoryResolver(2, 1, InferenceSettings.STANDARD, TestPopulation.MODEL);

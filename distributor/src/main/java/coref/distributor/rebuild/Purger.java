@@ -237,7 +237,8 @@ public final class Purger {
         model.companies(),
         model.madeFor(),
         model.arrived(),
-        model.refitGivenUp());
+        model.refitGivenUp(),
+ model.timesGivenUp());
   }
 
   /**

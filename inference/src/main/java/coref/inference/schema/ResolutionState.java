@@ -135,7 +135,9 @@ public record ResolutionState(
    * @param madeFor the size of the corpus that its weights assume
    * @param arrived since it was fitted or last tried: about how many mentions of each {@linkplain
    *     coref.model.Model#kindOf kind} but the main one, as {@code NewSourceDetector} counts them
-   * @param refitGivenUp why the last refit that was to replace it was given up, or null
+   * @param refitGivenUp why a refit or a search was given up that no refit has made up for, or null
+   * @param timesGivenUp how often that has happened since the corpus last settled with nothing to
+   *     make up for
    */
   public record ModelRef(
       String version,
@@ -144,7 +146,8 @@ public record ResolutionState(
       long companies,
       long madeFor,
       Map<Integer, Long> arrived,
-      String refitGivenUp)
+      String refitGivenUp,
+      int timesGivenUp)
       implements Serializable {
     /** The counts are null in a snapshot of an older version. */
     public ModelRef {
@@ -152,15 +155,30 @@ public record ResolutionState(
     }
 
     public ModelRef(String version, String address, long corpusSize, long companies, long madeFor) {
-      this(version, address, corpusSize, companies, madeFor, Map.of(), null);
+      this(version, address, corpusSize, companies, madeFor, Map.of(), null, 0);
     }
 
     public ModelRef withArrived(Map<Integer, Long> arrived) {
-      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived, refitGivenUp);
+      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived, refitGivenUp, timesGivenUp);
     }
 
+    /** Counts one more time, or with null forgets them all. */
     public ModelRef withRefitGivenUp(String reason) {
-      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived, reason);
+      return withRefitGivenUp(reason, reason == null ? 0 : timesGivenUp + 1);
+    }
+
+    /** In place of another, whose work that was given up is still to be done. */
+    public ModelRef replacing(ModelRef old) {
+      return withRefitGivenUp(old.refitGivenUp, old.timesGivenUp);
+    }
+
+    /** In place of another, after a refit whose review does what was given up. */
+    public ModelRef makingUpFor(ModelRef old) {
+      return withRefitGivenUp(null, old.timesGivenUp);
+    }
+
+    private ModelRef withRefitGivenUp(String reason, int times) {
+      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived, reason, times);
     }
   }
 

@@ -163,6 +163,7 @@ public final class DerivedTableRebuild {
     }
     if (fitted == null) {
       fitted = model == null ? fit(previous, size, shards) : keep(model, previous, size, shards);
+      fitted = previous.model() == null ? fitted : fitted.replacing(previous.model());
     }
     RefitProgress refit = fitted.equals(previous.model()) ? restarted(previous.refit()) : null;
     RoundContext context =

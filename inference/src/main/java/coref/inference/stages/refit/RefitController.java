@@ -244,7 +244,8 @@ public final class RefitController {
                 old.companies(),
                 old.madeFor(),
                 old.arrived(),
-                old.refitGivenUp());
+                old.refitGivenUp(),
+ old.timesGivenUp());
     return new ModelState(amended, state.generation, state.score, state.refit);
   }
 
@@ -400,7 +401,7 @@ public final class RefitController {
             size.mentions,
             size.companies,
             Math.min(old.madeFor(), size.mentions));
-    return new ModelState(tried, state.generation, state.score, state.refit);
+    return new ModelState(tried.replacing(old), state.generation, state.score, state.refit);
   }
 
   /** Takes the place of {@link #afterSearch}: no refit begins or advances. */
@@ -409,7 +410,7 @@ public final class RefitController {
     return state.is(RefitPhase.RESCORING) ? rescore(workers, state, epoch, true, false) : state;
   }
 
-  /** The snapshots say so for as long as the model stays. */
+  /** The snapshots say so until a refit has made up for it, which the distributor requests. */
   private ModelState giveUp(Workers workers, ModelState state, String reason) {
     ModelRef kept = state.model.withRefitGivenUp(reason);
     return abandon(workers, new ModelState(kept, state.generation, state.score, state.refit));
@@ -534,7 +535,7 @@ public final class RefitController {
             sampledCorpus.mentions,
             sampledCorpus.companies,
             old.madeFor());
-    return new ModelState(tried, state.generation, state.score, stays ? null : FITTING);
+    return new ModelState(tried.replacing(old), state.generation, state.score, stays ? null : FITTING);
   }
 
   private Set<Long> waitingChains(Workers workers, ModelState state, long epoch, Slice slice) {
@@ -563,7 +564,9 @@ public final class RefitController {
     workers.run(new ClearGenerationStage(state.generation));
     Slice first = new Slice(0, refit.slice().of());
     return new ModelState(
-        refit.model(),
+        refit.forPurge()
+            ? refit.model().replacing(state.model)
+            : refit.model().makingUpFor(state.model),
         other,
         score,
         new RefitProgress(RefitPhase.REVIEWING, state.model, first, 0, refit.forPurge()));

@@ -1,0 +1,52 @@
+package coref.distributor;
+
+import coref.inference.schema.ResolutionState.ModelRef;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.function.LongSupplier;
+
+/**
+ * Requests a refit some time after one was given up, or the search that was carried over, which its
+ * review does again. Kills cannot be told from work that kills its process, so that work is only
+ * put off. The snapshot has the count for the backoff, since each try may end this distributor.
+ */
+final class RefitRetrySchedule {
+  static final Duration FIRST_DELAY = Duration.ofMinutes(1);
+  private static final int MAX_QUADRUPLINGS = 5;
+
+  private final EpochPointer pointer;
+  private final LongSupplier clock;
+  private Long waitingSince;
+
+  /** The clock is monotonic, in nanoseconds. */
+  RefitRetrySchedule(EpochPointer pointer, LongSupplier clock) {
+    this.pointer = pointer;
+    this.clock = clock;
+  }
+
+  /** How many refits have been requested, by operators or by this. */
+  long requests(Manifest published) throws IOException {
+    long requests = Math.max(published.refitRequests(), pointer.refitRequests());
+    ModelRef model = published.resolution().model();
+    if (model == null
+        || model.refitGivenUp() == null
+        || published.resolution().refit() != null
+        || requests > published.refitRequests()) {
+      waitingSince = null;
+    } else if (waitingSince == null) {
+      waitingSince = clock.getAsLong();
+    } else if (clock.getAsLong() - waitingSince >= delayNanos(model.timesGivenUp())) {
+      pointer.requestRefit();
+      waitingSince = null;
+    }
+    return requests;
+  }
+
+  /** An older version did not count. */
+  private static long delayNanos(int timesGivenUp) {
+    int repeats = Math.max(0, timesGivenUp - 1);
+    return FIRST_DELAY.toNanos() << (2 * Math.min(repeats, MAX_QUADRUPLINGS));
+  }
+}
