@@ -39,6 +39,7 @@ import coref.inference.stages.idle.IdleSearch;
 import coref.inference.stages.ids.SettleIds;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
+import coref.store.DiskReserve;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
 import coref.store.lsm.SegmentCache;
@@ -187,7 +188,7 @@ final class EpochBuilder {
       diskBudget.built(attempt.allowance(), next.report().bytesWritten() > 0);
       return next;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
-      diskBudget.failed(base, AttemptLog.isOfCode(e));
+      diskBudget.failed(base, AttemptLog.isOfCode(e), DiskReserve.isLackOfSpace(e));
       attempts.failed(e);
       throw e;
     }
@@ -479,7 +480,7 @@ final class EpochBuilder {
     @Override
     public void failed(Throwable failure) {
       indivisibleBytes = 0;
-      diskBudget.failed(base, AttemptLog.isOfCode(failure));
+      diskBudget.failed(base, AttemptLog.isOfCode(failure), DiskReserve.isLackOfSpace(failure));
     }
 
     private MentionInput mentionsOf(PassScope scope) {

@@ -7,6 +7,7 @@ import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.GarbageCollector;
 import coref.distributor.rebuild.SnapshotRebuilder;
 import coref.inference.context.InferenceSettings;
+import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
@@ -27,6 +28,7 @@ import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PassScope;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
@@ -48,6 +50,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refit that is under way when the disk fills. Disk and clock are simulated. */
 @Tag("slow")
@@ -153,6 +157,35 @@ final class FullDiskTest {
     files.pointer().requestRefit();
     publish();
     assertThat(resolution().refit()).isNotNull();
+  }
+
+  /** Each epoch keeps what has been rescored up to date, and so writes much of its day twice. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefitIsNotWaitedForWhereADayFitsOnlyWithoutIt(boolean inRecovery) throws Exception {
+    while (resolution().refit().slice().next() != null) {
+      publish();
+    }
+    send(10 * DAY);
+    if (inRecovery) {
+      builder.attempts().startEpoch(snapshot.epoch() + 1);
+      builder.attempts().running(PassScope.of(PassScope.Kind.ORDINARY, KeyRange.ALL));
+      builder.attempts().failed(new IOException("a node was lost"));
+    }
+    disk.leave(AMPLE);
+    disk.overstated = -AMPLE; // So this attempt neither takes a slice nor compacts.
+    long before = disk.free();
+    builder.build(snapshot, files.log().cut(snapshot.cut()), snapshot.refitRequests());
+    long withTheRefit = before - disk.free();
+    collector.discardAttempts();
+    disk.leave(withTheRefit * 9 / 10);
+    disk.overstated = inRecovery ? 0 : AMPLE;
+
+    assertThat(publish()).as("attempts").isLessThan(4);
+
+    assertThat(resolution().model().refitGivenUp()).contains("no room");
+    assertThat(resolution().quarantine().mentions()).isZero();
+    requireWholeAndExact();
   }
 
   @Test

@@ -25,7 +25,8 @@ import org.slf4j.LoggerFactory;
  * DiskReserve#mentionsThatFit as many as fit}. A refit may take half of what is left, since the
  * other half is for the mentions that arrive meanwhile. Compaction gets the rest, and frees it
  * again. The sizes are estimates, so each failed attempt halves the allowance, and the next one
- * leaves the refit out.
+ * leaves the refit out. One that has begun rescoring still has each epoch's changes written twice,
+ * so it is given up if that attempt has no room either.
  */
 public final class DiskBudget {
   private static final Logger LOG = LoggerFactory.getLogger(DiskBudget.class);
@@ -41,6 +42,9 @@ public final class DiskBudget {
    * twice.
    */
   private static final int MAX_FAILED_SLICES = 10;
+
+  /** The attempt that may have taken a slice, and one that has not. */
+  private static final int MAX_FAILURES_WITHOUT_ROOM = 2;
 
   /**
    * A mention's messages, and three copies of what it writes. Gateways allow for more, so that
@@ -71,6 +75,7 @@ public final class DiskBudget {
   private Long noSpaceSince;
   private long builtAt;
   private int failures;
+  private int failuresWithoutRoom;
   private int failedSlices;
   private boolean refitFits = true;
   private boolean needsCompaction;
@@ -119,7 +124,10 @@ public final class DiskBudget {
     long now = clock.getAsLong();
     boolean waits = !fitsAlone && refit != null && refit.needsDiskSpace();
     noSpaceSince = waits ? Objects.requireNonNullElse(noSpaceSince, now) : null;
-    boolean hopeless = noSpaceSince != null && hasPassed(REFIT_SPACE_TIMEOUT, noSpaceSince);
+    boolean rescoring = refit != null && refit.phase() == RefitPhase.RESCORING;
+    boolean hopeless =
+        (noSpaceSince != null && hasPassed(REFIT_SPACE_TIMEOUT, noSpaceSince))
+            || (rescoring && failuresWithoutRoom >= MAX_FAILURES_WITHOUT_ROOM);
     if (!hopeless && failedSlices < MAX_FAILED_SLICES) {
       return refitFits && failures == 0 ? RefitDiskSpace.ENOUGH : RefitDiskSpace.NOT_YET;
     }
@@ -127,7 +135,7 @@ public final class DiskBudget {
       LOG.warn(
           "The refit is given up: {}",
           hopeless
-              ? "the disks have no room for it. Add nodes, and ask for another"
+              ? "the disks have no room for it. Add nodes or disk"
               : "its epochs fail");
     }
     return RefitDiskSpace.NONE;
@@ -173,8 +181,10 @@ public final class DiskBudget {
    * The attempt from this snapshot has failed.
    *
    * @param ofCode false if a machine may be at fault
+   * @param ofSpace whether the error says that a disk is full, which in a cluster it seldom does
    */
-  public void failed(Manifest base, boolean ofCode) {
+  public void failed(Manifest base, boolean ofCode, boolean ofSpace) {
+    failuresWithoutRoom += ofSpace || (!ofCode && !refitFits) ? 1 : 0;
     RefitProgress refit = base.resolution().refit();
     boolean fitting = refit != null && refit.phase() == RefitPhase.FITTING;
     if (failures++ == 0 && refitFits && (fitting || isUnderWay(refit))) {
@@ -189,6 +199,7 @@ public final class DiskBudget {
    */
   public void built(Allowance allowance, boolean wrote) {
     failures = 0;
+    failuresWithoutRoom = 0;
     failedSlices = allowance.refit == RefitDiskSpace.NOT_YET ? failedSlices : 0;
     needsCompaction = allowance.freeRatio < Compactor.LOW_SPACE_RATIO && wrote;
     builtAt = clock.getAsLong();

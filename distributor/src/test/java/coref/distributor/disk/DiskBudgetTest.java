@@ -25,7 +25,7 @@ class DiskBudgetTest {
     DiskBudget.Allowance ofRetry = null;
     for (int epoch = 0; epoch < epochs; epoch++) {
       assertThat(budget.allocate(ROOM, base, 0).refit()).isEqualTo(RefitDiskSpace.ENOUGH);
-      budget.failed(base, ofCode);
+      budget.failed(base, ofCode, false);
       ofRetry = budget.allocate(ROOM, base, 0);
       budget.built(ofRetry, false);
     }

@@ -78,6 +78,8 @@ public final class RefitController {
 
   private static final long PURGE_FIT_WAIT_MILLIS = 1000;
 
+  private static final String NO_ROOM = "the disks had no room for it, or its epochs kept failing";
+
   private static final RefitProgress TRYING = new RefitProgress(RefitPhase.TRYING, null, null, 0);
   private static final RefitProgress FITTING = new RefitProgress(RefitPhase.FITTING, null, null, 0);
 
@@ -276,7 +278,7 @@ public final class RefitController {
     }
     RefitDiskSpace room = models.diskSpaceForRefit();
     if (room == RefitDiskSpace.NONE && state.refit != null && state.refit.needsDiskSpace()) {
-      return giveUp(workers, state, "the disks had no room for it, or its epochs kept failing");
+      return giveUp(workers, state, NO_ROOM);
     }
     boolean advancing = room == RefitDiskSpace.ENOUGH;
     boolean fitted =
@@ -407,7 +409,12 @@ public final class RefitController {
   /** Takes the place of {@link #afterSearch}: no refit begins or advances. */
   public ModelState standStill(Workers workers, ModelState state, long epoch) {
     forgetStaleFit(state);
-    return state.is(RefitPhase.RESCORING) ? rescore(workers, state, epoch, true, false) : state;
+    if (!state.is(RefitPhase.RESCORING)) {
+      return state;
+    }
+    return models.diskSpaceForRefit() == RefitDiskSpace.NONE
+        ? giveUp(workers, state, NO_ROOM)
+        : rescore(workers, state, epoch, true, false);
   }
 
   /** The snapshots say so until a refit has made up for it, which the distributor requests. */
