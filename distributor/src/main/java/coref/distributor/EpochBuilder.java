@@ -382,7 +382,7 @@ final class EpochBuilder {
           runWithSteps(taken, limited);
         } else if (runPass(taken, true, limited) != null) {
           runWithSteps(taken, limited);
-          if (runPass(input.within(KeyRange.NONE), true, limited) != null) {
+          if (runPass(MentionInput.afterSteps(), true, limited) != null) {
             throw new ShardOverflowException("its decisions are regrouped in steps");
           }
         }

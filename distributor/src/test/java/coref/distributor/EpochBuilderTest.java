@@ -5,8 +5,10 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
+import coref.inference.EpochResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RefitDiskSpace;
+import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
@@ -471,8 +473,44 @@ final class EpochBuilderTest {
     requireExactAndObeyed();
   }
 
+  /** Each ordinary pass marks the chains for expansion, after which they are regrouped in steps. */
+  @Test
+  void aSearchThatAlwaysTakesStepsIsCarriedOverAndNotGivenUp() throws IOException {
+    InferenceSettings search = makeFourFullChains(InferenceSettings.STANDARD);
+    Stage markAll =
+        (shard, exchange, counters) ->
+            shard.scan(
+                InferenceTables.CONSTRAINTS,
+                (handle, row) -> {
+                  shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, new byte[1]);
+                  return true;
+                });
+    builder =
+        new EpochBuilder(
+            local.environment,
+            local.workers,
+            search,
+            models ->
+                (workers, epoch, pass, previous, input, refit) -> {
+                  EpochResolver.Result result =
+                      EpochBuilder.inference(models, search)
+                          .resolve(workers, epoch, pass, previous, input, refit);
+                  if (input.recovery() == null) {
+                    workers.run(markAll);
+                  }
+                  return result;
+                });
+
+    build(0, i -> null);
+    build(0, i -> null);
+
+    assertThat(snapshot.report().totals().get(DecisionStages.UNFINISHED)).isPositive();
+    assertThat(snapshot.resolution().model().refitGivenUp()).isNull();
+    requireExactAndObeyed();
+  }
+
   /** Afterwards the heap is one that holds any of them, and no two. */
-  private void makeFourFullChains(InferenceSettings search) throws IOException {
+  private InferenceSettings makeFourFullChains(InferenceSettings search) throws IOException {
     build(4 * CHAIN, i -> withCodes("m" + i));
     for (int i = 0; i < 4 * CHAIN; i++) {
       if (i % CHAIN > 0) {
@@ -487,8 +525,9 @@ final class EpochBuilderTest {
         InferenceTables.of(snapshot.resolution().generation()).entities(),
         row -> rows.add(row.length));
     assertThat(rows).hasSize(4);
-    long largest = Collections.max(rows);
-    use(search.withTaskBytes(12 * largest).withWorkerHeapBytes(0));
+    InferenceSettings small = search.withTaskBytes(12L * Collections.max(rows)).withWorkerHeapBytes(0);
+    use(small);
+    return small;
   }
 
   @Test

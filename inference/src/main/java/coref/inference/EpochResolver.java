@@ -149,7 +149,7 @@ public final class EpochResolver {
     Counters admitted =
         workers.run(
             stays
-                ? admit.then(summarizeMentions(revisions(epoch, state, mode, known, recovery)))
+                ? admit.then(summarizeMentions(revisions(epoch, state, mode, known, input)))
                 : admit);
     admitted.sums().forEach(totals::add);
     long mentions = previous.mentions() + totals.get(CounterNames.ADDED);
@@ -175,7 +175,7 @@ public final class EpochResolver {
     }
     // With no entities, none is stored under another model.
     ModelRef former = known == null ? state.model() : storedUnder;
-    SendRevisionsStage revisions = revisions(epoch, state, mode, former, recovery);
+    SendRevisionsStage revisions = revisions(epoch, state, mode, former, input);
     RoundContext search = revisions.context().with(marks);
     Counters dispatched = admitted;
     if (!stays || recounted || !state.model().equals(storedUnder)) {
@@ -192,7 +192,7 @@ public final class EpochResolver {
             quarantines ? search.withoutRounds() : search,
             revisions,
             review,
-            /* resumes= */ recovery == null,
+            input.resumesSearch(),
             (attaching || byName != null) && review == null && recovery == null
                 ? StoppingRule.afterAttaching(read)
                 : StoppingRule.THOROUGH);
@@ -246,7 +246,7 @@ public final class EpochResolver {
 
     int expanding = Long.signum(totals.get(CounterNames.EXPANDED));
     long unsettled =
-        (recovery == null || dropsSearch ? 0 : previous.restless())
+        (input.resumesSearch() || dropsSearch ? 0 : previous.restless())
             + totals.get(CounterNames.UNSETTLED)
             + Long.signum(totals.get(CounterNames.TRANSFERRING))
             + expanding;
@@ -350,9 +350,9 @@ public final class EpochResolver {
       ModelState state,
       BlockingMode mode,
       ModelRef storedUnder,
-      RecoveryPass recovery) {
+      MentionInput input) {
     return new SendRevisionsStage(
-        context(epoch, state).with(mode), storedUnder.address(), recovery == null);
+        context(epoch, state).with(mode), storedUnder.address(), input.resumesSearch());
   }
 
   private RoundContext context(long epoch, ModelState state) {

@@ -98,6 +98,28 @@ public interface MentionInput extends Serializable {
     return new Ending(this);
   }
 
+  /** Whether its pass takes up the search that earlier ones have left. */
+  default boolean resumesSearch() {
+    return recovery() == null;
+  }
+
+  /**
+   * No mentions, for the last pass of an epoch whose decisions were regrouped in steps. It leaves
+   * the search to the next epoch, since that might call for steps again.
+   */
+  static MentionInput afterSteps() {
+    record AfterSteps() implements MentionInput {
+      @Override
+      public void read(int part, int parts, Consumer<Mention> consumer) {}
+
+      @Override
+      public boolean resumesSearch() {
+        return false;
+      }
+    }
+    return new AfterSteps();
+  }
+
   /** The same mentions, for a pass of an epoch that has kept failing. */
   default MentionInput during(RecoveryPass recovery) {
     record Recovering(MentionInput input, RecoveryPass recovery) implements WithDecisions {

@@ -49,7 +49,7 @@ public record InitialClusteringStage(RoundContext context, Slice review, boolean
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     SuperEntityWorker worker = new SuperEntityWorker(context, shard, exchange);
-    Long2ObjectMap<long[]> unsettled = resumes ? unsettled(shard) : new Long2ObjectRBTreeMap<>();
+    Long2ObjectMap<long[]> unsettled = unsettled(shard);
     LongSet reworked = new LongOpenHashSet();
     if (resumes) {
       SubEntityExpander.clear(shard);
@@ -136,12 +136,14 @@ public record InitialClusteringStage(RoundContext context, Slice review, boolean
   /** The entities to look at again, and by which keys. */
   private Long2ObjectMap<long[]> unsettled(Shard shard) {
     Long2ObjectMap<long[]> unsettled = new Long2ObjectRBTreeMap<>();
+if (resumes) {
     shard.scan(
         InferenceTables.UNSETTLED,
         (entity, row) -> {
           unsettled.put(entity, row.length == 0 ? RESAMPLE : new ByteReader(row).longs());
           return true;
         });
+}
     if (!unsettled.isEmpty()) {
       shard.clear(InferenceTables.UNSETTLED);
     }
