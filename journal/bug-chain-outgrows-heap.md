@@ -27,7 +27,21 @@ No pass fails, and nothing is left pending. What is in the entity stays. A retry
 
 **Cost.** The limit leaves a margin, so a chain that just fitted before is now cut a little earlier. Each step of turned-away mentions is a pass, which drops the search that was carried over, as any quarantine does.
 
+## Two full chains
+
+**How it showed.** `cases/two-full-chains`, by a tester of that fix. Joining them ran out of memory, and the epoch was bisected for minutes. Twelve chains did the same without being joined.
+
+**Causes and fixes.**
+
+- *A task held the anchor and the entity that it drew on, both unpacked.* The latter now comes first, and is let go unless the heap has room for both.
+- *A step rewrote the anchors of all its chains at the same time.* It now takes only as many as the heap can hold (`RegroupPlan`).
+- *The search was given up with no fault,* if the last pass took it up again after the steps, and that called for more. That pass now leaves it to the next epoch.
+
+**Tests.** The case, which alone has a real heap for the first. `EpochBuilderTest.norDoesAStepOfRegrouping` and `aSearchThatAlwaysTakesSteps...`.
+
+**Cost.** More steps. The join is still one epoch of many passes: about half a minute in 128 MiB, on a loaded machine.
+
 ## Given up
 
 The decisions on the quarantined mentions are not in force until there is more memory. Enforcing them all was tried: that is the code before this fix, which ran out of memory at 17 times the row.
-An exact score needs the entity's distinct values, [paging the row lost](bug-person-stops-growing.md), and a refit can shrink only mentions that share an identifier or a name. The same test marks this as expected to fail.
+An exact score needs the entity's distinct values, [paging the row lost](bug-person-stops-growing.md), and a refit can shrink only mentions that share an identifier or a name. `cases/chain-beyond-the-heap` shows it on a real heap, and is expected to fail.

@@ -14,11 +14,16 @@
 | The search, when the refit was at fault | It gets another epoch, without the refit |
 | A refit, after five lost slices in a row | Ten, if a machine may be at fault |
 
-- **Tests:** in `EntityLimitTest`, `QuarantineTest.killsGiveARefitUpOnlyAfterTenInItsLastPass`, `DiskBudgetTest`, and the case.
+- **Tests:** in `EntityLimitTest`, `QuarantineTest.killsOnlyPutARefitOff`, `DiskBudgetTest`, and the case.
 - **Cost:** optional work that kills the distributor does so nine more times before it is given up, which delays that epoch by as many failovers.
 
-## Given up
+## Ten kills still gave the work up for good
 
-A fit that takes the distributor down leaves the same record as a kill during that fit. If no number of those gave the work up, one that always
-fails would kill a distributor in every epoch for ever. So there is a number: ten in a row in the last pass, each after a successful control, on top of the three that
-lead there. Snapshots and the status then have `refit_given_up`, and a refit that is asked for reviews every entity.
+- **Showed:** a known issue. Ten lost slices did the same, as did a spell without room.
+- **Cause:** a fit that takes the distributor down leaves the same record as a kill during that fit. So some number of those has to end the work, or epochs would stop. But nothing took it up again.
+- **Fix:** `refit_given_up` stays until a refit has got to its review, which also does the search that was dropped. A trial, a purge or a rebuild no longer clears it. While it is there, the distributor asks for
+  a refit (`RefitRetrySchedule`): after a minute, and four times as late each time that it is given up again. The count is in the snapshot, since a try may end the distributor.
+- **Tests:** `QuarantineTest.killsOnlyPutARefitOff` and `aRefitThatKillsEachDistributor...`, `EntityLimitTest.andTheRefitThatIsOwedForItEndsTheMerge`,
+  `EpochLoopTest.aRefitThatWasGivenUp...`, `EpochBuilderTest.thePurgesRefitDoesNotMakeUp...`.
+- **Cost:** work that does kill its process costs thirteen failovers at each try, in the end every 17 hours. A purge whose refit was given up is followed by an ordinary one.
+  A manifest has one more field, which older versions ignore. Until the next try, snapshots are `settled` with `refit_given_up` set.

@@ -5,7 +5,7 @@
 **Cause.** The entities that an epoch's last round changed were to probe in the next epoch, but were not counted as unsettled. Nor were a few mentions that were marked for expansion.
 
 **Fix.** Rounds go on while few entities have yet to probe. If many have, or mentions are marked, the snapshot is not settled, and another epoch follows.
-Snapshots, the status and `coref status` show `refit_given_up`, with the reason, until another refit begins.
+Snapshots, the status and `coref status` show `refit_given_up`, with the reason, until another refit has made up for it.
 
 **Tests.** `MentionAttacherTest.aSettledDayLeavesTheNextEpochNothingToProbe`, which replaces the test that a settled day leaves probes, `QuarantineTest.aRefitThatOverflowsIsGivenUpWithoutHalvingTheCutDownToOneMention`.
 

@@ -525,7 +525,8 @@ final class EpochBuilderTest {
         InferenceTables.of(snapshot.resolution().generation()).entities(),
         row -> rows.add(row.length));
     assertThat(rows).hasSize(4);
-    InferenceSettings small = search.withTaskBytes(12L * Collections.max(rows)).withWorkerHeapBytes(0);
+    InferenceSettings small =
+        search.withTaskBytes(12L * Collections.max(rows)).withWorkerHeapBytes(0);
     use(small);
     return small;
   }

@@ -346,11 +346,7 @@ public final class EpochResolver {
   }
 
   private SendRevisionsStage revisions(
-      long epoch,
-      ModelState state,
-      BlockingMode mode,
-      ModelRef storedUnder,
-      MentionInput input) {
+      long epoch, ModelState state, BlockingMode mode, ModelRef storedUnder, MentionInput input) {
     return new SendRevisionsStage(
         context(epoch, state).with(mode), storedUnder.address(), input.resumesSearch());
   }

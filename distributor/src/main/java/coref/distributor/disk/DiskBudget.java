@@ -134,9 +134,7 @@ public final class DiskBudget {
     if (refit != null && refit.needsDiskSpace()) {
       LOG.warn(
           "The refit is given up: {}",
-          hopeless
-              ? "the disks have no room for it. Add nodes or disk"
-              : "its epochs fail");
+          hopeless ? "the disks have no room for it. Add nodes or disk" : "its epochs fail");
     }
     return RefitDiskSpace.NONE;
   }

@@ -238,7 +238,7 @@ public final class Purger {
         model.madeFor(),
         model.arrived(),
         model.refitGivenUp(),
- model.timesGivenUp());
+        model.timesGivenUp());
   }
 
   /**

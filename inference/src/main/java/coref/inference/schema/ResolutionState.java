@@ -159,7 +159,8 @@ public record ResolutionState(
     }
 
     public ModelRef withArrived(Map<Integer, Long> arrived) {
-      return new ModelRef(version, address, corpusSize, companies, madeFor, arrived, refitGivenUp, timesGivenUp);
+      return new ModelRef(
+          version, address, corpusSize, companies, madeFor, arrived, refitGivenUp, timesGivenUp);
     }
 
     /** Counts one more time, or with null forgets them all. */

@@ -136,14 +136,14 @@ public record InitialClusteringStage(RoundContext context, Slice review, boolean
   /** The entities to look at again, and by which keys. */
   private Long2ObjectMap<long[]> unsettled(Shard shard) {
     Long2ObjectMap<long[]> unsettled = new Long2ObjectRBTreeMap<>();
-if (resumes) {
-    shard.scan(
-        InferenceTables.UNSETTLED,
-        (entity, row) -> {
-          unsettled.put(entity, row.length == 0 ? RESAMPLE : new ByteReader(row).longs());
-          return true;
-        });
-}
+    if (resumes) {
+      shard.scan(
+          InferenceTables.UNSETTLED,
+          (entity, row) -> {
+            unsettled.put(entity, row.length == 0 ? RESAMPLE : new ByteReader(row).longs());
+            return true;
+          });
+    }
     if (!unsettled.isEmpty()) {
       shard.clear(InferenceTables.UNSETTLED);
     }

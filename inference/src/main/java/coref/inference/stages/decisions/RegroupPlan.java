@@ -75,7 +75,8 @@ final class RegroupPlan {
     for (Map.Entry<Integer, IntList> group : toMove.entrySet()) {
       long ofAnchor = parts.getOrDefault(new Part(group.getKey(), anchors[group.getKey()]), 0L);
       inAnchors += ofAnchor;
-      boolean waits = inStep > stepBytes || (ofAnchor > 0 && inAnchors > Math.max(ofAnchor, chainBytes));
+      boolean waits =
+          inStep > stepBytes || (ofAnchor > 0 && inAnchors > Math.max(ofAnchor, chainBytes));
       long ofGroup = 0;
       for (int mention : group.getValue()) {
         if (waits || ofGroup > stepBytes) {

@@ -247,7 +247,7 @@ public final class RefitController {
                 old.madeFor(),
                 old.arrived(),
                 old.refitGivenUp(),
- old.timesGivenUp());
+                old.timesGivenUp());
     return new ModelState(amended, state.generation, state.score, state.refit);
   }
 
@@ -542,7 +542,8 @@ public final class RefitController {
             sampledCorpus.mentions,
             sampledCorpus.companies,
             old.madeFor());
-    return new ModelState(tried.replacing(old), state.generation, state.score, stays ? null : FITTING);
+    return new ModelState(
+        tried.replacing(old), state.generation, state.score, stays ? null : FITTING);
   }
 
   private Set<Long> waitingChains(Workers workers, ModelState state, long epoch, Slice slice) {

@@ -35,7 +35,8 @@ import java.util.Set;
  * @param waiting the {@link LongChains} whose part of the slice is left for a later epoch anyway
  */
 record SummarizeForRefitStage(
-    RoundContext context, Slice slice, boolean dispatched, boolean advancing, Set<Long> waiting) implements Stage {
+    RoundContext context, Slice slice, boolean dispatched, boolean advancing, Set<Long> waiting)
+    implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
     Model model = context.model();
@@ -51,7 +52,8 @@ record SummarizeForRefitStage(
           Assignment assignment = Assignment.fromRow(row);
           long turn = turn(assignment);
           byte[] changed = shard.get(InferenceTables.CHANGES, handle);
-          if (changed == null && (turn < first || turn > last || waiting.contains(assignment.entity()))) {
+          if (changed == null
+              && (turn < first || turn > last || waiting.contains(assignment.entity()))) {
             return true;
           }
           Mention replaced = changed == null ? null : MentionChange.fromRow(changed).replaced();
