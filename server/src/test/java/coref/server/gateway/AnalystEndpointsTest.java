@@ -156,6 +156,9 @@ class AnalystEndpointsTest {
     settled();
     assertThat(decide(body.formatted("one more")).status()).isEqualTo(409);
     assertThat(decide(body.formatted(7)).status()).as("a repeat").isEqualTo(200);
+    assertThat(decide(body.formatted("7\",\"author\":\"bo")).status())
+        .as("its copy")
+        .isEqualTo(409);
     settled();
     JsonNode listed = fixture.get("/v1/decisions").json().path("decisions");
     assertThat(listed.findValuesAsText("note"))

@@ -38,8 +38,8 @@ public record ExportFolder(Path folder) {
   static final String SNAPSHOT = "snapshot.json";
   static final ObjectMapper JSON = new ObjectMapper(MentionJson.factoryForAnswers());
 
-  /** Escapes can make a mention's line longer than the one that it came in. */
-  private static final int MAX_LINE_BYTES = 8 * LineReader.MAX_LINE_BYTES;
+  /** A decision's line has every note that was acknowledged, also beyond their limit. */
+  private static final int MAX_LINE_BYTES = 256 << 20;
 
   /** Raise it when an older build would lose something by skipping what is new. */
   private static final int FORMAT = 3;

@@ -12,7 +12,9 @@ import coref.model.Summary;
 import coref.model.TrainingSample;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
+import java.nio.charset.StandardCharsets;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -92,6 +94,13 @@ final class ExportVerifierTest {
     List<String> ids = new ArrayList<>();
     ExportFolder.readAssignments(file, (mention, entity) -> ids.add(mention));
     assertThat(ids).containsExactly("\uFEFFA1");
+  }
+
+  /** The limit on a decision's notes is judged by a snapshot, so more may be acknowledged. */
+  @Test
+  void aLineMayBeFarLongerThanAnyMention() throws IOException {
+    byte[] line = "x".repeat(20 << 20).getBytes(StandardCharsets.UTF_8);
+    assertThat(ExportFolder.lines(new ByteArrayInputStream(line)).next()).isTrue();
   }
 
   private static void edit(Path file, UnaryOperator<String> edit) throws IOException {

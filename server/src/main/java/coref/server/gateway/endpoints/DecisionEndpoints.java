@@ -44,6 +44,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private static final int NOTE_LENGTH = 2000;
   private static final int TIMEOUT_SECONDS = 10;
   private static final int MAX_NOTES = 100;
+  private static final int MAX_AUTHORS = 2000;
 
   private static final String CHAIN_TOO_LONG =
       "In epoch %d, the mentions that \"same\" joins to these have over %d decisions. Revoke some"
@@ -51,9 +52,9 @@ public final class DecisionEndpoints implements AutoCloseable {
           + " Nothing was stored.";
 
   private static final String TOO_MANY_NOTES =
-      "This decision has "
-          + MAX_NOTES
-          + " notes already; send it without a note. Nothing was stored.";
+      ("This decision has %d notes already; send it without a note, and beyond %d authors as one of them."
+              + " Nothing was stored.")
+          .formatted(MAX_NOTES, MAX_AUTHORS);
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
@@ -196,9 +197,9 @@ public final class DecisionEndpoints implements AutoCloseable {
   private static boolean hasNoRoomFor(DecisionDraft draft, DecisionState state) {
     List<DecisionEvent.Attribution> kept = new ArrayList<>(state.alsoMade());
     kept.add(state.made());
-    return kept.size() >= MAX_NOTES
-        && !draft.note.isEmpty()
-        && kept.stream().noneMatch(one -> one.note().equals(draft.note));
+    return kept.size() >= (draft.note.isEmpty() ? MAX_AUTHORS : MAX_NOTES)
+        && kept.stream()
+            .noneMatch(one -> one.author().equals(draft.author) && one.note().equals(draft.note));
   }
 
   private CompletableFuture<Void> record(ApiRequest request, DecisionDraft draft) {
