@@ -61,6 +61,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(240)
 @Tag("slow")
 class SalvageTest {
+  private static final String NOTE = "They share a flat";
   private static final int PEOPLE = 100;
 
   /** Enough for its members to be listed on pages. */
@@ -215,8 +216,14 @@ class SalvageTest {
         .toList();
   }
 
+  private String textOf(String decision) throws Exception {
+    return fixture.client().get("/v1/decisions/" + decision).toString();
+  }
+
   private String decide(String kind, String one, String other) throws Exception {
-    String body = "{\"kind\":\"%s\",\"mentions\":[\"%s\",\"%s\"]}".formatted(kind, one, other);
+    String body =
+        "{\"kind\":\"%s\",\"mentions\":[\"%s\",\"%s\"],\"note\":\"%s\"}"
+            .formatted(kind, one, other, NOTE);
     return fixture.client().post("/v1/decisions", body).path("id").asText();
   }
 
@@ -428,8 +435,10 @@ class SalvageTest {
     String erased = decide("same", lost.get(40), lost.get(50));
     fixture.client().delete("/v1/decisions/" + revoked);
     fixture.client().delete("/v1/decisions/" + erased);
+    assertThat(List.of(textOf(ended), textOf(revoked))).allMatch(text -> text.contains(NOTE));
     loseTheRecordOf(1);
     assertThat(lines(salvage(), "decision")).anyMatch(line -> line.contains(lost.get(0)));
+    assertThat(List.of(textOf(ended), textOf(revoked))).noneMatch(text -> text.contains(NOTE));
     assertThat(statusOf(revoked)).isEqualTo("revoked");
     assertItCanBeRestored();
     appendUnanswered(LogEntry.of(List.of(Mention.tombstone(lost.get(40)))).get(0));
@@ -443,6 +452,7 @@ class SalvageTest {
     List<List<String>> list = salvage();
 
     assertThat(statusOf(ended)).isEqualTo("revoked");
+    assertThat(textOf(ended)).doesNotContain(NOTE);
     assertThat(fixture.get("/v1/decisions/" + withItsMention).status()).isEqualTo(404);
     assertThat(statusOf(revoked)).isEqualTo("revoked");
     assertThat(statusOf(since)).isEqualTo("held");
