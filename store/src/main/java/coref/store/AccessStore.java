@@ -46,6 +46,12 @@ public interface AccessStore {
   }
 
   /**
+   * Does what a writer of the table has left undone, so that {@link #readDurableUsers} needs no
+   * third disk later. It is cheap if there is nothing to do.
+   */
+  default void makeUsersDurable() throws IOException {}
+
+  /**
    * Replaces the table and appends to the trail. The table never changes without that record.
    *
    * @return false, with nothing stored, if the table is no longer the expected one

@@ -112,6 +112,14 @@ final class ClusterAccessStore implements AccessStore {
     }
   }
 
+  @Override
+  public void makeUsersDurable() throws IOException {
+    Stat users = ZooKeeperClients.call(() -> curator.checkExists().forPath(USERS));
+    if (users != null && hasMark() && users.getMzxid() > mark().zxid()) {
+      markDurable();
+    }
+  }
+
   private ChunkedZnode readNewest() throws IOException {
     ChunkedZnode known = lastRead;
     ChunkedZnode read = latest.sessions().call(session -> readUsers(session, known));
@@ -186,6 +194,10 @@ final class ClusterAccessStore implements AccessStore {
     mark().raiseTo(records.getPzxid(), latest.disks());
   }
 
+  private boolean hasMark() throws IOException {
+    return ZooKeeperClients.call(() -> curator.checkExists().forPath(DURABLE)) != null;
+  }
+
   private DurableMark mark() throws IOException {
     return new DurableMark(session(), DURABLE);
   }
@@ -217,7 +229,7 @@ final class ClusterAccessStore implements AccessStore {
 
   /** Each time, since they can be lost with two disks too. */
   private void createParents() throws IOException {
-    if (ZooKeeperClients.call(() -> curator.checkExists().forPath(DURABLE)) == null) {
+    if (!hasMark()) {
       ZooKeeperClients.ensure(curator, RECORDS);
       ZooKeeperClients.ensure(curator, ARCHIVES);
       mark().create();

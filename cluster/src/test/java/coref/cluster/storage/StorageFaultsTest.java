@@ -147,15 +147,7 @@ class StorageFaultsTest {
       StorageTestCluster.signal("STOP", voter);
       var unconfirmed = appender.append(batch("unconfirmed"));
       byte[] users = {1};
-      StorageTestCluster.await(
-          "the change of users",
-          () -> {
-            if (access.readUsers().version() < 0) {
-              assertThatIOException()
-                  .isThrownBy(() -> access.replaceUsers(AccessStore.Versioned.NONE, users, users));
-            }
-            return Arrays.equals(access.readUsers().bytes(), users);
-          });
+      changeOnTwoDisks(access, users);
       AccessStore elsewhere = fixture.storage(1).access();
       assertThat(StorageTestCluster.retry(() -> elsewhere.readAudit(0))).hasSize(confirmed);
       assertThat(StorageTestCluster.retry(elsewhere::auditEnd)).isEqualTo(confirmed);
@@ -169,10 +161,29 @@ class StorageFaultsTest {
       assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(users);
       StorageTestCluster.signal("STOP", voter);
       assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(users);
+
+      // Nobody lists this change while all three are up.
+      byte[] unlisted = {2};
+      changeOnTwoDisks(access, unlisted);
+      StorageTestCluster.await(
+          "a refusal", () -> catchThrowable(access::makeUsersDurable) instanceof IOException);
+      StorageTestCluster.signal("CONT", voter);
+      fixture.awaitVoters(3);
+      StorageTestCluster.retry(
+          () -> {
+            access.makeUsersDurable();
+            return null;
+          });
+      StorageTestCluster.signal("STOP", voter);
+      assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(unlisted);
+
+      // Only a reader of the trail sees to this one.
+      byte[] abandoned = {3};
+      changeOnTwoDisks(access, abandoned);
       StorageTestCluster.signal("CONT", voter);
       fixture.awaitVoters(3);
       StorageTestCluster.await(
-          "the change's record", () -> access.readAudit(confirmed).size() == 1);
+          "the changes' records", () -> access.readAudit(confirmed).size() == 3);
 
       // What node 2 has if the pointer's move reached only the others.
       CuratorFramework curator = fixture.curator(0);
@@ -185,8 +196,8 @@ class StorageFaultsTest {
       StorageTestCluster.retry(awaitDisks);
       fixture.kill(2);
       assertThat(StorageTestCluster.retry(fixture.storage(1).pointer()::latest).epoch()).isZero();
-      assertThat(StorageTestCluster.retry(() -> elsewhere.readAudit(0))).hasSize(confirmed + 1);
-      assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(users);
+      assertThat(StorageTestCluster.retry(() -> elsewhere.readAudit(0))).hasSize(confirmed + 3);
+      assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(abandoned);
 
       fixture.kill(0, 1);
       DurableFiles.deleteTree(Path.of(fixture.node(0).dir()));
@@ -197,6 +208,20 @@ class StorageFaultsTest {
       assertThat(StorageTestCluster.retry(recovered.pointer()::latest)).isEqualTo(next);
       assertAllThere(recovered);
     }
+  }
+
+  /** While a voter is stopped. The change is then in force, and was never confirmed. */
+  private static void changeOnTwoDisks(AccessStore access, byte[] users) throws Exception {
+    StorageTestCluster.await(
+        "the change of users",
+        () -> {
+          AccessStore.Versioned base = access.readUsers();
+          if (!Arrays.equals(base.bytes(), users)) {
+            // It throws, unless an earlier try has been stored meanwhile.
+            assertThat(access.replaceUsers(base, users, users)).as("confirmed").isFalse();
+          }
+          return Arrays.equals(access.readUsers().bytes(), users);
+        });
   }
 
   /**

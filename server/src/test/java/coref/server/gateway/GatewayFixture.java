@@ -97,6 +97,9 @@ final class GatewayFixture implements Deployment, AutoCloseable {
 
   volatile boolean usersOnTwoDisks;
 
+  /** Whether the table would reach a third disk, if anybody saw to it. */
+  volatile boolean thirdDiskIsBack;
+
   volatile CompletableFuture<Void> shardsWaitFor = completedFuture(null);
   final AtomicInteger unansweredReads = new AtomicInteger();
   final AtomicInteger readsUntilFailure = new AtomicInteger(-1);
@@ -323,6 +326,15 @@ final class GatewayFixture implements Deployment, AutoCloseable {
           throw new IOException("fewer than three voters");
         }
         return readUsers();
+      }
+
+      @Override
+      public void makeUsersDurable() throws IOException {
+        if (thirdDiskIsBack) {
+          usersOnTwoDisks = false;
+        } else if (usersOnTwoDisks) {
+          throw new IOException("fewer than three voters");
+        }
       }
 
       @Override

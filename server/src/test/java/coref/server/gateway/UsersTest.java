@@ -326,7 +326,8 @@ class UsersTest {
     assertThat(send(eve, "GET", "/v1/status", "").status()).isEqualTo(401);
     assertThat(send(ana, "GET", "/v1/users", "").status()).isEqualTo(503);
     assertThat(send(ana, "GET", "/v1/restrictions", "").status()).isEqualTo(503);
-    fixture.usersOnTwoDisks = false;
+    fixture.thirdDiskIsBack = true;
+    GatewayFixture.await(() -> !fixture.usersOnTwoDisks);
     assertThat(send(ana, "GET", "/v1/users", "").json().path("users").toString()).contains("ana");
   }
 

@@ -1,5 +1,7 @@
 package coref.server.gateway.access;
 
+import org.slf4j.LoggerFactory;
+import org.slf4j.Logger;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
@@ -24,6 +26,8 @@ import java.util.function.BooleanSupplier;
  * even one that was paused without its clocks showing it: it reads the new table, or answers 503.
  */
 public final class UserCache implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(UserCache.class);
+
   /** Strangers can cause reads, by sending made-up tokens. */
   private static final Duration STRANGERS_DELAY = Duration.ofMillis(100);
 
@@ -49,6 +53,8 @@ public final class UserCache implements AutoCloseable {
   private final BoundedThreadPool lister = new BoundedThreadPool("user-lists", 4);
   private final ScheduledExecutorService reader =
       Executors.newSingleThreadScheduledExecutor(ThreadPools.background("user-cache"));
+  private final ScheduledExecutorService finisher =
+      Executors.newSingleThreadScheduledExecutor(ThreadPools.background("user-durability"));
   private volatile Copy copy;
   private volatile AccessTokens secret;
 
@@ -60,8 +66,19 @@ public final class UserCache implements AutoCloseable {
 
   public UserCache(AccessStore store) throws IOException {
     this.store = store;
-    if (!store.isShared()) {
+    if (store.isShared()) {
+      var unused = finisher.scheduleWithFixedDelay(this::makeDurable, 1, 1, SECONDS);
+    } else {
       read();
+    }
+  }
+
+  /** A change's writer may have given up or died, and a third disk may be there only briefly. */
+  private void makeDurable() {
+    try {
+      store.makeUsersDurable();
+    } catch (IOException | RuntimeException e) {
+      LOG.debug("The newest table of users is not durable yet: {}", e.toString());
     }
   }
 
@@ -239,5 +256,6 @@ public final class UserCache implements AutoCloseable {
     writer.close();
     lister.close();
     reader.shutdownNow();
+    finisher.shutdownNow();
   }
 }
