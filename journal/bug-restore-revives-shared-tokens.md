@@ -4,7 +4,7 @@
 
 **Cause.** Both facts were only in the table of users, which a restore leaves empty.
 
-**Fix.** Every export has `restrictions.json`, whatever its token, and `coref restore` applies it before it submits the export. For an older export it reads the trail.
+**Fix.** Every export has `restrictions.json`, whatever its token, and `coref restore` has it applied [just before the restored epoch](bug-abort-keeps-the-trail.md). For an older export it reads the trail.
 No export can know of a revocation that came after it, so the command revokes both where they may be the old service's (`revoked-after-export`), unless it is told `--keep-shared-tokens`.
 
 **Test.** `RestoreTest.revokedSharedTokensStayRevokedAndSearchesStayLogged` and `sharedTokensThatMayHaveBeenRevokedAfterTheExportEnd`.

@@ -368,7 +368,7 @@ public final class EpochLoop implements AutoCloseable {
   private void loadAndPublish(Manifest next)
       throws IOException, DeposedException, InterruptedException {
     loader.load(next);
-    rebuilder.requireNotAborted(next);
+    rebuilder.claimRestore(next);
     LOG.info("epoch {}: publishing", next.epoch());
     publish(next);
     LOG.info(

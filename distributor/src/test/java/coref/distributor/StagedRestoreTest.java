@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.store.AccessStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -62,7 +63,8 @@ final class StagedRestoreTest {
         List.of(
             upload("mentions", "{\"id\":\"old\",\"type\":\"person\",\"name\":\"Ada King\"}"),
             upload("assignments", "old\t" + ENTITY),
-            upload("erasures", "{\"id\":\"erased\"}"));
+            upload("erasures", "{\"id\":\"erased\"}"),
+            upload("audit", "{\"action\":\"erase\",\"details\":{\"mention\":\"asked\"}}\n"));
     new RestoreStaging(local.storage.blobs())
         .submit(new RestoreSubmission(new SnapshotClaim(9, 1, 1, 0, null), 0, 1, 0, chunks));
     Mention late = new Mention("late", null, Mention.Type.PERSON, "Alan Turing", Map.of(), null);
@@ -118,17 +120,39 @@ final class StagedRestoreTest {
   }
 
   @Test
+  void aSalvageHeedsItsTrailOnlyIfItIsPublished() throws IOException {
+    Manifest restored = firstEpoch();
+    builder.rebuilder().claimRestore(restored);
+
+    assertThat(Orders.read(local.storage.access(), restored.provenance()).requestedErasures())
+        .containsExactly("asked");
+    assertThat(Orders.read(local.storage.access(), empty.provenance()).requestedErasures())
+        .isEmpty();
+  }
+
+  @Test
+  void aWithdrawnClaimLetsNoLateWriteOfItsRestrictionsThrough() throws IOException {
+    builder.rebuilder().claimRestore(firstEpoch());
+    AccessStore.Versioned readBeforeItWasDeposed = local.storage.access().readUsers();
+
+    assertThat(builder.rebuilder().jobFor(empty, true)).isPresent();
+
+    byte[] late = {1};
+    assertThat(local.storage.access().replaceUsers(readBeforeItWasDeposed, late, late)).isFalse();
+  }
+
+  @Test
   void anAbortIsConfirmedOnlyIfTheRestoreCannotBePublished() throws IOException {
     RestoreStaging gateway = new RestoreStaging(local.storage.blobs());
     Manifest next = firstEpoch();
-    builder.rebuilder().requireNotAborted(next);
+    builder.rebuilder().claimRestore(next);
 
     assertThat(gateway.clear()).isFalse();
     assertThat(gateway.clear()).isFalse();
     // The distributor has died instead of publishing.
     assertThat(builder.rebuilder().jobFor(empty, true)).isEmpty();
     assertThat(gateway.clear()).isTrue();
-    assertThatThrownBy(() -> builder.rebuilder().requireNotAborted(next))
+    assertThatThrownBy(() -> builder.rebuilder().claimRestore(next))
         .hasMessageContaining("aborted");
   }
 
@@ -136,7 +160,7 @@ final class StagedRestoreTest {
   void aClaimCountsAndIsWithdrawnAlthoughItCannotBeRead() throws IOException {
     Manifest next = firstEpoch();
     List<BlobStore.ListedBlob> before = local.storage.blobs().list();
-    builder.rebuilder().requireNotAborted(next);
+    builder.rebuilder().claimRestore(next);
     BlobStore.ListedBlob claim =
         local.storage.blobs().list().stream().filter(it -> !before.contains(it)).findAny().get();
     try (Stream<Path> files = Files.walk(folder)) {
@@ -158,7 +182,7 @@ final class StagedRestoreTest {
     List<StagedChunk> other = List.of(upload("erasures", "{\"id\":\"other\"}"));
     gateway.submit(new RestoreSubmission(new SnapshotClaim(5, 0, 0, 0, null), 0, 1, 0, other));
 
-    assertThatThrownBy(() -> builder.rebuilder().requireNotAborted(next))
+    assertThatThrownBy(() -> builder.rebuilder().claimRestore(next))
         .hasMessageContaining("aborted");
   }
 

@@ -1,5 +1,6 @@
 package coref.store;
 
+import coref.store.snapshot.Provenance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.io.IOException;
@@ -25,6 +26,28 @@ public interface AccessStore {
 
   /** One append to the audit trail. A later append has a higher number. */
   record AuditRecord(long number, byte[] bytes) {
+    private static final String RESTORE = "restore ";
+
+    /** Lines that count only if the attempt at a restore with this salt is published. */
+    public static byte[] ofRestore(long salt, String entries) {
+      return (RESTORE + salt + "\n" + entries).getBytes(UTF_8);
+    }
+
+    public boolean isOfARestore() {
+      return new String(bytes, 0, Math.min(bytes.length, RESTORE.length()), UTF_8).equals(RESTORE);
+    }
+
+    /** Its lines, or none if it is of a restore that has not led to this snapshot. */
+    public String entries(Provenance snapshot) {
+      String text = new String(bytes, UTF_8);
+      if (!isOfARestore()) {
+        return text;
+      }
+      boolean published =
+          snapshot.restore() != null && text.startsWith(RESTORE + snapshot.restore().salt() + "\n");
+      return published ? text.substring(text.indexOf('\n') + 1) : "";
+    }
+
     /** The entry that stands where records were lost. It sorts first by time, which is unknown. */
     public static AuditRecord inPlaceOfLost(long number) {
       String entry =
@@ -34,7 +57,7 @@ public interface AccessStore {
     }
   }
 
-  /** Whether other processes may change the table of users too. */
+  /** Whether other processes may change the table of users too. If not, it is read from memory. */
   boolean isShared();
 
   /** A table at least as new as any that was stored before this call began. */

@@ -143,9 +143,7 @@ public record Orders(
     Orders orders =
         new Orders(
             new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
-    long restored = snapshot.restore() == null ? OWN : snapshot.restore().salt();
-    long salvaged = snapshot.salvage() == null ? OWN : snapshot.salvage().salt();
-    byte[] start = startOfSalvage(salvaged);
+    byte[] start = startOfSalvage(saltOfSalvage(snapshot));
     for (List<AuditRecord> some = store.readAudit(0);
         !some.isEmpty();
         some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
@@ -155,7 +153,7 @@ public record Orders(
         } else if (Arrays.equals(record.bytes(), start)) {
           orders.requestedDecisions.clear();
         } else {
-          orders.add(record, restored, salvaged);
+          orders.add(record, snapshot);
         }
       }
     }
@@ -173,15 +171,21 @@ public record Orders(
     return orders;
   }
 
-  private void add(AuditRecord record, long restored, long salvaged) {
+  private static long saltOfSalvage(Provenance snapshot) {
+    return snapshot.salvage() == null ? OWN : snapshot.salvage().salt();
+  }
+
+  private void add(AuditRecord record, Provenance snapshot) {
     if (isOrder(record)) {
+      long restored = snapshot.restore() == null ? OWN : snapshot.restore().salt();
+      long salvaged = saltOfSalvage(snapshot);
       ByteReader in = new ByteReader(fromBlanks(record.bytes()));
       long salt = in.varint();
       while (in.hasMore() && (salt == OWN || salt == restored || salt == salvaged)) {
         add(new LogEntry(1, in.bytes()));
       }
     } else {
-      new String(record.bytes(), UTF_8)
+      record.entries(snapshot)
           .lines()
           .filter(line -> line.contains("\"erase\"") || line.contains("\"decision\""))
           .forEach(this::addRequest);

@@ -96,10 +96,7 @@ public final class RestoreCommand implements Callable<Integer> {
             .renumbering(renumber);
     if (abort) {
       client.abort();
-      spec.commandLine()
-          .getOut()
-          .println(
-              "Dropped what had been uploaded. The audit trail and restrictions of an export stay, once they are imported.");
+      spec.commandLine().getOut().println("Dropped what had been uploaded.");
       return 0;
     }
     Runtime runtime = Runtime.getRuntime();

@@ -1,5 +1,6 @@
 package coref.distributor.rebuild;
 
+import coref.store.restore.RestoredAccess;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -15,7 +16,6 @@ import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
-import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
@@ -91,25 +91,23 @@ public final class SnapshotRebuilder {
   private void withdrawClaims() throws IOException {
     List<Long> claims = staging.claims();
     if (!claims.isEmpty()) {
-      try {
-        environment.storage().pointer().retireBefore(0);
-      } catch (DeposedException e) {
-        throw new IOException(e);
-      }
+      new RestoredAccess(environment.storage()).withdraw();
       environment.storage().blobs().deleteAll(claims);
     }
   }
 
   /**
    * Fails for the first epoch of a restore that was aborted, since mentions are taken again. If it
-   * returns, no abort is confirmed until the next {@link #jobFor}.
+   * returns, no abort is confirmed until the next {@link #jobFor}, and the export's trail and restrictions are stored.
    */
-  public void requireNotAborted(Manifest next) throws IOException {
+  public void claimRestore(Manifest next) throws IOException {
     Provenance.RestoreInfo restore = next.provenance().restore();
-    if (restore != null
-        && restore.epoch() == next.epoch()
-        && !staging.claim(restore.export(), restore.epoch())) {
-      throw new IOException("The restore was aborted");
+    if (restore != null && restore.epoch() == next.epoch()) {
+      List<RestoreSubmission> slices =
+          staging
+              .claim(restore.export(), restore.epoch())
+              .orElseThrow(() -> new IOException("The restore was aborted"));
+      new RestoredAccess(environment.storage()).store(slices, restore.salt());
     }
   }
 

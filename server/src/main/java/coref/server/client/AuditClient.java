@@ -1,5 +1,6 @@
 package coref.server.client;
 
+import coref.store.restore.StagedChunk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -17,8 +18,7 @@ import java.util.Set;
 public record AuditClient(CorefClient client) {
 
   private static final String PATH = "/v1/audit";
-  private static final int PAST_THE_END = Integer.MAX_VALUE;
-  private static final int IMPORT_CHARS = 32 << 10;
+  private static final int UPLOAD_CHARS = 1 << 20;
 
   /** Takes one entry of the trail. */
   public interface Sink {
@@ -56,8 +56,8 @@ public record AuditClient(CorefClient client) {
     }
   }
 
-  /** Skips the entries that the service has, so that a restore can be run again. */
-  void importFrom(Path file) throws IOException, InterruptedException {
+  /** Skips the entries that the service has: they may have been imported before. */
+  void upload(Path file, RestoreClient.Uploader uploader) throws IOException, InterruptedException {
     if (!Files.exists(file)) {
       return;
     }
@@ -71,10 +71,8 @@ public record AuditClient(CorefClient client) {
         if (!present.contains(entry.path("id").asText())) {
           lines.append(entry).append('\n');
         }
-        if (lines.length() >= IMPORT_CHARS || !entries.hasNextValue()) {
-          // With this, a try whose answer is lost is shown once, however late it is stored.
-          long end = client.get(PATH + "?cursor=" + PAST_THE_END, "entries").path("end").asLong();
-          CorefClient.confirm(client.post(PATH + "?end=" + end, lines.toString()), "imported");
+        if (lines.length() >= UPLOAD_CHARS || (!entries.hasNextValue() && !lines.isEmpty())) {
+          uploader.upload(StagedChunk.TRAIL, lines.toString().getBytes(UTF_8));
           lines.setLength(0);
         }
       }

@@ -230,18 +230,24 @@ public final class RestoreClient {
       }
       uploads.awaitAll();
     }
-    new AuditClient(client).importFrom(slice.folder().resolve(ExportFolder.AUDIT_TRAIL));
+    // These can differ from run to run, so they take no part in the division.
+    List<StagedChunk> access = new ArrayList<>();
+    Uploader inTurn = (kind, body) -> access.add(upload(kind, body));
+    new AuditClient(client).upload(slice.folder().resolve(ExportFolder.AUDIT_TRAIL), inTurn);
     if (header.part() == 0) {
-      new RestrictionsClient(client).importFrom(slice.folder(), keepSharedTokens, progress);
+      new RestrictionsClient(client).upload(slice.folder(), keepSharedTokens, inTurn, progress);
     }
     progress.accept("Uploaded " + slice.folder());
     int count = submissionsOf(slice);
     boolean complete = false;
     for (int i = 0; i < count && !complete; i++) {
       List<StagedChunk> some =
-          chunks.subList(
+          new ArrayList<>(chunks.subList(
               (int) ((long) chunks.size() * i / count),
-              (int) ((long) chunks.size() * (i + 1) / count));
+              (int) ((long) chunks.size() * (i + 1) / count)));
+      if (i == 0) {
+        some.addAll(access);
+      }
       complete =
           submit(
               new RestoreSubmission(
@@ -270,7 +276,7 @@ public final class RestoreClient {
     }
   }
 
-  private interface Uploader {
+  interface Uploader {
     void upload(String kind, byte[] body) throws IOException, InterruptedException;
   }
 

@@ -1,5 +1,6 @@
 package coref.server.client;
 
+import coref.store.restore.StagedChunk;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -45,10 +46,10 @@ record RestrictionsClient(CorefClient client) {
   }
 
   /**
-   * Returns once they hold at every node. No export knows of a revocation or a secret that came
+   * They will hold from the restored epoch on. No export knows of a revocation or a secret that came
    * after it, so both shared tokens are revoked, unless they are to be kept.
    */
-  void importFrom(Path export, boolean keepSharedTokens, Consumer<String> progress)
+  void upload(Path export, boolean keepSharedTokens, RestoreClient.Uploader uploader, Consumer<String> progress)
       throws IOException, InterruptedException {
     Path file = export.resolve(EXPORT_FILE);
     Restrictions wanted =
@@ -56,15 +57,14 @@ record RestrictionsClient(CorefClient client) {
             ? Restrictions.of(JSON.readTree(file.toFile()))
             : inTrail(export.resolve(ExportFolder.AUDIT_TRAIL));
     boolean endsAll = !keepSharedTokens;
-    for (String role : new TreeSet<>(endsAll ? SHARED_TOKENS : wanted.revoked)) {
-      client.revokeToken(role);
-    }
-    if (wanted.logSearches) {
-      client.putInOrder("/v1/audit/settings", Map.of("log_searches", true));
-    }
+    Set<String> revoked = endsAll ? SHARED_TOKENS : wanted.revoked;
+    uploader.upload(
+        StagedChunk.RESTRICTIONS,
+        JSON.writeValueAsBytes(
+            Map.of("revoked_shared_tokens", revoked, "log_searches", wanted.logSearches)));
     if (endsAll && !wanted.revoked.containsAll(SHARED_TOKENS)) {
       progress.accept(
-          "The shared read and write tokens are revoked here, since they may have been after the export. `coref token create` gives personal ones.");
+          "The shared read and write tokens are revoked with the restore, since they may have been after the export. `coref token create` gives personal ones.");
     }
   }
 

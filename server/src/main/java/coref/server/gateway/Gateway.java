@@ -87,7 +87,6 @@ public final class Gateway implements AutoCloseable {
     audit = new AuditTrail(access);
     Tickets tickets = new Tickets(deployment, blocking);
     UserEndpoints userEndpoints = new UserEndpoints(users, uploads, tickets);
-    AuditEndpoints auditEndpoints = new AuditEndpoints(access, audit, uploads, blocking);
     ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics);
     metrics.watch(epochs::lastSeen, () -> ingest.waiting(epochs.lastSeen()));
     queries = new QueryEndpoints(deployment, epochs, metrics);
@@ -101,6 +100,7 @@ public final class Gateway implements AutoCloseable {
     OperationsEndpoints operations =
         new OperationsEndpoints(deployment, epochs, ingest, metrics, healthMetrics, blocking);
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest, audit);
+    AuditEndpoints auditEndpoints = new AuditEndpoints(access, restores, audit, uploads, blocking);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, blocking);
     StaticPages pages = new StaticPages();
     routes =
@@ -185,7 +185,7 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     users.useSecret(tokens, () -> lastSeen().filter(it -> !it.needsUpgrade()).isPresent());
     Router router =
-        new Router(routes, new Authenticator(tokens, users), audit, connections, metrics);
+        new Router(routes, new Authenticator(tokens, users), () -> epochs.lastSeen().provenance().restore() != null, audit, connections, metrics);
     HttpServerOptions options = options(listener);
     HttpServer server =
         loop.listen(

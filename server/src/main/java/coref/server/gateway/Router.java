@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -41,6 +42,7 @@ final class Router {
 
   private final List<Route> routes;
   private final Authenticator authenticator;
+  private final BooleanSupplier knowsOfRestore;
   private final AuditTrail audit;
   private final ConnectionLimiter connections;
   private final GatewayMetrics metrics;
@@ -48,11 +50,13 @@ final class Router {
   Router(
       List<Route> routes,
       Authenticator authenticator,
+      BooleanSupplier knowsOfRestore,
       AuditTrail audit,
       ConnectionLimiter connections,
       GatewayMetrics metrics) {
     this.routes = routes;
     this.authenticator = authenticator;
+    this.knowsOfRestore = knowsOfRestore;
     this.audit = audit;
     this.connections = connections;
     this.metrics = metrics;
@@ -88,7 +92,7 @@ final class Router {
                           target.parameters(),
                           response.finished(),
                           caller,
-                          standing)));
+                          standing), standing));
     } catch (RuntimeException e) {
       reply = failedFuture(e);
     }
@@ -138,6 +142,7 @@ final class Router {
   /** Checks a request again, later. */
   private final class Standing implements ApiRequest.Standing {
     private final Context loop = Vertx.currentContext();
+    private final boolean knewOfRestore = knowsOfRestore.getAsBoolean();
     private final HttpServerRequest http;
     private final String tokenInUrl;
     private final Route route;
@@ -153,6 +158,13 @@ final class Router {
       return completedFuture(null).thenCompose(now -> authorize(http, tokenInUrl, route));
     }
 
+    /** A restore's restrictions come just before its epoch, so a request can fall between them. */
+    CompletableFuture<Caller> afterReading(Caller admitted) {
+      return knewOfRestore || !knowsOfRestore.getAsBoolean()
+          ? completedFuture(admitted)
+          : authorize(http, tokenInUrl, route);
+    }
+
     /** The loop polls its sockets between two timers, and so sees a close that has arrived. */
     @Override
     public CompletableFuture<?> stillWanted() {
@@ -164,14 +176,22 @@ final class Router {
     }
   }
 
-  private CompletableFuture<ApiResponse> answer(Route route, ApiRequest request) {
+  private CompletableFuture<ApiResponse> answer(Route route, ApiRequest request, Standing standing) {
     CompletableFuture<ApiResponse> reply =
         route.endpoint().answer(request).thenApply(first -> whileAllowed(first, request));
-    if (!route.reads() || !request.caller().logSearches()) {
+    if (!route.reads()) {
       return reply;
     }
     return reply.thenCompose(
-        answer -> audit.recordRead(request, route.path(), answer).thenApply(stored -> answer));
+        answer ->
+            standing
+                .afterReading(request.caller())
+                .thenCompose(
+                    caller ->
+                        caller.logSearches()
+                            ? audit.recordRead(request, route.path(), answer)
+                            : completedFuture(null))
+                .thenApply(logged -> answer));
   }
 
   /** A download ends with the right to it. */

@@ -95,6 +95,8 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   /** Whether the next gateway is told that others share its table of users. */
   volatile boolean clustered;
 
+  volatile Runnable afterReadingUsers = () -> {};
+
   volatile boolean usersOnTwoDisks;
 
   /** Whether the table would reach a third disk, if anybody saw to it. */
@@ -317,7 +319,9 @@ final class GatewayFixture implements Deployment, AutoCloseable {
 
       @Override
       public Versioned readUsers() throws IOException {
-        return reachable().readUsers();
+        Versioned users = reachable().readUsers();
+        afterReadingUsers.run();
+        return users;
       }
 
       @Override

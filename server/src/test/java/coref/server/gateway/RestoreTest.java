@@ -1,5 +1,12 @@
 package coref.server.gateway;
 
+import java.util.stream.IntStream;
+import coref.store.restore.RestoreSubmission;
+import coref.store.restore.RestoredAccess;
+import coref.store.restore.RestoreStaging;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.server.client.AuditClient;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -163,6 +170,111 @@ class RestoreTest {
     }
     assertThat(restored).hasSize(14).isEqualTo(exported);
     assertThat(own).containsExactly("restore", "abort_restore", "restore", "restore");
+  }
+
+  @Test
+  void anAbortDropsTheTrailAndTheRestrictionsAlsoIfTheyArriveLate() throws Exception {
+    assertThat(client().keepingSharedTokens(false).restoreSome(slices.subList(0, 1), verifier, 0))
+        .isEmpty();
+    RestoreSubmission sent = new RestoreStaging(fixture.files.blobs()).state().slices().get(0);
+    client().abort();
+    Path trail = whole.folder().resolve("audit.ndjson");
+    fixture.client().post("/v1/restore/audit", Files.readString(trail));
+    fixture.client().post("/v1/restore", new ObjectMapper().writeValueAsString(sent));
+
+    assertThat(actions()).containsExactly("restore", "abort_restore", "restore");
+    assertThat(fixture.get("/v1/me").status()).isEqualTo(200);
+
+    client().restoreSome(slices, verifier, 0);
+    assertThat(actions()).hasSize(5 + Files.readAllLines(trail).size());
+    assertThat(fixture.get("/v1/me").status()).isEqualTo(200);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void whatADistributorStoredJustBeforeItDiedCountsForNothing(boolean aborted) throws Exception {
+    buildWithoutPublishing(client().keepingSharedTokens(false));
+    RestoreStaging staging = new RestoreStaging(fixture.files.blobs());
+    String export = staging.state().slices().get(0).export();
+    new RestoredAccess(fixture.files).store(staging.claim(export, 1000).orElseThrow(), 42);
+    String admin = GatewayFixture.TOKENS.of(TokenRole.ADMIN);
+
+    assertThat(GatewayFixture.send(fixture.request("/v1/audit", admin).GET()).status())
+        .as("a cursor must not pass what may yet be shown")
+        .isEqualTo(503);
+    fixture.client().delete("/v1/tokens/write");
+    if (aborted) {
+      assertThat(staging.clear()).isFalse();
+    }
+    fixture.close();
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(
+        () ->
+            aborted
+                ? new RestoreStaging(fixture.files.blobs()).claims().isEmpty()
+                : fixture.client().latest().path("epoch").asLong() > 0);
+
+    assertThat(actions()).startsWith("restore", "restore", "revoke_token").hasSize(aborted ? 3 : 3 + 14 + 2);
+    assertThat(fixture.get("/v1/me").status()).isEqualTo(aborted ? 200 : 401);
+    assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(401);
+  }
+
+  @Test
+  void aSliceThatIsSentTwiceHasTheRestrictionsOfBoth() throws Exception {
+    client().keepingSharedTokens(false).restoreSome(slices.subList(0, 1), verifier, 0);
+    client().restoreSome(slices, verifier, 0);
+
+    assertThat(fixture.get("/v1/me").status()).isEqualTo(401);
+    assertThat(actions()).hasSize(3 + 14 + 2);
+  }
+
+  @Test
+  void aSharedTokenThatWasAdmittedJustBeforeTheRestoreReadsNothingOfIt() throws Exception {
+    buildWithoutPublishing(client().keepingSharedTokens(false));
+    fixture.afterReadingUsers =
+        () -> {
+          fixture.epochsHeld = false;
+          assertThatCode(
+                  () -> GatewayFixture.await(() -> !fixture.files.pointer().latest().isEmpty()))
+              .doesNotThrowAnyException();
+        };
+
+    assertThat(fixture.get("/v1/mentions/last").status()).isEqualTo(401);
+  }
+
+  @Test
+  void aLongTrailComesBackInOrderAndLoggingCanBeTurnedOffAfterwards() throws Exception {
+    Path export = copyOfWhole();
+    String entry =
+        "{\"id\":\"%d\",\"time\":\"t\",\"user\":\"Zoë\",\"token\":\"t\",\"action\":\"a%1$d\",\"details\":{}}";
+    List<Integer> numbers = IntStream.range(0, 15_000).boxed().toList();
+    Files.write(export.resolve("audit.ndjson"), numbers.stream().map(entry::formatted).toList());
+    Files.writeString(
+        export.resolve("restrictions.json"),
+        "{\"revoked_shared_tokens\":[],\"log_searches\":true}");
+    new ExportFolder(export).complete(snapshot.toString().getBytes(UTF_8), 0, 1);
+
+    client().restore(List.of(export), verifier, 0);
+
+    assertThat(actions().subList(1, 15_001)).isEqualTo(numbers.stream().map(n -> "a" + n).toList());
+    assertThat(fixture.client().get("/v1/restrictions").path("log_searches").asBoolean()).isTrue();
+    fixture.client().putInOrder("/v1/audit/settings", Map.of("log_searches", false));
+    assertThat(fixture.client().get("/v1/restrictions").path("log_searches").asBoolean()).isFalse();
+  }
+
+  private void buildWithoutPublishing(RestoreClient client) throws Exception {
+    fixture.epochsHeld = true;
+    FutureTask<JsonNode> waiting = new FutureTask<>(() -> client.restore(slices, verifier, 0));
+    new Thread(waiting).start();
+    GatewayFixture.await(() -> fixture.hasBuiltAnEpoch);
+    waiting.cancel(true);
+  }
+
+  private List<String> actions() throws Exception {
+    List<String> actions = new ArrayList<>();
+    new AuditClient(fixture.client())
+        .read(Map.of(), "0", entry -> actions.add(entry.path("action").asText()));
+    return actions;
   }
 
   @ParameterizedTest

@@ -1,5 +1,6 @@
 package coref.store.restore;
 
+import java.util.Optional;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.BadInputException;
@@ -96,7 +97,7 @@ public final class RestoreStaging {
       }
       RestoreSubmission slice = note.submission;
       if (slice != null && slice.chunks().stream().mapToLong(StagedChunk::id).allMatch(stored)) {
-        exports.computeIfAbsent(slice.export(), name -> new TreeMap<>()).put(slice.part(), slice);
+        exports.computeIfAbsent(slice.export(), name -> new TreeMap<>()).merge(slice.part(), slice, (one, other) -> other.withRestrictionsOf(one));
       }
     }
     return exports.values().stream()
@@ -115,15 +116,15 @@ public final class RestoreStaging {
   }
 
   /**
-   * Says that the restore is about to be published as this epoch, and returns whether it still may.
+   * Says that the restore is about to be published as this epoch. Returns its slices, if it still may.
    * This writes and then looks for the upload; {@link #clear} deletes and then looks for the claim.
    * So at least one of them sees the other.
    */
-  public boolean claim(String export, long epoch) throws IOException {
+  public Optional<List<RestoreSubmission>> claim(String export, long epoch) throws IOException {
     blobs.write(new byte[1], BlobStore.STAGED_CLAIM);
     StagingState now = state();
     return now.isComplete()
-        && now.slices.stream().allMatch(it -> it.export().equals(export) && it.above() < epoch);
+        && now.slices.stream().allMatch(it -> it.export().equals(export) && it.above() < epoch) ? Optional.of(now.slices) : Optional.empty();
   }
 
   /** Their blobs. They are never read, so one counts also while its bookies are away. */

@@ -1,5 +1,6 @@
 package coref.store.restore;
 
+import java.util.stream.Stream;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.store.export.SnapshotClaim;
@@ -45,6 +46,14 @@ public record RestoreSubmission(
   public RestoreSubmission(
       SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
     this(snapshot, part, parts, above, chunks, false, false);
+  }
+
+  /** For a slice that was submitted twice, since nothing tells which was meant last. */
+  RestoreSubmission withRestrictionsOf(RestoreSubmission other) {
+    Stream<StagedChunk> more =
+        other.chunks.stream().filter(chunk -> chunk.kind().equals(StagedChunk.RESTRICTIONS));
+    List<StagedChunk> all = Stream.concat(chunks.stream(), more).toList();
+    return new RestoreSubmission(snapshot, part, parts, above, all, renumber, unsettled);
   }
 
   /** The restored epoch is higher than this. */

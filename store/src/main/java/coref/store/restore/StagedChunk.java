@@ -1,5 +1,6 @@
 package coref.store.restore;
 
+import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
 import coref.inference.schema.EntityIds;
@@ -25,12 +26,20 @@ import java.util.regex.Pattern;
  * Some lines of an export, or its model, as a staged blob. Lines are checked on arrival and kept in
  * binary form, so the distributor never meets a bad one.
  *
- * @param kind the label of an {@link ExportFile}, or {@link #MODEL}
+ * @param kind the label of an {@link ExportFile}, {@link #MODEL}, {@link #TRAIL} or {@link #RESTRICTIONS}
  * @param blob its id, as text, since JSON's numbers are not exact in every language
  * @param checksum of the blob. An id may be given out again after a restart
  */
 public record StagedChunk(String kind, String blob, String checksum) implements Serializable {
   public static final String MODEL = "model";
+
+  /** Entries of the audit trail, each as it will be stored. */
+  public static final String TRAIL = "audit";
+
+  /** A {@link RestoredAccess.StagedRestrictions}. */
+  public static final String RESTRICTIONS = "restrictions";
+
+  private static final List<String> STORED_AS_GIVEN = List.of(MODEL, TRAIL, RESTRICTIONS);
 
   /** About how much text a client should send in one. */
   public static final int TARGET_BYTES = 4 << 20;
@@ -39,7 +48,7 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   private static final Pattern CHECKSUM = Pattern.compile("[0-9a-f]{16}");
 
   public StagedChunk {
-    if (!MODEL.equals(kind)) {
+    if (kind == null || !STORED_AS_GIVEN.contains(kind)) {
       ExportFile.withLabel(kind);
     }
     if (blob == null
@@ -54,7 +63,7 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   static StagedChunk store(String kind, InputStream body, BlobStore blobs) throws IOException {
     byte[] packed =
         Zstd.compress(
-            MODEL.equals(kind) ? body.readAllBytes() : encode(ExportFile.withLabel(kind), body), 1);
+            STORED_AS_GIVEN.contains(kind) ? body.readAllBytes() : encode(ExportFile.withLabel(kind), body), 1);
     return new StagedChunk(
         kind, Long.toString(blobs.write(packed, BlobStore.STAGED)), checksumOf(packed));
   }
@@ -114,7 +123,7 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
     return Long.parseUnsignedLong(blob);
   }
 
-  /** The model's bytes, or the lines as {@link #encode} wrote them. */
+  /** The lines of an {@link ExportFile} as {@link #encode} wrote them, or else the given bytes. */
   public byte[] read(BlobStore blobs) throws IOException {
     byte[] packed = blobs.read(id());
     if (!checksumOf(packed).equals(checksum)) {

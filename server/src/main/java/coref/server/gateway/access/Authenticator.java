@@ -123,12 +123,12 @@ public final class Authenticator {
 
   private Caller identify(Credentials offered, UserTable table) {
     if (offered.role != null) {
-      if (table.revokedSharedTokens().contains(offered.role.label())) {
+      if (table.restrictions().revokedSharedTokens().contains(offered.role.label())) {
         throw ProblemException.unauthorized(
             "The shared %s token was revoked; ask the operator for a personal token."
                 .formatted(offered.role.label()));
       }
-      return shared(offered.role, table.logSearches());
+      return shared(offered.role, table.restrictions().logSearches());
     }
     String id = idOf(offered.token);
     UserTable.Token token = table.tokens().get(id);
@@ -159,7 +159,7 @@ public final class Authenticator {
       throw notForUrls();
     }
     if (!rights.contains(Right.PROXY)) {
-      return new Caller(token.user(), rights, id, null, table.logSearches());
+      return new Caller(token.user(), rights, id, null, table.restrictions().logSearches());
     }
     String user = offered.forwardedUser;
     if (user == null || user.isEmpty()) {
@@ -167,7 +167,7 @@ public final class Authenticator {
           "The proxy %s has not said who signed in; it must set %s."
               .formatted(token.user(), FORWARDED_USER));
     }
-    return new Caller(user, table.rightsOf(user), id, token.user(), table.logSearches());
+    return new Caller(user, table.rightsOf(user), id, token.user(), table.restrictions().logSearches());
   }
 
   private static Caller shared(TokenRole role, boolean logSearches) {

@@ -145,9 +145,13 @@ public final class UserCache implements AutoCloseable {
 
   /** A table with every change that was stored before this call. Concurrent calls share a read. */
   public CompletableFuture<UserTable> newest() {
-    return store.isShared()
-        ? scheduleRead().copy().orTimeout(READ_TIMEOUT_SECONDS, SECONDS)
-        : completedFuture(copy.table);
+    if (store.isShared()) {
+      return scheduleRead().copy().orTimeout(READ_TIMEOUT_SECONDS, SECONDS);
+    }
+    // The distributor of this process changes it too, for a restore.
+    CompletableFuture<UserTable> result = new CompletableFuture<>();
+    readInto(result);
+    return result;
   }
 
   /** As {@link #newest}, to be shown: whoever sees a change takes it for saved. */

@@ -1,5 +1,8 @@
 package coref.server.gateway.access;
 
+import coref.store.restore.RestoredAccess.Restrictions;
+import com.fasterxml.jackson.annotation.JsonInclude;
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -28,6 +31,7 @@ import java.util.TreeSet;
  * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
  *     set with a ticket or without a gain; and {@link #SETTINGS}, unless logging was only ever
  *     turned on, once and without a ticket
+ * @param restored what a restore has taken away, or null. The distributor writes and withdraws it
  */
 public record UserTable(
     Map<String, Set<Right>> users,
@@ -35,7 +39,8 @@ public record UserTable(
     Set<String> revokedSharedTokens,
     boolean logSearches,
     Map<String, Long> changedAt,
-    Set<String> everRestricted) {
+    Set<String> everRestricted,
+    @JsonInclude(NON_NULL) Restrictions restored) {
 
   /** No user has this name. */
   public static final String SETTINGS = "";
@@ -79,13 +84,16 @@ public record UserTable(
   }
 
   public UserTable {
+    users = users == null ? Map.of() : users;
+    tokens = tokens == null ? Map.of() : tokens;
+    revokedSharedTokens = revokedSharedTokens == null ? Set.of() : revokedSharedTokens;
     changedAt = changedAt == null ? Map.of() : changedAt;
     everRestricted = everRestricted == null ? Set.of() : everRestricted;
   }
 
   public static UserTable fromBytes(byte[] bytes) throws IOException {
     return bytes.length == 0
-        ? new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of(), Set.of())
+        ? new UserTable(Map.of(), Map.of(), Set.of(), false, Map.of(), Set.of(), null)
         : JSON.readValue(bytes, UserTable.class);
   }
 
@@ -95,6 +103,12 @@ public record UserTable(
 
   public static String sha256(String token) {
     return Hashing.sha256().hashString(token, UTF_8).toString();
+  }
+
+  /** Those in force: the administrators', and the restore's. */
+  public Restrictions restrictions() {
+    Restrictions own = new Restrictions(revokedSharedTokens, logSearches);
+    return restored == null ? own : own.and(restored);
   }
 
   /** Empty for an unknown name. */
@@ -112,14 +126,14 @@ public record UserTable(
     Map<String, Set<Right>> changed = new TreeMap<>(users);
     changed.put(user, rights);
     UserTable next =
-        new UserTable(changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted);
+        new UserTable(changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
     return rights.containsAll(rightsOf(user)) ? next : next.withRestricted(user);
   }
 
   public UserTable withRestricted(String user) {
     Set<String> changed = new TreeSet<>(everRestricted);
     changed.add(user);
-    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changedAt, changed);
+    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changedAt, changed, restored);
   }
 
   /**
@@ -143,7 +157,7 @@ public record UserTable(
         restricted.add(FORGOTTEN);
       }
     }
-    return new UserTable(remaining, tokens, revokedSharedTokens, logSearches, tickets, restricted);
+    return new UserTable(remaining, tokens, revokedSharedTokens, logSearches, tickets, restricted, restored);
   }
 
   /** A request with an earlier ticket may have been begun before the subject's last change. */
@@ -167,7 +181,7 @@ public record UserTable(
     revoked.subList(0, Math.max(0, revoked.size() - MAX_REVOKED_TOKENS)).forEach(changed::remove);
     changed.put(id, token);
     return new UserTable(
-        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
+        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
   }
 
   public UserTable withRevoked(List<String> tokenIds) {
@@ -177,23 +191,25 @@ public record UserTable(
       changed.put(id, new Token(old.user, old.sha256, old.created, old.readOnly, true, old.issuer));
     }
     return new UserTable(
-        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
+        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
   }
 
   public UserTable withRevoked(TokenRole sharedToken) {
     Set<String> changed = new TreeSet<>(revokedSharedTokens);
     changed.add(sharedToken.label());
-    return new UserTable(users, tokens, changed, logSearches, changedAt, everRestricted);
+    return new UserTable(users, tokens, changed, logSearches, changedAt, everRestricted, restored);
   }
 
   public UserTable withLogSearches(boolean on) {
-    return new UserTable(users, tokens, revokedSharedTokens, on, changedAt, everRestricted);
+    Restrictions left =
+        restored == null || on ? restored : new Restrictions(restored.revokedSharedTokens(), false);
+    return new UserTable(users, tokens, revokedSharedTokens, on, changedAt, everRestricted, left);
   }
 
   public UserTable withChangedAt(String subject, long ticket) {
     Map<String, Long> changed = new LinkedHashMap<>(changedAt);
     changed.put(subject, ticket);
-    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changed, everRestricted);
+    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changed, everRestricted, restored);
   }
 
   /** An older version must be able to read the table until its tokens are bound. */
@@ -221,7 +237,7 @@ public record UserTable(
                 ? it
                 : new Token(it.user, it.sha256, it.created, it.readOnly, it.revoked, issuer));
     return new UserTable(
-        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted);
+        users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
   }
 
   /** Whether a caller who was admitted as an administrator is one by this table too. */

@@ -1,5 +1,7 @@
 package coref.server.gateway.endpoints;
 
+import coref.store.snapshot.Provenance;
+import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -31,7 +33,7 @@ import java.util.stream.StreamSupport;
 
 /** Reads the audit trail, and adds the trail of an export to it. */
 public record AuditEndpoints(
-    AccessStore store, AuditTrail trail, RequestBodyReceiver uploads, BoundedThreadPool blocking) {
+    AccessStore store, RestoreEndpoints restores, AuditTrail trail, RequestBodyReceiver uploads, BoundedThreadPool blocking) {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 10_000;
   private static final int MAX_IMPORT_BYTES = 256 << 10;
@@ -65,11 +67,14 @@ public record AuditEndpoints(
     Long next = null;
     long end = store.auditEnd();
     RepeatedImports repeats = new RepeatedImports(store, from);
-    for (AuditRecord stored : store.readAudit(from)) {
+    List<AuditRecord> records = store.readAudit(from);
+    Provenance restored =
+        records.stream().anyMatch(AuditRecord::isOfARestore) ? restores.outcome() : Provenance.NEW;
+    for (AuditRecord stored : records) {
       if (entries.size() >= limit || bytes >= PAGE_BYTES) {
         break;
       }
-      for (String line : linesIn(stored.bytes()).toList()) {
+      for (String line : linesIn(stored.entries(restored)).toList()) {
         ObjectNode entry = readable(line).orElseGet(() -> unreadable(stored.number(), line));
         if (!repeats.isRepeat(entry) && matches(entry, request)) {
           entries.add(new RawValue(new String(AuditTrail.line(entry), UTF_8).strip()));
@@ -88,7 +93,11 @@ public record AuditEndpoints(
   }
 
   static Stream<String> linesIn(byte[] lines) {
-    return new String(lines, UTF_8).lines().filter(line -> !line.isBlank());
+    return linesIn(new String(lines, UTF_8));
+  }
+
+  private static Stream<String> linesIn(String lines) {
+    return lines.lines().filter(line -> !line.isBlank());
   }
 
   /** Empty unless it can be given in a page, and read from there. */
@@ -135,8 +144,7 @@ public record AuditEndpoints(
    * An administrator could make such entries up, so each says that it was imported, and by whom.
    */
   public CompletableFuture<ApiResponse> importEntries(ApiRequest request) {
-    ObjectNode imported =
-        ApiJson.parseObject(AuditTrail.entry(request, "import", Map.of())).retain(IMPORTER);
+    ObjectNode imported = importerOf(request);
     Optional<Long> end = place(request, "end", "end");
     return uploads
         .receiveSmall(request, MAX_IMPORT_BYTES)
@@ -156,6 +164,18 @@ public record AuditEndpoints(
                         done ->
                             ApiResponse.object(
                                 json -> json.writeNumberField("imported", lines.size()))));
+  }
+
+  /** The lines of an exported trail, as they will be stored if their restore is published. */
+  static byte[] forRestore(ApiRequest request, byte[] lines) {
+    ObjectNode imported = importerOf(request);
+    ByteArrayOutputStream marked = new ByteArrayOutputStream();
+    linesIn(lines).forEach(line -> marked.writeBytes(marked(line, imported)));
+    return marked.toByteArray();
+  }
+
+  private static ObjectNode importerOf(ApiRequest request) {
+    return ApiJson.parseObject(AuditTrail.entry(request, "import", Map.of())).retain(IMPORTER);
   }
 
   private static byte[] marked(String given, JsonNode imported) {

@@ -1,5 +1,16 @@
 package coref.server.gateway.endpoints;
 
+import coref.store.restore.RestoredAccess.StagedRestrictions;
+import coref.store.restore.RestoredAccess.Restrictions;
+import coref.server.gateway.http.TokenRole;
+import coref.server.gateway.http.ApiJson;
+import coref.model.mentions.BadInputException;
+import com.fasterxml.jackson.databind.JsonNode;
+import java.util.TreeSet;
+import java.util.Set;
+import java.io.ByteArrayOutputStream;
+import java.io.ByteArrayInputStream;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -60,7 +71,7 @@ public final class RestoreEndpoints implements AutoCloseable {
     return withBody(
         request,
         body -> {
-          StagedChunk chunk = staging.upload(request.argument(), body);
+          StagedChunk chunk = staging.upload(request.argument(), toStage(request, body));
           return ApiResponse.object(
               json -> {
                 json.writeStringField("kind", chunk.kind());
@@ -68,6 +79,55 @@ public final class RestoreEndpoints implements AutoCloseable {
                 json.writeStringField("checksum", chunk.checksum());
               });
         });
+  }
+
+  private static InputStream toStage(ApiRequest request, InputStream body) throws IOException {
+    return switch (request.argument()) {
+      case StagedChunk.TRAIL ->
+          new ByteArrayInputStream(AuditEndpoints.forRestore(request, body.readAllBytes()));
+      case StagedChunk.RESTRICTIONS ->
+          new ByteArrayInputStream(
+              restrictionsIn(request, ApiJson.parseObject(body.readAllBytes())).toBytes());
+      default -> body;
+    };
+  }
+
+  private static StagedRestrictions restrictionsIn(ApiRequest request, JsonNode body) {
+    Set<String> revoked = new TreeSet<>();
+    body.path("revoked_shared_tokens").forEach(role -> revoked.add(role.asText()));
+    if (!body.path("revoked_shared_tokens").isArray()
+        || !Set.of(TokenRole.READ.label(), TokenRole.WRITE.label()).containsAll(revoked)
+        || !body.path("log_searches").isBoolean()) {
+      throw new BadInputException("the body is not as GET /v1/restrictions gives it");
+    }
+    boolean logSearches = body.path("log_searches").booleanValue();
+    ByteArrayOutputStream entries = new ByteArrayOutputStream();
+    for (String role : revoked) {
+      entries.writeBytes(AuditTrail.entry(request, "revoke_token", Map.of("token", role)));
+    }
+    if (logSearches) {
+      entries.writeBytes(AuditTrail.entry(request, "log_searches", Map.of("on", true)));
+    }
+    return new StagedRestrictions(new Restrictions(revoked, logSearches), entries.toString(UTF_8));
+  }
+
+  /**
+   * Tells which restore was published, if any, of those whose records were read before this call.
+   * They were stored under a claim, and that is given up only if they never will be. While that is
+   * open it fails, since a cursor must not pass records that are shown later.
+   */
+  Provenance outcome() throws IOException {
+    Provenance known = epochs.lastSeen().provenance();
+    if (known.restore() != null) {
+      return known;
+    }
+    boolean claimed = !staging.claims().isEmpty();
+    Manifest newest = deployment.storage().pointer().latest();
+    if (claimed && newest.isEmpty()) {
+      throw ProblemException.unavailable(
+          "A restore is just being published, with its audit trail. Try again.");
+    }
+    return newest.provenance();
   }
 
   public CompletableFuture<ApiResponse> submit(ApiRequest request) {

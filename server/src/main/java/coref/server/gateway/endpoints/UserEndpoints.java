@@ -253,14 +253,14 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
         .thenApply(
             table ->
                 ApiResponse.object(
-                    json -> json.writeBooleanField("log_searches", table.logSearches())));
+                    json -> json.writeBooleanField("log_searches", table.restrictions().logSearches())));
   }
 
   /** Ending the logging is treated as a grant is: a late try would let reads go unrecorded. */
   private Change setLogSearches(ApiRequest request, UserTable table, boolean on)
       throws IOException {
     if (!on
-        && table.logSearches()
+        && table.restrictions().logSearches()
         && table.everRestricted().contains(UserTable.SETTINGS)
         && !Tickets.isIn(request)) {
       throw new ProblemException(
@@ -270,7 +270,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     }
     UserTable next = inOrder(request, UserTable.SETTINGS, table, table.withLogSearches(on));
     // A try of this request may be on its way, or of an earlier one that this is to take back.
-    boolean restricts = !on || table.logSearches() || Tickets.isIn(request);
+    boolean restricts = !on || table.restrictions().logSearches() || Tickets.isIn(request);
     return new Change(
         restricts ? next.withRestricted(UserTable.SETTINGS) : next,
         AuditTrail.entry(request, "log_searches", Map.of("on", on)),
@@ -285,8 +285,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
   }
 
   private static void writeRestrictions(UserTable table, JsonGenerator json) throws IOException {
-    json.writeObjectField("revoked_shared_tokens", table.revokedSharedTokens());
-    json.writeBooleanField("log_searches", table.logSearches());
+    json.writeObjectField("revoked_shared_tokens", table.restrictions().revokedSharedTokens());
+    json.writeBooleanField("log_searches", table.restrictions().logSearches());
   }
 
   /**
