@@ -17,5 +17,17 @@ So may a node that has been down since before an earlier change of the secret, i
 Version 0.1's `serve` derives nothing from its admin token that it stores. Take two copies of one folder, which ran under the tokens A and B, and start the new version on both with B. The disks and the commands are the same.
 P145 needs the personal tokens to end at the first, and P75 and "start it with the same command" need them to work at the second. The same holds if the file `token` is overwritten, and for a node with neither trace.
 
+That was run with version 0.1 itself. Two copies of a folder with a personal token were served, one under A and one under B, and the token worked in both. Afterwards all their 24 files were the same, byte for byte.
+Nor can another history differ: `LocalService` hands the admin token to the gateway's `Authenticator` alone, which compares it. So no rule can tell the two apart.
+
+Two rules were built even so, and tried on that version's folders. This is what the personal token got:
+
+| rule | the admin token has changed | it has not |
+| --- | --- | --- |
+| end the tokens if `COREF_TOKEN` is given and there is no file `token` | 401 | **401**, in every such upgrade |
+| end them if the file `token` is younger than the table of users | 401 if it was overwritten; **200** if an older file was moved there | 200; but **401** after `cp -r` of the folder, or if the same token was written again, as tools that deploy secrets do |
+
+Each ends tokens for good in a plain upgrade, so neither was kept.
+
 Failing safe, by suspending the tokens until an operator says that nothing has changed, cannot be kept to the rare case: every folder of `serve` might have had its file overwritten. Every upgrade would lock out all analysts and feeds,
 whose ingest has to go on meanwhile. Nor do requests tell: an old shared token cannot be told from a stranger's guess. So the upgrade's page says to change the token afterwards, which ends every personal one.
