@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import coref.store.AccessStore;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -11,6 +10,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.model.mentions.Mention;
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Orders;
 import coref.store.export.SnapshotClaim;

@@ -1,8 +1,8 @@
 package coref.store;
 
-import coref.store.snapshot.Provenance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;

@@ -1,7 +1,5 @@
 package coref.store;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.inference.stages.decisions.DecisionEvent;
@@ -185,7 +183,8 @@ public record Orders(
         add(new LogEntry(1, in.bytes()));
       }
     } else {
-      record.entries(snapshot)
+      record
+          .entries(snapshot)
           .lines()
           .filter(line -> line.contains("\"erase\"") || line.contains("\"decision\""))
           .forEach(this::addRequest);

@@ -197,7 +197,8 @@ class StorageFaultsTest {
       fixture.kill(2);
       assertThat(StorageTestCluster.retry(fixture.storage(1).pointer()::latest).epoch()).isZero();
       assertThat(StorageTestCluster.retry(() -> elsewhere.readAudit(0))).hasSize(confirmed + 3);
-      assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes()).isEqualTo(abandoned);
+      assertThat(StorageTestCluster.retry(elsewhere::readDurableUsers).bytes())
+          .isEqualTo(abandoned);
 
       fixture.kill(0, 1);
       DurableFiles.deleteTree(Path.of(fixture.node(0).dir()));

@@ -1,6 +1,5 @@
 package coref.distributor.rebuild;
 
-import coref.store.restore.RestoredAccess;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -16,6 +15,7 @@ import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
+import coref.store.restore.RestoredAccess;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
@@ -98,7 +98,8 @@ public final class SnapshotRebuilder {
 
   /**
    * Fails for the first epoch of a restore that was aborted, since mentions are taken again. If it
-   * returns, no abort is confirmed until the next {@link #jobFor}, and the export's trail and restrictions are stored.
+   * returns, no abort is confirmed until the next {@link #jobFor}, and the export's trail and
+   * restrictions are stored.
    */
   public void claimRestore(Manifest next) throws IOException {
     Provenance.RestoreInfo restore = next.provenance().restore();

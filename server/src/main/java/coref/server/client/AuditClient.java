@@ -1,11 +1,11 @@
 package coref.server.client;
 
-import coref.store.restore.StagedChunk;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.store.restore.StagedChunk;
 import java.io.IOException;
 import java.io.Writer;
 import java.nio.file.Files;

@@ -242,9 +242,10 @@ public final class RestoreClient {
     boolean complete = false;
     for (int i = 0; i < count && !complete; i++) {
       List<StagedChunk> some =
-          new ArrayList<>(chunks.subList(
-              (int) ((long) chunks.size() * i / count),
-              (int) ((long) chunks.size() * (i + 1) / count)));
+          new ArrayList<>(
+              chunks.subList(
+                  (int) ((long) chunks.size() * i / count),
+                  (int) ((long) chunks.size() * (i + 1) / count)));
       if (i == 0) {
         some.addAll(access);
       }

@@ -1,11 +1,11 @@
 package coref.server.client;
 
-import coref.store.restore.StagedChunk;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.MappingIterator;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.BadInputException;
 import coref.store.export.ExportFolder;
+import coref.store.restore.StagedChunk;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -46,10 +46,14 @@ record RestrictionsClient(CorefClient client) {
   }
 
   /**
-   * They will hold from the restored epoch on. No export knows of a revocation or a secret that came
-   * after it, so both shared tokens are revoked, unless they are to be kept.
+   * They will hold from the restored epoch on. No export knows of a revocation or a secret that
+   * came after it, so both shared tokens are revoked, unless they are to be kept.
    */
-  void upload(Path export, boolean keepSharedTokens, RestoreClient.Uploader uploader, Consumer<String> progress)
+  void upload(
+      Path export,
+      boolean keepSharedTokens,
+      RestoreClient.Uploader uploader,
+      Consumer<String> progress)
       throws IOException, InterruptedException {
     Path file = export.resolve(EXPORT_FILE);
     Restrictions wanted =

@@ -185,7 +185,13 @@ public final class Gateway implements AutoCloseable {
       throws IOException {
     users.useSecret(tokens, () -> lastSeen().filter(it -> !it.needsUpgrade()).isPresent());
     Router router =
-        new Router(routes, new Authenticator(tokens, users), () -> epochs.lastSeen().provenance().restore() != null, audit, connections, metrics);
+        new Router(
+            routes,
+            new Authenticator(tokens, users),
+            () -> epochs.lastSeen().provenance().restore() != null,
+            audit,
+            connections,
+            metrics);
     HttpServerOptions options = options(listener);
     HttpServer server =
         loop.listen(

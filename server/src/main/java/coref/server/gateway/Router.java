@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import java.util.function.BooleanSupplier;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
@@ -29,6 +28,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 
 /** Takes a request to its endpoint, if its caller has the right, and sends what comes back. */
@@ -92,7 +92,8 @@ final class Router {
                           target.parameters(),
                           response.finished(),
                           caller,
-                          standing), standing));
+                          standing),
+                      standing));
     } catch (RuntimeException e) {
       reply = failedFuture(e);
     }
@@ -176,7 +177,8 @@ final class Router {
     }
   }
 
-  private CompletableFuture<ApiResponse> answer(Route route, ApiRequest request, Standing standing) {
+  private CompletableFuture<ApiResponse> answer(
+      Route route, ApiRequest request, Standing standing) {
     CompletableFuture<ApiResponse> reply =
         route.endpoint().answer(request).thenApply(first -> whileAllowed(first, request));
     if (!route.reads()) {

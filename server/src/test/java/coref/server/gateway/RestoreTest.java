@@ -1,19 +1,15 @@
 package coref.server.gateway;
 
-import java.util.stream.IntStream;
-import coref.store.restore.RestoreSubmission;
-import coref.store.restore.RestoredAccess;
-import coref.store.restore.RestoreStaging;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import coref.server.client.AuditClient;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.model.mentions.Mention;
+import coref.server.client.AuditClient;
 import coref.server.client.CorefClient;
 import coref.server.client.ExportClient;
 import coref.server.client.RestoreClient;
@@ -26,6 +22,9 @@ import coref.store.export.ExportVerifier;
 import coref.store.export.InvalidExportException;
 import coref.store.local.LocalStorage;
 import coref.store.log.LogEntry;
+import coref.store.restore.RestoreStaging;
+import coref.store.restore.RestoreSubmission;
+import coref.store.restore.RestoredAccess;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -36,6 +35,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.FutureTask;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
@@ -214,7 +214,9 @@ class RestoreTest {
                 ? new RestoreStaging(fixture.files.blobs()).claims().isEmpty()
                 : fixture.client().latest().path("epoch").asLong() > 0);
 
-    assertThat(actions()).startsWith("restore", "restore", "revoke_token").hasSize(aborted ? 3 : 3 + 14 + 2);
+    assertThat(actions())
+        .startsWith("restore", "restore", "revoke_token")
+        .hasSize(aborted ? 3 : 3 + 14 + 2);
     assertThat(fixture.get("/v1/me").status()).isEqualTo(aborted ? 200 : 401);
     assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(401);
   }

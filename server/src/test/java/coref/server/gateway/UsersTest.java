@@ -93,7 +93,8 @@ class UsersTest {
     for (int i = 0; i < 10_000; i++) {
       many.put("user" + i, Set.of(Right.READ));
     }
-    byte[] full = new UserTable(many, Map.of(), Set.of(), false, Map.of(), Set.of(), null).toBytes();
+    byte[] full =
+        new UserTable(many, Map.of(), Set.of(), false, Map.of(), Set.of(), null).toBytes();
     fixture.access().replaceUsers(fixture.access().readUsers(), full, "{}".getBytes(UTF_8));
     String rights = "{\"rights\":[\"read\"]}";
     problem(send(ADMIN, "PUT", "/v1/users/ana", rights), 409);
@@ -362,7 +363,8 @@ class UsersTest {
     }
     changedAt.put("user0", laterStill);
     byte[] full =
-        new UserTable(users, Map.of(), Set.of(), false, changedAt, changedAt.keySet(), null).toBytes();
+        new UserTable(users, Map.of(), Set.of(), false, changedAt, changedAt.keySet(), null)
+            .toBytes();
     fixture.access().replaceUsers(fixture.access().readUsers(), full, "{}".getBytes(UTF_8));
     String rights = "{\"rights\":[\"read\"]}";
 

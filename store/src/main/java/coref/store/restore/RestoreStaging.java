@@ -1,6 +1,5 @@
 package coref.store.restore;
 
-import java.util.Optional;
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.BadInputException;
@@ -12,6 +11,7 @@ import java.util.Collection;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.TreeMap;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.function.LongPredicate;
@@ -97,7 +97,9 @@ public final class RestoreStaging {
       }
       RestoreSubmission slice = note.submission;
       if (slice != null && slice.chunks().stream().mapToLong(StagedChunk::id).allMatch(stored)) {
-        exports.computeIfAbsent(slice.export(), name -> new TreeMap<>()).merge(slice.part(), slice, (one, other) -> other.withRestrictionsOf(one));
+        exports
+            .computeIfAbsent(slice.export(), name -> new TreeMap<>())
+            .merge(slice.part(), slice, (one, other) -> other.withRestrictionsOf(one));
       }
     }
     return exports.values().stream()
@@ -116,15 +118,17 @@ public final class RestoreStaging {
   }
 
   /**
-   * Says that the restore is about to be published as this epoch. Returns its slices, if it still may.
-   * This writes and then looks for the upload; {@link #clear} deletes and then looks for the claim.
-   * So at least one of them sees the other.
+   * Says that the restore is about to be published as this epoch. Returns its slices, if it still
+   * may. This writes and then looks for the upload; {@link #clear} deletes and then looks for the
+   * claim. So at least one of them sees the other.
    */
   public Optional<List<RestoreSubmission>> claim(String export, long epoch) throws IOException {
     blobs.write(new byte[1], BlobStore.STAGED_CLAIM);
     StagingState now = state();
     return now.isComplete()
-        && now.slices.stream().allMatch(it -> it.export().equals(export) && it.above() < epoch) ? Optional.of(now.slices) : Optional.empty();
+            && now.slices.stream().allMatch(it -> it.export().equals(export) && it.above() < epoch)
+        ? Optional.of(now.slices)
+        : Optional.empty();
   }
 
   /** Their blobs. They are never read, so one counts also while its bookies are away. */

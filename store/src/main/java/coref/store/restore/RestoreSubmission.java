@@ -1,11 +1,11 @@
 package coref.store.restore;
 
-import java.util.stream.Stream;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.store.export.SnapshotClaim;
 import coref.store.snapshot.EpochNumbers;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A client's statement that one slice of an export has been uploaded in full.

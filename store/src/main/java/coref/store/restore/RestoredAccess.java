@@ -1,6 +1,5 @@
 package coref.store.restore;
 
-import java.util.TreeSet;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -12,6 +11,7 @@ import coref.store.snapshot.EpochPointer.DeposedException;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
+import java.util.TreeSet;
 
 /**
  * An export's audit trail and restrictions, which have to last if and only if its restore is
@@ -77,7 +77,9 @@ public record RestoredAccess(Storage storage) {
     }
   }
 
-  /** Lifts the restrictions of an attempt that was not published. It fails unless this one leads. */
+  /**
+   * Lifts the restrictions of an attempt that was not published. It fails unless this one leads.
+   */
   public void withdraw() throws IOException {
     restrict(null, AuditRecord.ofRestore(0, ""));
   }

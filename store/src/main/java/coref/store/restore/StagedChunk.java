@@ -1,6 +1,5 @@
 package coref.store.restore;
 
-import java.util.List;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.github.luben.zstd.Zstd;
 import coref.inference.schema.EntityIds;
@@ -20,13 +19,15 @@ import java.io.InputStream;
 import java.io.Serializable;
 import java.nio.charset.StandardCharsets;
 import java.util.HexFormat;
+import java.util.List;
 import java.util.regex.Pattern;
 
 /**
  * Some lines of an export, or its model, as a staged blob. Lines are checked on arrival and kept in
  * binary form, so the distributor never meets a bad one.
  *
- * @param kind the label of an {@link ExportFile}, {@link #MODEL}, {@link #TRAIL} or {@link #RESTRICTIONS}
+ * @param kind the label of an {@link ExportFile}, {@link #MODEL}, {@link #TRAIL} or {@link
+ *     #RESTRICTIONS}
  * @param blob its id, as text, since JSON's numbers are not exact in every language
  * @param checksum of the blob. An id may be given out again after a restart
  */
@@ -63,7 +64,10 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   static StagedChunk store(String kind, InputStream body, BlobStore blobs) throws IOException {
     byte[] packed =
         Zstd.compress(
-            STORED_AS_GIVEN.contains(kind) ? body.readAllBytes() : encode(ExportFile.withLabel(kind), body), 1);
+            STORED_AS_GIVEN.contains(kind)
+                ? body.readAllBytes()
+                : encode(ExportFile.withLabel(kind), body),
+            1);
     return new StagedChunk(
         kind, Long.toString(blobs.write(packed, BlobStore.STAGED)), checksumOf(packed));
   }

@@ -167,7 +167,8 @@ public final class Authenticator {
           "The proxy %s has not said who signed in; it must set %s."
               .formatted(token.user(), FORWARDED_USER));
     }
-    return new Caller(user, table.rightsOf(user), id, token.user(), table.restrictions().logSearches());
+    return new Caller(
+        user, table.rightsOf(user), id, token.user(), table.restrictions().logSearches());
   }
 
   private static Caller shared(TokenRole role, boolean logSearches) {

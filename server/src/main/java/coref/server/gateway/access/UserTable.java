@@ -1,16 +1,16 @@
 package coref.server.gateway.access;
 
-import coref.store.restore.RestoredAccess.Restrictions;
-import com.fasterxml.jackson.annotation.JsonInclude;
 import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.hash.Hashing;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.Caller;
 import coref.server.gateway.http.Right;
 import coref.server.gateway.http.TokenRole;
+import coref.store.restore.RestoredAccess.Restrictions;
 import java.io.IOException;
 import java.util.Comparator;
 import java.util.EnumSet;
@@ -126,14 +126,16 @@ public record UserTable(
     Map<String, Set<Right>> changed = new TreeMap<>(users);
     changed.put(user, rights);
     UserTable next =
-        new UserTable(changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
+        new UserTable(
+            changed, tokens, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
     return rights.containsAll(rightsOf(user)) ? next : next.withRestricted(user);
   }
 
   public UserTable withRestricted(String user) {
     Set<String> changed = new TreeSet<>(everRestricted);
     changed.add(user);
-    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changedAt, changed, restored);
+    return new UserTable(
+        users, tokens, revokedSharedTokens, logSearches, changedAt, changed, restored);
   }
 
   /**
@@ -157,7 +159,8 @@ public record UserTable(
         restricted.add(FORGOTTEN);
       }
     }
-    return new UserTable(remaining, tokens, revokedSharedTokens, logSearches, tickets, restricted, restored);
+    return new UserTable(
+        remaining, tokens, revokedSharedTokens, logSearches, tickets, restricted, restored);
   }
 
   /** A request with an earlier ticket may have been begun before the subject's last change. */
@@ -209,7 +212,8 @@ public record UserTable(
   public UserTable withChangedAt(String subject, long ticket) {
     Map<String, Long> changed = new LinkedHashMap<>(changedAt);
     changed.put(subject, ticket);
-    return new UserTable(users, tokens, revokedSharedTokens, logSearches, changed, everRestricted, restored);
+    return new UserTable(
+        users, tokens, revokedSharedTokens, logSearches, changed, everRestricted, restored);
   }
 
   /** An older version must be able to read the table until its tokens are bound. */

@@ -1,7 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import coref.store.snapshot.Provenance;
-import java.io.ByteArrayOutputStream;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -20,6 +18,8 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
+import coref.store.snapshot.Provenance;
+import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.time.Instant;
 import java.util.ArrayList;
@@ -33,7 +33,11 @@ import java.util.stream.StreamSupport;
 
 /** Reads the audit trail, and adds the trail of an export to it. */
 public record AuditEndpoints(
-    AccessStore store, RestoreEndpoints restores, AuditTrail trail, RequestBodyReceiver uploads, BoundedThreadPool blocking) {
+    AccessStore store,
+    RestoreEndpoints restores,
+    AuditTrail trail,
+    RequestBodyReceiver uploads,
+    BoundedThreadPool blocking) {
   private static final int DEFAULT_LIMIT = 100;
   private static final int MAX_LIMIT = 10_000;
   private static final int MAX_IMPORT_BYTES = 256 << 10;

@@ -253,7 +253,9 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
         .thenApply(
             table ->
                 ApiResponse.object(
-                    json -> json.writeBooleanField("log_searches", table.restrictions().logSearches())));
+                    json ->
+                        json.writeBooleanField(
+                            "log_searches", table.restrictions().logSearches())));
   }
 
   /** Ending the logging is treated as a grant is: a late try would let reads go unrecorded. */
