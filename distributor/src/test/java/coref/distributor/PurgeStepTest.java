@@ -3,10 +3,15 @@ package coref.distributor;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.distributor.disk.GarbageCollector;
+import coref.distributor.rebuild.Purger;
 import coref.distributor.rebuild.RebuildPassExecutor;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.schema.ResolutionState.Slice;
 import coref.model.mentions.Mention;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
@@ -142,5 +147,21 @@ final class PurgeStepTest {
       view.scan(InferenceTables.VALUE_SKETCHES, (value, row) -> values.add(value));
     }
     return values;
+  }
+
+  /** Its own refit reviews nothing, and leaves a model that calls for no other. */
+  @Test
+  void aRefitThatIsDueComesFirst() throws Exception {
+    Manifest published = publish(ERASED);
+    ResolutionState resolution = published.resolution();
+    RefitProgress due = new RefitProgress(RefitPhase.DUE, null, new Slice(0, 2), 0);
+    Manifest base =
+        new RebuildPassExecutor(local.environment, local.workers, SEARCH, published)
+            .result(resolution.with(resolution.model(), due), published.provenance());
+
+    Manifest next = builder.purger().step(base);
+
+    assertThat(next.resolution().refit().forPurge()).isFalse();
+    assertThat(Purger.waitsForRefit(next)).isTrue();
   }
 }

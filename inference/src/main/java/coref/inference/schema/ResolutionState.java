@@ -173,6 +173,17 @@ public record ResolutionState(
       return withRefitGivenUp(old.refitGivenUp, old.timesGivenUp);
     }
 
+    /** In place of another, with no review, so that growth since the last still calls for one. */
+    public ModelRef replacingUnreviewed(ModelRef old) {
+      return new ModelRef(
+              version,
+              address,
+              Math.min(corpusSize, old.corpusSize),
+              Math.min(companies, old.companies),
+              madeFor)
+          .replacing(old);
+    }
+
     /** In place of another, after a refit whose review does what was given up. */
     public ModelRef makingUpFor(ModelRef old) {
       return withRefitGivenUp(null, old.timesGivenUp);

@@ -573,7 +573,7 @@ public final class RefitController {
     Slice first = new Slice(0, refit.slice().of());
     return new ModelState(
         refit.forPurge()
-            ? refit.model().replacing(state.model)
+            ? refit.model().replacingUnreviewed(state.model)
             : refit.model().makingUpFor(state.model),
         other,
         score,

@@ -57,6 +57,31 @@ class RefitControllerTest {
   }
 
   @Test
+  void growthIsStillCountedFromTheLastRefitThatHadAReview() {
+    InMemoryModelStore models = new InMemoryModelStore();
+    RefitController refits = new RefitController(models, InferenceSettings.STANDARD);
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
+      FusingWorkers pipeline = new FusingWorkers(workers);
+      MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
+      ResolutionState stored =
+          new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL)
+              .runEpoch(pipeline, ResolutionState.EMPTY, input, false)
+              .resolution();
+      pipeline.flush();
+      workers.endEpoch();
+
+      var earlier = refits.save(TestPopulation.MODEL, new CorpusSize(400, 0));
+      ModelState state = new ModelState(earlier, 0, stored.score(), RefitProgress.FOR_PURGE);
+      while (state.isFitting()) {
+        state = refits.afterSearch(workers, stored, state, new CorpusSize(500, 0), false);
+      }
+
+      assertThat(state.generation()).isOne();
+      assertThat(state.model().corpusSize()).isEqualTo(400);
+    }
+  }
+
+  @Test
   void aFitThatOutgrowsTheHeapIsGivenUpAndNotBegunAgain() {
     RefitController refits =
         new RefitController(
