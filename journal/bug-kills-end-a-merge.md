@@ -21,7 +21,7 @@
 
 - **Showed:** a known issue. Ten lost slices did the same, as did a spell without room.
 - **Cause:** a fit that takes the distributor down leaves the same record as a kill during that fit. So some number of those has to end the work, or epochs would stop. But nothing took it up again.
-- **Fix:** `refit_given_up` stays until a refit has got to its review, which also does the search that was dropped. A trial, a purge or a rebuild no longer clears it. While it is there, the distributor asks for
+- **Fix:** `refit_given_up` stays until a refit has got to its review, which also does the search that was dropped. A trial, a purge or a rebuild no longer clears it, and a restore is followed by that refit. While it is there, the distributor asks for
   a refit (`RefitRetrySchedule`): after a minute, and four times as late each time that it is given up again. The count is in the snapshot, since a try may end the distributor.
 - **Tests:** `QuarantineTest.killsOnlyPutARefitOff` and `aRefitThatKillsEachDistributor...`, `EntityLimitTest.andTheRefitThatIsOwedForItEndsTheMerge`,
   `EpochLoopTest.aRefitThatWasGivenUp...`, `EpochBuilderTest.thePurgesRefitDoesNotMakeUp...`.

@@ -460,6 +460,23 @@ final class EpochBuilderTest {
     requireExactAndObeyed();
   }
 
+  @ParameterizedTest
+  @ValueSource(ints = {1000, 15})
+  void chainsMayChangeWhileTheyWaitForTheirTurn(int sliceMentions) throws IOException {
+    makeFourFullChains(InferenceSettings.STANDARD.withSliceMentions(sliceMentions));
+    int generation = snapshot.resolution().generation();
+    snapshot = builder.build(snapshot, snapshot.cut(), 1);
+
+    for (int turn = 1; snapshot.resolution().generation() == generation; turn++) {
+      String member = "m" + (turn % 4 * CHAIN + turn);
+      Mention change = turn % 2 == 0 ? Mention.tombstone(member) : mention(member, "Ada", null, 1);
+      build(1, i -> change);
+      build(0, i -> null);
+    }
+
+    requireExactAndObeyed();
+  }
+
   @Test
   void norDoesAStepOfRegrouping() throws IOException {
     makeFourFullChains(InferenceSettings.STANDARD);

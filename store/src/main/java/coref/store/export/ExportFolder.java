@@ -56,6 +56,7 @@ public record ExportFolder(Path folder) {
    * @param digest of this folder's mentions, assignments and decisions, or null if the exporter
    *     gave none
    * @param digests of each further kind of file that was exported
+   * @param settled false also if work was given up, and not yet made up for
    */
   public record Header(
       SnapshotClaim claim,
@@ -179,7 +180,7 @@ public record ExportFolder(Path folder) {
           json.path("parts").asInt(1),
           json.path("digest").textValue(),
           digests,
-          json.path("settled").asBoolean(true));
+          json.path("settled").asBoolean(true) && !json.hasNonNull("refit_given_up"));
     } catch (JacksonException e) {
       throw new InvalidExportException(
           folder.resolve(SNAPSHOT) + " is not JSON: " + e.getOriginalMessage());

@@ -89,6 +89,17 @@ final class ExportVerifierTest {
   }
 
   @Test
+  void workThatWasGivenUpIsLeftToDoAfterARestore() throws IOException {
+    Path header = export.resolve(ExportFolder.SNAPSHOT);
+    String whole = Files.readString(header);
+
+    Files.writeString(header, "{\"refit_given_up\":null," + whole.substring(1));
+    assertThat(new ExportFolder(export).header().settled()).isTrue();
+    Files.writeString(header, "{\"refit_given_up\":\"killed\"," + whole.substring(1));
+    assertThat(new ExportFolder(export).header().settled()).isFalse();
+  }
+
+  @Test
   void anIdThatBeginsLikeAByteOrderMarkIsReadBackFromTheFirstLine() throws IOException {
     Path file = Files.writeString(folder.resolve("assignments.tsv"), "\uFEFFA1\te1\n");
     List<String> ids = new ArrayList<>();
