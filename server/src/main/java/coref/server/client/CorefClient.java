@@ -264,12 +264,16 @@ public final class CorefClient {
   /** A change of users or settings that undoes no later one, however late a try of it arrives. */
   public JsonNode putInOrder(String path, Map<String, ?> body)
       throws IOException, InterruptedException {
-    long ticket = confirm(post("/v1/tickets/users", ""), "ticket").asLong();
-    JsonNode answer = put(path + "?ticket=" + ticket, body);
+    JsonNode answer = put(withTicket(path), body);
     for (String field : body.keySet()) {
       confirm(answer, field);
     }
     return answer;
+  }
+
+  /** The path of such a change, with a new ticket. */
+  public String withTicket(String path) throws IOException, InterruptedException {
+    return path + "?ticket=" + confirm(post("/v1/tickets/users", ""), "ticket").asLong();
   }
 
   public JsonNode delete(String path) throws IOException, InterruptedException {

@@ -408,6 +408,21 @@ class UsersTest {
   }
 
   @Test
+  void aLateTryOfARemovalUndoesNoGrantThatFollowedIt() throws Exception {
+    String read = "{\"rights\":[\"read\"]}";
+    String removal = "/v1/users/eve?ticket=" + ticket("users");
+    send(ADMIN, "PUT", "/v1/users/eve", read);
+    assertThat(fixture.client().delete(removal).path("rights"))
+        .as("no change holds it off")
+        .isEmpty();
+    assertThat(fixture.client().delete(removal).path("rights")).isEmpty();
+    send(ADMIN, "PUT", "/v1/users/eve?ticket=" + ticket("users"), read);
+
+    problem(send(ADMIN, "DELETE", removal, ""), 409);
+    assertThat(fixture.client().get("/v1/users").at("/users/0/rights")).hasSize(1);
+  }
+
+  @Test
   void aGrantWithoutATicketUndoesNeitherTheLossOfARightNorARemoval() throws Exception {
     String admin = "{\"rights\":[\"read\",\"admin\"]}";
     String read = "{\"rights\":[\"read\"]}";

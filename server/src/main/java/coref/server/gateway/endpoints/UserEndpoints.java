@@ -161,12 +161,16 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
               requireUser(table, name);
               List<String> tokens = table.tokenIdsOf(name);
               var details = Map.of("user", name, "before", table.rightsOf(name));
-              // It yields to no ticket, or else the user could hold it off with changes of their
-              // own.
+              // It yields only to another removal, or the user could hold it off with changes.
+              Tickets.Places ticket = tickets.of(request);
+              String removal = name + ":removed";
+              if (ticket.begun() < table.lastChangeOf(removal) && !table.rightsOf(name).isEmpty()) {
+                throw changedMeanwhile();
+              }
               UserTable removed =
                   table.withRights(name, Set.of()).withRestricted(name).withRevoked(tokens);
               return new Change(
-                  removed.withChangedAt(name, tickets.of(request).now()),
+                  removed.withChangedAt(name, ticket.now()).withChangedAt(removal, ticket.now()),
                   AuditTrail.entry(request, "remove_user", details),
                   false);
             })
@@ -316,12 +320,16 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
       return before;
     }
     if (isLate) {
-      throw new ProblemException(
-          409,
-          "This was changed after the request had begun. Look at it, and ask anew if you still want"
-              + " to. Nothing was changed.");
+      throw changedMeanwhile();
     }
     return after.withChangedAt(subject, ticket.now());
+  }
+
+  private static ProblemException changedMeanwhile() {
+    return new ProblemException(
+        409,
+        "This was changed after the request had begun. Look at it, and ask anew if you still want"
+            + " to. Nothing was changed.");
   }
 
   private boolean hasEnded(UserTable.Token token) {
