@@ -5,12 +5,14 @@
 **Cause.** A branch's name differs from the company's as a subsidiary's does, and only a repeated identifier pays for that. The fit took each name for a company, so the identifier seemed a placeholder. Its search then left the branches apart, which confirmed the count.
 
 **Fix.** After its last search, the fit looks at the identifiers that eight or more entities have (`BranchStemEstimator`). Most of them have to share a stem, which is the company's own name, or else to give one address and no numbers in their names.
-Such an identifier is listed as a prolific entity's, whose names are cut to that stem, and the source is fitted again with the names so cut. The model's format stays, since the entries are of the kinds that it had. A model that was fitted before keeps the error until the next refit.
+Such an identifier is listed as a prolific entity's, whose names are cut to that stem, and the source is fitted again with the names so cut.
+In a thin sample three will do, if the company's own name recurs. Without that condition, two of three generated corpora of 2.25 million each had a company listed for its misspellings.
+The model's format stays, since the entries are of the kinds that it had. A model that was fitted before keeps the error until the next refit.
 
 **What lost.** Giving the identifier its full weight back, by counting its holders by their first words. As the fit's first guess that changed nothing where a few strangers had the identifier too.
 And under a model that gives it full weight, the strangers gain by joining: 8 of 24 did. So would towns that share a placeholder and a first word.
 
-**Test.** `AbsurdResolutionsTest.aCompanysBranchesAreOneEntityAndStrangersWithItsNumberAreNot` and `companiesThatShareAWordAndAPlaceholderAreNoBranches`.
+**Test.** `AbsurdResolutionsTest.aCompanysBranchesAreOneEntityAndStrangersWithItsNumberAreNot` and `companiesThatShareAWordAndAPlaceholderAreNoBranches`; `BranchStemEstimatorTest`.
 
 **Cost.** A source with such a company is fitted twice. The company's mentions with its identifier lose their lists and texts as evidence, and a mention of one branch without the identifier no longer finds that branch's name.
 Eight or more subsidiaries that all file under their parent's number, and have its whole name or its address, count as its branches. On all 30 sets and variants of `bench/accuracy` that we had, the assignments are the same byte for byte.

@@ -71,7 +71,8 @@ final class BranchStemEstimator {
       long branches = holders.stream().filter(one -> one.name().words().containsAll(own)).count();
       return usual.size() == 1 && branches >= least ? Optional.of(own) : Optional.empty();
     }
-    List<String> shared = sharedBeginning(holders, least);
+    // Among a few, a name that is cut short and two misspellings would pass for branches.
+    List<String> shared = sharedBeginning(holders, Math.max(least, MIN_BRANCHES));
     if (shared.isEmpty()) {
       return Optional.empty();
     }
