@@ -43,7 +43,8 @@ class SummaryTest {
               "birth_date",
               ("1971-04-1" + who / 2).substring(0, 4 + 3 * register.random.nextInt(3)),
               "identifier",
-              register.random.nextInt(4) == 0 ? register.number() : "1234567" + who / 3,
+              (register.random.nextInt(4) == 0 ? register.number() : "1234567" + who / 3)
+                  + (who % 3 == 2 ? "; 1234567" + who / 2 : ""),
               "address",
               who + " High Street",
               "associates",

@@ -136,7 +136,9 @@ public record BlockingKeys(
       keys.add(named.surnameKey);
     }
     if (identifier != null) {
-      keys.add(Kind.IDENTIFIER.key(identifier.code(), 0, weights));
+      for (String code : identifier.words().words) {
+        keys.add(Kind.IDENTIFIER.key(Hashes.of(code), 0, weights));
+      }
     }
     if (birthDate != null) {
       long with = FrequencyClass.isRare(birthDate.nats(), weights) ? 0 : named.other;

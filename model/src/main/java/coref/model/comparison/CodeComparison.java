@@ -1,6 +1,8 @@
 package coref.model.comparison;
 
 import coref.model.features.EditDistance;
+import java.util.Arrays;
+import java.util.stream.Stream;
 
 /** Compares dates and identifiers. */
 final class CodeComparison {
@@ -37,6 +39,9 @@ final class CodeComparison {
   }
 
   static int compareIdentifiers(ValueWords value, ValueWords leader) {
+    if (value.words.length > 1 || leader.words.length > 1) {
+      return compareLists(value, leader);
+    }
     String a = value.first();
     String b = leader.first();
     if (a.equals(b)) {
@@ -50,6 +55,21 @@ final class CodeComparison {
     int link = editDistance(a, b, Math.min(2, a.length() / 3), evidence);
     // In a dense series, a near identifier is as likely to be another entity's as any other is.
     return ValueComparison.evidence(link) == 0 ? ValueComparison.CONFLICT : link;
+  }
+
+  /**
+   * Lists that merely overlap do not conflict, and earn nothing either: the fit counts whole lists,
+   * so it would not know a placeholder that stands beside everyone's own code.
+   */
+  private static int compareLists(ValueWords value, ValueWords leader) {
+    long shared = Stream.of(value.words).filter(Arrays.asList(leader.words)::contains).count();
+    if (shared == 0) {
+      return ValueComparison.CONFLICT;
+    }
+    boolean contained = shared == Math.min(value.words.length, leader.words.length);
+    return ValueComparison.of(
+        shared == value.words.length ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT,
+        contained ? Math.min(value.weight, leader.weight) : 0);
   }
 
   private static int editDistance(String a, String b, int most, int evidence) {

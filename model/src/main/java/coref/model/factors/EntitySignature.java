@@ -57,7 +57,7 @@ public final class EntitySignature {
       signature |= field(Integer.parseInt(digits, 0, 4, 10)) << YEAR;
       signature |= digits.length() < 6 ? 0 : field(Integer.parseInt(digits, 4, 6, 10)) << MONTH;
     }
-    if (isDecisive(identifier)) {
+    if (isDecisive(identifier) && !hasList(identifier)) {
       signature |= field(identifier.topValue().code()) << IDENTIFIER;
     }
     return signature;
@@ -95,6 +95,15 @@ public final class EntitySignature {
         && factor.conflictingMentions() == 0
         && factor.costs.of(factor.topValue()).first()[ComparisonLevel.CONFLICT.ordinal()]
             >= MIN_CONFLICT_COST;
+  }
+
+  private static boolean hasList(SingleValuedFactor identifier) {
+    for (int rank = 0; rank < identifier.topValues(); rank++) {
+      if (identifier.value(rank).words().words.length > 1) {
+        return true;
+      }
+    }
+    return false;
   }
 
   private static int initials(SingleValuedFactor names) {

@@ -171,6 +171,12 @@ public final class ValueWeighting {
     double unlisted = weights.uniqueIdf() + 2 * MAX_NAME_CERTAINTY;
     IdfTable idfTable = weights.idfTable();
     double whole = idfTable.get(TokenizedField.token(IdfKeys.IDENTIFIER, code), unlisted);
+    if (code.contains(";")) {
+      String[] codes = code.split(";", -1);
+      int units = WeightedValue.units(whole);
+      return WeightedValue.of(
+          new ValueWords(codes, new int[codes.length], units, NameForm.PLAIN, null));
+    }
     double crowd = idfTable.get(IdfKeys.series(code), idfTable.get(IdfKeys.ANY_SERIES, 0));
     double near =
         Math.max(0, whole - 1.5 * MAX_NAME_CERTAINTY) * (1 - crowd / IdfKeys.DENSE_SERIES);

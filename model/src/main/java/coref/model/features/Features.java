@@ -5,14 +5,18 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
+import java.util.Objects;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+import java.util.stream.Stream;
 
 /**
  * All that the model sees of a mention. What a mention does not give is null.
  *
  * @param otherNames the former names and aliases that it declares
  * @param birthDate as yyyy, yyyymm or yyyymmdd
+ * @param identifier one code, or several in order with ";" between them
  * @param gender "m" or "f"
  * @param fields the other attributes, and the context
  * @param document of a person only: a company may be in millions, which its summary would list
@@ -26,6 +30,7 @@ public record Features(
     List<TokenizedField> fields,
     String document) {
   static final int MAX_FIELDS = 48;
+  private static final int MAX_IDENTIFIERS = 8;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
@@ -44,8 +49,8 @@ public record Features(
   private static Features read(Mention mention, boolean withFields) {
     boolean person = mention.type() == Mention.Type.PERSON;
     ParsedName name = ParsedName.of(mention);
-    String birthDate = null;
-    String identifier = null;
+    List<String> dates = List.of();
+    List<String> codes = List.of();
     String gender = name.gender();
     Map<String, String> attrs = AttributeLimit.apply(mention.attrs());
     List<TokenizedField> fields = new ArrayList<>(Math.min(MAX_FIELDS, attrs.size()) + 1);
@@ -56,28 +61,35 @@ public record Features(
       if (isBlank(value)) {
         continue;
       }
+      boolean isField = true;
       if (person && key.equals("birth_date")) {
-        birthDate = DateParser.digits(value);
+        dates = items(value, DateParser::digits);
+        isField = dates.size() > 1;
       } else if (key.equals("identifier")) {
-        identifier = identifier(value);
+        codes = items(value, Features::identifier);
+        isField = codes.size() > MAX_IDENTIFIERS;
       } else if (person && key.equals("gender")) {
-        gender = GENDERS.getOrDefault(WordNormalizer.joined(value), gender);
-      } else if (withFields && fields.size() < MAX_FIELDS) {
+        List<String> genders = items(value, item -> GENDERS.get(WordNormalizer.joined(item)));
+        gender = genders.isEmpty() ? gender : genders.size() == 1 ? genders.get(0) : null;
+        isField = false;
+      }
+      if (isField && withFields && fields.size() < MAX_FIELDS) {
         addIfAny(reader.attribute(key, value), fields);
       }
     }
+    String birthDate = sharedDate(dates);
+    String identifier =
+        codes.isEmpty() || codes.size() > MAX_IDENTIFIERS ? null : String.join(";", codes);
     if (mention.context() != null) {
       if (withFields) {
         addIfAny(reader.context(mention.context(), name), fields);
       }
       birthDate =
-          person && birthDate == null
+          person && dates.isEmpty()
               ? ContextFactExtractor.birthDate(mention.context(), name)
               : birthDate;
       String stated =
-          identifier == null
-              ? ContextFactExtractor.identifier(mention.context(), name, person)
-              : null;
+          codes.isEmpty() ? ContextFactExtractor.identifier(mention.context(), name, person) : null;
       identifier = stated == null ? identifier : identifier(stated);
     }
     return new Features(
@@ -88,6 +100,39 @@ public record Features(
         gender,
         fields,
         person && !name.isMissing() ? mention.doc() : null);
+  }
+
+  /** What the items between semicolons are read as, in order and without repeats or nulls. */
+  private static List<String> items(String value, UnaryOperator<String> reading) {
+    if (value.indexOf(';') < 0) {
+      String only = reading.apply(value);
+      return only == null ? List.of() : List.of(only);
+    }
+    return Stream.of(value.split(";", -1))
+        .map(String::strip)
+        .filter(item -> !isBlank(item))
+        .map(reading)
+        .filter(Objects::nonNull)
+        .distinct()
+        .sorted()
+        .toList();
+  }
+
+  /** As much as all the known dates agree on, so that it contradicts none of them; or null. */
+  private static String sharedDate(List<String> dates) {
+    String shared = null;
+    for (String date : dates) {
+      if (!NO_DATES.contains(date)) {
+        shared = shared == null ? date : shared;
+        while (!date.startsWith(shared)) {
+          if (shared.length() <= 4) {
+            return null;
+          }
+          shared = shared.substring(0, shared.length() - 2);
+        }
+      }
+    }
+    return shared;
   }
 
   static boolean isBlank(String value) {

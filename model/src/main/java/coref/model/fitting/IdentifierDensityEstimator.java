@@ -3,6 +3,7 @@ package coref.model.fitting;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
@@ -46,8 +47,9 @@ final class IdentifierDensityEstimator {
         new TreeSet<>(Comparator.comparingInt(String::length).thenComparing(code -> code));
     int given = 0;
     for (SampledMention observation : sample) {
-      if (observation.uniform() && observation.features().identifier() != null) {
-        distinct.add(observation.features().identifier());
+      String identifier = observation.features().identifier();
+      if (observation.uniform() && identifier != null) {
+        Collections.addAll(distinct, identifier.split(";", -1));
         given++;
       }
     }

@@ -1,0 +1,68 @@
+package coref.model;
+
+import static coref.model.TestRegister.person;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.factors.EntitySignature;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class ListsInSingleValuedFieldsTest {
+  private static final Model MODEL = TestRegister.fit(new TestRegister(1).households(200));
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          identifier | 48151623; 90210774     | 48151623           |  1
+          identifier | 48151623; 90210774     | 90210774           |  1
+          identifier | 48151623; 90210774     | 90210774;048151623 |  1
+          identifier | 48151623; 48151623     | 48151623           |  1
+          identifier | N/A; 48151623;         | 48151623           |  1
+          identifier | 48151623; pending      | 90210774; pending  |  0
+          identifier | 48151623; 90210774     | 77003125           | -1
+          identifier | 48151623; 90210774     | 77003125; 31415926 | -1
+          identifier | 1;2;3;4;5;6;7;48151623 | 48151623           |  1
+          identifier | 1;2;3;4;5;6;7;8;481516 | 481516             |  0
+          birth_date | 1971-04-09; 1985-11-23 | 1985-11-23         |  0
+          birth_date | 1971-04-09; 1971-11-23 | 1971-11-23         |  1
+          birth_date | 1971-04-09; 1971-11-23 | 1950-11-23         | -1
+          birth_date | 1971; 1971             | 1971-11-23         |  1
+          birth_date | 1900-01-01; 9/4/1971   | 1971-04-09         |  1
+          gender     | male; female           | male               |  0
+          gender     | male; female           | female             |  0
+          """)
+  void aListContradictsOnlyWhatItDoesNotHave(String key, String list, String other, int sign) {
+    Summary both = sum(key, list, other);
+    assertThat(Long.signum(both.terms().getOrDefault(key, 0L))).isEqualTo(sign);
+    if (sign >= 0) {
+      assertThat(both.conflictingMentions()).isZero();
+      assertThat(EntitySignature.mismatches(sum(key, list).signature(), sum(key, other).signature()))
+          .isZero();
+    }
+  }
+
+  @Test
+  void eachIdentifierOfAListIsABlockingKey() {
+    assertThat(sum("identifier", "48151623; 90210774").keys())
+        .contains(sum("identifier", "48151623").keys())
+        .contains(sum("identifier", "90210774").keys());
+  }
+
+  @Test
+  void aListOfGendersOverridesATitle() {
+    Summary both =
+        TestRegister.sum(
+            MODEL,
+            List.of(person("Mrs Kim Okafor", "gender", "f; m"), person("Kim Okafor", "gender", "m")));
+    assertThat(both.terms().getOrDefault("gender", 0L)).isZero();
+  }
+
+  private static Summary sum(String key, String... values) {
+    return TestRegister.sum(
+        MODEL, List.of(values).stream().map(value -> person("Kim Okafor", key, value)).toList());
+  }
+}
