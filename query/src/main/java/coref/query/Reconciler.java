@@ -3,15 +3,21 @@ package coref.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.comparison.FixedPoint;
+import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
 import coref.query.MentionScorer.EntityScore;
 import coref.query.SnapshotReader.SearchHit;
 import coref.query.index.EntityPreview;
 import java.util.ArrayList;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.BinaryOperator;
 
 /**
  * Finds the entity that a row of somebody's table is about. The row is scored as a mention would
@@ -21,9 +27,15 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   /** The most that a row can ask for, and how many of a name are scored however few it does. */
   public static final int MAX_CANDIDATES = 20;
 
-  /** A row: what it could be, and what it says. */
+  /** The most combinations of its values that a row is scored in. */
+  private static final int MAX_COMBINATIONS = 32;
+
+  private static final BinaryOperator<EntityScore> BETTER =
+      BinaryOperator.maxBy(Comparator.comparingLong(EntityScore::gain));
+
+  /** A row: what it could be, and what it says, with one or more distinct values for each key. */
   public record ReconciliationRow(
-      List<Mention.Type> types, String name, Map<String, String> attrs, int limit) {}
+      List<Mention.Type> types, String name, Map<String, List<String>> attrs, int limit) {}
 
   /**
    * {@code probability} is the model's, that the row is of this entity and of no other or new one.
@@ -43,22 +55,60 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   /** Entities of a like name, and any other that the row would join. */
   private CompletableFuture<List<EntityScore>> entityScores(
       ReconciliationRow row, Mention.Type type) {
-    Mention mention = new Mention("", null, type, row.name, row.attrs, null);
     return reader
         .search(new SearchRequest(row.name, type, Map.of(), MAX_CANDIDATES, /* similar= */ true))
         .thenApply(hits -> hits.stream().map(SearchHit::entity).map(EntityPreview::id).toList())
-        .thenCompose(
-            named ->
-                scorer
-                    .entityScores(mention, named)
-                    .thenApply(
-                        fits ->
-                            fits.stream()
-                                .filter(
-                                    entityScore ->
-                                        entityScore.gain() > 0
-                                            || named.contains(entityScore.entity().id()))
-                                .toList()));
+        .thenCompose(named -> bestScores(row, type, named));
+  }
+
+  /** Each entity by the reading that fits it best. One after another, to take little memory. */
+  private CompletableFuture<List<EntityScore>> bestScores(
+      ReconciliationRow row, Mention.Type type, List<String> named) {
+    Map<String, EntityScore> best = new LinkedHashMap<>();
+    CompletableFuture<?> scored = completedFuture(null);
+    for (Map<String, String> attrs : readings(row.attrs)) {
+      Mention mention = new Mention("", null, type, row.name, attrs, null);
+      scored =
+          scored
+              .thenCompose(before -> scorer.entityScores(mention, named))
+              .thenAccept(fits -> fits.forEach(fit -> best.merge(fit.entity().id(), fit, BETTER)));
+    }
+    return scored.thenApply(
+        all ->
+            best.values().stream()
+                .filter(fit -> fit.gain() > 0 || named.contains(fit.entity().id()))
+                .toList());
+  }
+
+  /**
+   * The row with its values as lists, and with each combination of one value a key, since the model
+   * reads an address or a date fully only if it stands alone. Keys that would make too many
+   * combinations stay lists.
+   */
+  private static Set<Map<String, String>> readings(Map<String, List<String>> attrs) {
+    Map<String, String> asLists = new TreeMap<>();
+    attrs.forEach((key, values) -> asLists.put(key, String.join(";", values)));
+    List<Map<String, String>> combinations = List.of(asLists);
+    for (String key : asLists.keySet()) {
+      List<String> values = attrs.get(key);
+      if (values.size() > 1
+          && combinations.size() * values.size() <= MAX_COMBINATIONS
+          && !AttributeKeys.identity(key).equals("associates")) {
+        combinations =
+            combinations.stream()
+                .flatMap(others -> values.stream().map(value -> with(others, key, value)))
+                .toList();
+      }
+    }
+    Set<Map<String, String>> readings = new LinkedHashSet<>(combinations);
+    readings.add(asLists);
+    return readings;
+  }
+
+  private static Map<String, String> with(Map<String, String> attrs, String key, String value) {
+    Map<String, String> copy = new TreeMap<>(attrs);
+    copy.put(key, value);
+    return copy;
   }
 
   /** A gain is the log odds against the row's being of a new entity. */

@@ -162,8 +162,10 @@ final class MentionScorerTest {
     assertThat(alternative.entity().id()).isEqualTo(giant);
     assertThat(alternative.estimated()).isTrue();
 
+    Map<String, List<String>> attrs = new HashMap<>();
+    GIANT.forEach((key, value) -> attrs.put(key, List.of(value)));
     Reconciler.ReconciliationRow row =
-        new Reconciler.ReconciliationRow(List.of(Mention.Type.PERSON), "Maria Okafor", GIANT, 5);
+        new Reconciler.ReconciliationRow(List.of(Mention.Type.PERSON), "Maria Okafor", attrs, 5);
     List<Reconciler.RankedMatch> candidates = new Reconciler(reader, scorer).candidates(row).join();
     assertThat(candidates)
         .map(candidate -> candidate.entityScore().entity().id())

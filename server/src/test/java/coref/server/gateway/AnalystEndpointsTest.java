@@ -386,6 +386,31 @@ class AnalystEndpointsTest {
   }
 
   @Test
+  void reconciliationFindsWhomOneOfAPropertysValuesFinds() throws Exception {
+    String born = "{\"pid\":\"birth_date\",\"v\":\"1942-03-14\"}";
+    String number = "{\"pid\":\"identifier\",\"v\":42886869}";
+    JsonNode alone = bestCandidate(born, number);
+    assertThat(alone.path("id").asText()).isEqualTo(assignments("latest").get("m2"));
+
+    assertThat(bestCandidate(born, born, number, number)).isEqualTo(alone);
+    JsonNode amongOthers =
+        bestCandidate(
+            "{\"pid\":\"birth_date\",\"v\":[\"1917-11-02\",\"1942-03-14\"]}",
+            "{\"pid\":\"dob\",\"v\":\"1999-12-30\"}",
+            "{\"pid\":\"identifier\",\"v\":[42886869,\"DE715\"]}");
+    assertThat(amongOthers.path("id")).isEqualTo(alone.path("id"));
+    assertThat(amongOthers.path("features")).isEqualTo(alone.path("features"));
+  }
+
+  private JsonNode bestCandidate(String... properties) throws Exception {
+    String queries =
+        "{\"q\":{\"query\":\"%s\",\"properties\":[%s]}}"
+            .formatted(nameOf(1), String.join(",", properties));
+    String path = "/v1/reconcile?queries=" + URLEncoder.encode(queries, UTF_8);
+    return fixture.get(path).json().at("/q/result/0");
+  }
+
+  @Test
   void reconciliationMatchesANamesakeOnlyIfAPropertyTellsWhichAndTakesOnlyTheReadTokenInAUrl()
       throws Exception {
     String queries =

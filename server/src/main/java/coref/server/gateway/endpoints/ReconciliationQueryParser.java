@@ -4,15 +4,17 @@ import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.features.AttributeKeys;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.Reconciler;
 import coref.query.Reconciler.ReconciliationRow;
 import coref.server.gateway.http.ProblemException;
 import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Map;
-import java.util.StringJoiner;
+import java.util.Set;
 import java.util.TreeMap;
 import java.util.stream.Stream;
 
@@ -48,7 +50,7 @@ final class ReconciliationQueryParser {
   }
 
   private static ReconciliationRow row(JsonNode query) {
-    Map<String, StringJoiner> values = new TreeMap<>();
+    Map<String, Set<String>> values = new TreeMap<>();
     int count = 0;
     for (JsonNode property : query.path("properties")) {
       count += Math.max(1, property.path("v").size());
@@ -56,14 +58,14 @@ final class ReconciliationQueryParser {
         throw new ProblemException(
             413, "A query's properties have over %d values; send fewer.".formatted(MAX_VALUES));
       }
-      String key = property.path("pid").asText();
+      String key = AttributeKeys.identity(property.path("pid").asText());
       oneOrMore(property.path("v"))
           .map(value -> value.isObject() ? value.path("name").asText("") : value.asText(""))
           .filter(value -> !value.isBlank())
-          .forEach(value -> values.computeIfAbsent(key, k -> new StringJoiner(";")).add(value));
+          .forEach(value -> values.computeIfAbsent(key, k -> new LinkedHashSet<>()).add(value));
     }
-    Map<String, String> attrs = new TreeMap<>();
-    values.forEach((key, joined) -> attrs.put(key, joined.toString()));
+    Map<String, List<String>> attrs = new TreeMap<>();
+    values.forEach((key, distinct) -> attrs.put(key, List.copyOf(distinct)));
     int limit = Math.max(0, Math.min(query.path("limit").asInt(LIMIT), Reconciler.MAX_CANDIDATES));
     return new ReconciliationRow(
         types(query.path("type")), query.path("query").asText(""), attrs, limit);
