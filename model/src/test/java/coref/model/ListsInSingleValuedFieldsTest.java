@@ -40,7 +40,8 @@ class ListsInSingleValuedFieldsTest {
     assertThat(Long.signum(both.terms().getOrDefault(key, 0L))).isEqualTo(sign);
     if (sign >= 0) {
       assertThat(both.conflictingMentions()).isZero();
-      assertThat(EntitySignature.mismatches(sum(key, list).signature(), sum(key, other).signature()))
+      assertThat(
+              EntitySignature.mismatches(sum(key, list).signature(), sum(key, other).signature()))
           .isZero();
     }
   }
@@ -57,7 +58,8 @@ class ListsInSingleValuedFieldsTest {
     Summary both =
         TestRegister.sum(
             MODEL,
-            List.of(person("Mrs Kim Okafor", "gender", "f; m"), person("Kim Okafor", "gender", "m")));
+            List.of(
+                person("Mrs Kim Okafor", "gender", "f; m"), person("Kim Okafor", "gender", "m")));
     assertThat(both.terms().getOrDefault("gender", 0L)).isZero();
   }
 
