@@ -5,6 +5,7 @@ import coref.batch.tables.IdCollisionDetector;
 import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
 import coref.inference.stages.admission.MentionInput;
+import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.io.IOException;
@@ -31,22 +32,21 @@ final class SparkInputs {
   private record ConvertedInput(InputFile ndjson, List<String> notes) implements Serializable {}
 
   /**
-   * The rows that have one id and revision, or one id: the range of their tables and of their
-   * bodies' hashes, or the words that their names share.
+   * The rows that have one id and revision, or one id: the range of their tables, and of the hashes
+   * of their bodies, or names.
    */
-  private record Rows(int firstTable, int lastTable, long leastBody, long greatestBody, int words)
+  private record Rows(int firstTable, int lastTable, long leastBody, long greatestBody)
       implements Serializable {
     Rows plus(Rows other) {
       return new Rows(
           Math.min(firstTable, other.firstTable),
           Math.max(lastTable, other.lastTable),
           Math.min(leastBody, other.leastBody),
-          Math.max(greatestBody, other.greatestBody),
-          words & other.words);
+          Math.max(greatestBody, other.greatestBody));
     }
 
     boolean collide() {
-      return firstTable != lastTable && (leastBody != greatestBody || words == 0);
+      return firstTable != lastTable && leastBody != greatestBody;
     }
   }
 
@@ -139,11 +139,11 @@ final class SparkInputs {
           rows.add(
               new Tuple2<>(
                   new Tuple2<>(mention.id(), mention.revision()),
-                  new Rows(table, table, body, body, -1)));
+                  new Rows(table, table, body, body)));
+          long name = Hashes.of(mention.name());
           rows.add(
               new Tuple2<>(
-                  new Tuple2<>(mention.id(), ANY_REVISION),
-                  new Rows(table, table, 0, 0, IdCollisionDetector.nameWords(mention))));
+                  new Tuple2<>(mention.id(), ANY_REVISION), new Rows(table, table, name, name)));
         });
     return rows;
   }

@@ -6,14 +6,12 @@ import coref.model.mentions.Mention;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongOpenHashMap;
 import java.util.List;
-import java.util.Locale;
 import java.util.Optional;
-import java.util.regex.Pattern;
 
 /**
  * Finds different rows of different tables that have the same id, as when two databases both count
  * their rows from 0. Only one row of each such pair would be resolved. A row with another revision
- * passes as a correction if the two names share a word.
+ * passes as a correction if it has the same name.
  *
  * <p>Memory is bounded: when too many ids have been seen, only those whose hash ends in one more
  * zero bit are kept. The others are left to further passes over the tables. Thread-safe.
@@ -23,14 +21,18 @@ public final class IdCollisionDetector {
   private static final int MAX_IDS =
       (int) Math.min(1 << 28, Runtime.getRuntime().maxMemory() / 8 / 32);
 
-  private static final Pattern BETWEEN_WORDS = Pattern.compile("[^\\p{L}\\p{N}]+");
+  /** Flags beside the first row's table: some later row had another table, or another hash. */
+  private static final int OTHER_TABLE = 1 << 30;
+
+  private static final int OTHER_HASH = 1 << 29;
+  private static final int BOTH = OTHER_TABLE | OTHER_HASH;
 
   private final List<?> tables;
   private final int maxIds;
 
   /**
    * From the hash of an id and revision to its first row: the body's hash, then the table. And from
-   * the hash of the id alone, which ends alike: the name's words, then the table.
+   * the hash of the id alone, which ends alike: the name's hash, then the table.
    */
   private final Long2LongMap firstRows = new Long2LongOpenHashMap();
 
@@ -55,18 +57,8 @@ public final class IdCollisionDetector {
   public void add(int table, Mention mention) {
     long id = Hashes.of(mention.id());
     if ((id & sampleMask) == pass) {
-      add(id, table, (int) bodyHash(mention), nameWords(mention), mention);
+      add(id, table, (int) bodyHash(mention), (int) Hashes.of(mention.name()), mention);
     }
-  }
-
-  /** A bit for each word of the name, so that names with no bit in common share no word. */
-  public static int nameWords(Mention mention) {
-    return BETWEEN_WORDS
-        .splitAsStream(mention.name().toLowerCase(Locale.ROOT))
-        .filter(word -> !word.isEmpty())
-        .mapToInt(word -> 1 << (int) Hashes.of(word))
-        .reduce((one, other) -> one | other)
-        .orElse(-1);
   }
 
   public static long bodyHash(Mention mention) {
@@ -85,16 +77,14 @@ public final class IdCollisionDetector {
     return true;
   }
 
-  private synchronized void add(long id, int table, int body, int words, Mention mention) {
-    long ofRevision = first(id ^ Hashes.of(id, mention.revision()) << Integer.SIZE, body, table);
-    long ofId = first(id, words, table);
-    boolean conflicts = (int) ofRevision != table && (int) (ofRevision >>> Integer.SIZE) != body;
-    boolean stranger = (int) ofId != table && (ofId >>> Integer.SIZE & words) == 0;
-    if ((conflicts || stranger) && collisions++ == 0) {
-      int firstTable = (int) (conflicts ? ofRevision : ofId);
+  private synchronized void add(long id, int table, int body, int name, Mention mention) {
+    int ofRevision = note(id ^ Hashes.of(id, mention.revision()) << Integer.SIZE, body, table);
+    int ofId = note(id, name, table);
+    int found = (ofRevision & BOTH) == BOTH ? ofRevision : ofId;
+    if ((found & BOTH) == BOTH && collisions++ == 0) {
       exampleId = mention.id();
-      exampleFirst = Math.min(table, firstTable);
-      exampleLast = Math.max(table, firstTable);
+      exampleFirst = Math.min(table, found & ~BOTH);
+      exampleLast = Math.max(table, found & ~BOTH);
     }
     if (pass == 0 && firstRows.size() > maxIds) {
       long mask = sampleMask << 1 | 1;
@@ -103,8 +93,13 @@ public final class IdCollisionDetector {
     }
   }
 
-  private long first(long key, int hash, int table) {
-    return firstRows.computeIfAbsent(key, (long absent) -> (long) hash << Integer.SIZE | table);
+  /** Returns the first row's table, with the flags. */
+  private int note(long key, int hash, int table) {
+    long first = firstRows.getOrDefault(key, (long) hash << Integer.SIZE | table);
+    first |= ((int) first & ~BOTH) == table ? 0 : OTHER_TABLE;
+    first |= (int) (first >>> Integer.SIZE) == hash ? 0 : OTHER_HASH;
+    firstRows.put(key, first);
+    return (int) first;
   }
 
   /** What was found, for the user; empty if nothing was. */
@@ -112,9 +107,10 @@ public final class IdCollisionDetector {
     if (collisions == 0) {
       return Optional.empty();
     }
+    Object other = exampleLast == exampleFirst ? "another" : tables.get(exampleLast);
     return Optional.of(
         (sampleMask == 0 ? "" : "at least ")
-            + describe(collisions, exampleId, tables.get(exampleFirst), tables.get(exampleLast)));
+            + describe(collisions, exampleId, tables.get(exampleFirst), other));
   }
 
   public static String describe(long rows, String id, Object table, Object otherTable) {

@@ -16,17 +16,26 @@ final class IdCollisionDetectorTest {
   void repeatsRevisionsAndConflictsWithinOneTableAreNoCollisions() {
     collisions.add(0, row(1, "Ann Lee", 0));
     collisions.add(0, row(1, "Bo Day", 0));
-    collisions.add(1, row(1, "Ann Lee", 0));
-    collisions.add(1, row(1, "Ann B. Lee", 1));
+    collisions.add(0, row(1, "Ann B. Lee", 1));
+    collisions.add(0, row(2, "Cy Fox", 0));
+    collisions.add(1, row(2, "Cy Fox", 0));
+    collisions.add(1, row(2, "Cy Fox", 1));
     assertThat(collisions.describe()).isEmpty();
+  }
+
+  /** Tables are read side by side, and Spark has no order at all. */
+  @Test
+  void theOrderOfTheRowsDoesNotMatter() {
+    collisions.add(0, row(1, "Ann Lee", 0));
+    collisions.add(0, row(1, "Bo Day", 0));
+    collisions.add(1, row(1, "Ann Lee", 0));
+    assertThat(collisions.describe()).isPresent();
   }
 
   @Test
   void strangersAreNoRevisions() {
-    for (int id = 0; id < 10; id++) {
-      collisions.add(0, row(id, "Ann Lee" + id, 0));
-      collisions.add(1, row(id, "Cy Fox" + id, 2));
-    }
+    collisions.add(0, row(1, "Acme Ltd", 0));
+    collisions.add(1, row(1, "Dorsen Ltd", 2));
     assertThat(collisions.describe().orElseThrow()).contains("a.csv and b.csv");
   }
 
