@@ -16,3 +16,10 @@ And under a model that gives it full weight, the strangers gain by joining: 8 of
 
 **Cost.** A source with such a company is fitted twice. The company's mentions with its identifier lose their lists and texts as evidence, and a mention of one branch without the identifier no longer finds that branch's name.
 Eight or more subsidiaries that all file under their parent's number, and have its whole name or its address, count as its branches. On all 30 sets and variants of `bench/accuracy` that we had, the assignments are the same byte for byte.
+
+## Given up
+
+Two kinds of branches stay apart (`AbsurdResolutionsTest.branchesStillStayApartIfTheyAreFewOrHaveNoPlainName`), since their filings are those of different companies too.
+Under eight are what a parent's subsidiaries file under its number. A bar of three also took misspellings for branches, as above.
+Those with addresses of their own and no plain name are what towns file that share a placeholder: "Gemeinde" and one more word. To join them would merge a whole source.
+Without a plain name it also takes a fit that has eight of them in its sample. A score of names alone cannot tell them from those towns.

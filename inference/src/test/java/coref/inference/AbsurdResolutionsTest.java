@@ -2,6 +2,7 @@ package coref.inference;
 
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
@@ -122,6 +123,16 @@ final class AbsurdResolutionsTest {
   void companiesThatShareAWordAndAPlaceholderAreNoBranches(String name, boolean oneOffice) {
     List<Mention> all = some(50, i -> numbered("c" + i, name.replace("#", "" + i), oneOffice));
     assertThat(fitBesideCompanies(all).hasProlificEntities()).isFalse();
+  }
+
+  /** A known issue, which is expected to fail: subsidiaries and towns file the same. */
+  @ParameterizedTest
+  @CsvSource({"Quorra Zyxwell Ltd, 10", "Quorra Zyxwell *, 100"})
+  void branchesStillStayApartIfTheyAreFewOrHaveNoPlainName(String first, int filings) {
+    List<Mention> bank =
+        some(filings, i -> numbered("b" + i, i % 2 == 0 ? first : "Quorra Zyxwell * *", false));
+    long entities = entitiesOf(bank, bank, fitBesideCompanies(bank));
+    assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
   }
 
   private Mention numbered(String id, String name, boolean oneOffice) {
