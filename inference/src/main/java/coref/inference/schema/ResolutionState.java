@@ -232,7 +232,7 @@ public record ResolutionState(
     FITTING,
     RESCORING,
     REVIEWING,
-    /** To begin with the next epoch. This one has to show an export as it was. */
+    /** To begin with the next epoch. This one has to show a rebuilt snapshot as it was. */
     OWED
   }
 
