@@ -149,9 +149,9 @@ final class PurgeStepTest {
     return values;
   }
 
-  /** Its own refit reviews nothing, and leaves a model that calls for no other. */
+  /** Under some feeds one is always due. */
   @Test
-  void aRefitThatIsDueComesFirst() throws Exception {
+  void aPurgeDoesNotWaitForARefitThatIsOnlyDue() throws Exception {
     Manifest published = publish(ERASED);
     ResolutionState resolution = published.resolution();
     RefitProgress due = new RefitProgress(RefitPhase.DUE, null, new Slice(0, 2), 0);
@@ -161,7 +161,7 @@ final class PurgeStepTest {
 
     Manifest next = builder.purger().step(base);
 
-    assertThat(next.resolution().refit().forPurge()).isFalse();
-    assertThat(Purger.waitsForRefit(next)).isTrue();
+    assertThat(Purger.waitsForRefit(base)).isFalse();
+    assertThat(next.erasures().purge()).isNotNull();
   }
 }

@@ -309,9 +309,11 @@ final class SnapshotRebuilderTest {
   @Test
   void aRefitOutlastsTheLossOfTheModel() throws IOException {
     ResolutionState was = original.resolution();
-    ResolutionState fitting = was.with(was.model(), new RefitProgress(RefitPhase.FITTING, null, null, 0));
+    ResolutionState fitting =
+        was.with(was.model(), new RefitProgress(RefitPhase.FITTING, null, null, 0));
     Manifest base =
-        new Manifest(original.epoch(), 0, original.cut(), fitting, original.segments(), original.report());
+        new Manifest(
+            original.epoch(), 0, original.cut(), fitting, original.segments(), original.report());
     long model = Manifest.blobOfModel(was.model().address());
 
     Manifest rebuilt = builder.rebuilder().rebuild(base, blob -> blob == model);

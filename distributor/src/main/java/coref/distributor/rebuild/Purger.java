@@ -8,7 +8,6 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
-import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.RefillValueSketches;
@@ -101,12 +100,6 @@ public final class Purger {
     ErasureState erasures = base.erasures();
     ResolutionState resolution = base.resolution();
     PurgeProgress purge = erasures.purge();
-    if (purge == null && resolution.refit() != null && resolution.model().refitGivenUp() == null) {
-      // A purge's own refit reviews nothing, so one that is due goes first, without its lull.
-      DiskBudget.requireRoomForRefit(freeBytes(base), base, blobs().replicationFactor());
-      RefitProgress now = new RefitProgress(RefitPhase.FITTING, null, null, 0);
-      return executor(base).result(resolution.with(resolution.model(), now), base.provenance());
-    }
     if (purge == null) {
       LOG.info(
           "epoch {}: purging {} erasures",

@@ -165,7 +165,8 @@ public final class DerivedTableRebuild {
       fitted = model == null ? fit(previous, size, shards) : keep(model, previous, size, shards);
       fitted = previous.model() == null ? fitted : fitted.replacing(previous.model());
     }
-    RefitProgress refit = fitted.equals(previous.model()) ? restarted(previous.refit()) : owed(previous.refit());
+    RefitProgress refit =
+        fitted.equals(previous.model()) ? restarted(previous.refit()) : owed(previous.refit());
     RoundContext context =
         new RoundContext(
             previous.epoch() + 1,
@@ -262,7 +263,9 @@ public final class DerivedTableRebuild {
 
   /** The new model is no substitute for a refit's review, since a rebuild moves no mention. */
   private static RefitProgress owed(RefitProgress refit) {
-    return refit == null || refit.forPurge() ? null : new RefitProgress(RefitPhase.OWED, null, null, 0);
+    return refit == null || refit.forPurge()
+        ? null
+        : new RefitProgress(RefitPhase.OWED, null, null, 0);
   }
 
   private Counters buildSlices(RoundContext context, ResolutionState resolution, long shards) {

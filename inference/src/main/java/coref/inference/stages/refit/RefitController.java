@@ -270,10 +270,7 @@ public final class RefitController {
         && !state.isFitting()) {
       state = state.with(TRYING);
     } else if (state.is(RefitPhase.DUE)
-        || (state.refit == null
-            && (isOversized(state.model, size)
-                || isOutgrown(state.model, previous, size)
-                || NewSourceDetector.needsRefit(state.model, models, size.mentions)))) {
+        || (state.refit == null && isDue(state.model, previous, size))) {
       state = state.with(awaitQuietEpochs(state.refit, added <= QUIET_EPOCH_SHARE * size.mentions));
     }
     RefitDiskSpace room = models.diskSpaceForRefit();
@@ -306,9 +303,22 @@ public final class RefitController {
               new RefitProgress(
                   RefitPhase.RESCORING, save(model, sampledCorpus), first, 0, state.isForPurge()));
     }
-    return state.is(RefitPhase.RESCORING)
-        ? rescore(workers, state, previous.epoch() + 1, true, advancing)
-        : state;
+    if (!state.is(RefitPhase.RESCORING)) {
+      return state;
+    }
+    // A purge's model will call for no refit, so it gets the review that the old one calls for.
+    if (state.isForPurge()
+        && state.refit.slice().next() == null
+        && isDue(state.model, previous, size)) {
+      state = request(state);
+    }
+    return rescore(workers, state, previous.epoch() + 1, true, advancing);
+  }
+
+  private boolean isDue(ModelRef model, ResolutionState previous, CorpusSize size) {
+    return isOversized(model, size)
+        || isOutgrown(model, previous, size)
+        || NewSourceDetector.needsRefit(model, models, size.mentions);
   }
 
   /** Notes that a refit is needed. One that is rescoring will do, but not for a purge alone. */

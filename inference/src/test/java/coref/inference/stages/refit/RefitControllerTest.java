@@ -9,6 +9,7 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.fitting.RefitTrial;
@@ -56,8 +57,9 @@ class RefitControllerTest {
     }
   }
 
-  @Test
-  void growthIsStillCountedFromTheLastRefitThatHadAReview() {
+  @ParameterizedTest
+  @ValueSource(ints = {400, 200})
+  void aPurgesRefitHasAReviewIfOneWasDueAndElseLeavesGrowthCounted(int fittedTo) {
     InMemoryModelStore models = new InMemoryModelStore();
     RefitController refits = new RefitController(models, InferenceSettings.STANDARD);
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
@@ -70,14 +72,17 @@ class RefitControllerTest {
       pipeline.flush();
       workers.endEpoch();
 
-      var earlier = refits.save(TestPopulation.MODEL, new CorpusSize(400, 0));
+      var earlier = refits.save(TestPopulation.MODEL, new CorpusSize(fittedTo, 0));
+      earlier = new ModelRef(earlier.version(), earlier.address(), fittedTo, 0, fittedTo);
       ModelState state = new ModelState(earlier, 0, stored.score(), RefitProgress.FOR_PURGE);
       while (state.isFitting()) {
         state = refits.afterSearch(workers, stored, state, new CorpusSize(500, 0), false);
       }
 
       assertThat(state.generation()).isOne();
-      assertThat(state.model().corpusSize()).isEqualTo(400);
+      boolean due = fittedTo == 200;
+      assertThat(refits.review(state, true) != null).isEqualTo(due);
+      assertThat(state.model().corpusSize()).isEqualTo(due ? 500 : fittedTo);
     }
   }
 
