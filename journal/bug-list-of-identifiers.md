@@ -3,9 +3,10 @@
 - **Showed:** `list-of-identifiers`, found by a tester of the clients. Of 100 companies that filed with "A" and with "A; B", none was one entity. With no identifier in the second filing, all were.
 - **Cause:** `Features` read the list as the one code "AB". Of a list of birth dates it read the first, or a mixture; of a list of genders nothing, so that a title decided.
 - **Fix:** the items are read one by one, and repeats and blanks are dropped.
-  - Up to eight identifiers are one value, and each is a blocking key. It agrees with any part of itself, and conflicts only with a value that has none of its items. Lists that merely overlap earn nothing, since what they share may be a placeholder.
+  - Up to 32 identifiers are one value, and eight are blocking keys. It agrees with any part of itself. Lists that merely overlap conflict, as before.
+    At first they did not, and the fix's tester showed that namesakes then merge by a label beside their numbers (`lists-that-share-a-label`).
     To read them as any other list would have let namesakes with different lists merge.
-  - Of several birth dates, the year or month that they share is the date. They are also a list like any other, and so are over eight identifiers.
+  - Of several birth dates, the year or month that they share is the date. They are also a list like any other.
   - Both genders are none.
 - **Test:** `ListsInSingleValuedFieldsTest`.
 - **Cost:** `Model.FORMAT` is 30, so an upgrade fits a new model and rebuilds the derived tables. It moves no mention: a refit joins what was kept apart. Birth dates of different years in one list speak against nobody.

@@ -22,11 +22,12 @@ class ListsInSingleValuedFieldsTest {
           identifier | 48151623; 90210774     | 90210774;048151623 |  1
           identifier | 48151623; 48151623     | 48151623           |  1
           identifier | N/A; 48151623;         | 48151623           |  1
-          identifier | 48151623; pending      | 90210774; pending  |  0
+          identifier | 48151623; pending      | 90210774; pending  | -1
           identifier | 48151623; 90210774     | 77003125           | -1
           identifier | 48151623; 90210774     | 77003125; 31415926 | -1
           identifier | 1;2;3;4;5;6;7;48151623 | 48151623           |  1
-          identifier | 1;2;3;4;5;6;7;8;481516 | 481516             |  0
+          identifier | 1;2;3;4;5;6;7;8;481516 | 8                  |  1
+          identifier | 1;2;3;4;5;6;7;8;481516 | 77003125           | -1
           birth_date | 1971-04-09; 1985-11-23 | 1985-11-23         |  0
           birth_date | 1971-04-09; 1971-11-23 | 1971-11-23         |  1
           birth_date | 1971-04-09; 1971-11-23 | 1950-11-23         | -1

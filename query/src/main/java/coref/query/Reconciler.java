@@ -88,21 +88,28 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   private static Set<Map<String, String>> readings(Map<String, List<String>> attrs) {
     Map<String, String> asLists = new TreeMap<>();
     attrs.forEach((key, values) -> asLists.put(key, String.join(";", values)));
-    List<Map<String, String>> combinations = List.of(asLists);
+    // Dates of different years would speak against nobody as a list.
+    List<Map<String, String>> dated = expand(List.of(asLists), "birth_date", attrs);
+    List<Map<String, String>> combinations = dated;
     for (String key : asLists.keySet()) {
-      List<String> values = attrs.get(key);
-      if (values.size() > 1
-          && combinations.size() * values.size() <= MAX_COMBINATIONS
-          && !AttributeKeys.identity(key).equals("associates")) {
-        combinations =
-            combinations.stream()
-                .flatMap(others -> values.stream().map(value -> with(others, key, value)))
-                .toList();
+      if (!key.equals("birth_date") && !AttributeKeys.identity(key).equals("associates")) {
+        combinations = expand(combinations, key, attrs);
       }
     }
     Set<Map<String, String>> readings = new LinkedHashSet<>(combinations);
-    readings.add(asLists);
+    readings.addAll(dated);
     return readings;
+  }
+
+  private static List<Map<String, String>> expand(
+      List<Map<String, String>> readings, String key, Map<String, List<String>> attrs) {
+    List<String> values = attrs.getOrDefault(key, List.of());
+    if (values.size() < 2 || readings.size() * values.size() > MAX_COMBINATIONS) {
+      return readings;
+    }
+    return readings.stream()
+        .flatMap(others -> values.stream().map(value -> with(others, key, value)))
+        .toList();
   }
 
   private static Map<String, String> with(Map<String, String> attrs, String key, String value) {

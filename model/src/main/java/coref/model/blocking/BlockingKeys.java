@@ -136,8 +136,9 @@ public record BlockingKeys(
       keys.add(named.surnameKey);
     }
     if (identifier != null) {
-      for (String code : identifier.words().words) {
-        keys.add(Kind.IDENTIFIER.key(Hashes.of(code), 0, weights));
+      String[] codes = identifier.words().words;
+      for (int i = 0; i < Math.min(codes.length, MAX_KEYS / 3); i++) {
+        keys.add(Kind.IDENTIFIER.key(Hashes.of(codes[i]), 0, weights));
       }
     }
     if (birthDate != null) {

@@ -58,18 +58,17 @@ final class CodeComparison {
   }
 
   /**
-   * Lists that merely overlap do not conflict, and earn nothing either: the fit counts whole lists,
-   * so it would not know a placeholder that stands beside everyone's own code.
+   * Lists that merely overlap conflict: the fit counts whole lists, so it would not know a label or
+   * a placeholder that stands beside everyone's own code.
    */
   private static int compareLists(ValueWords value, ValueWords leader) {
     long shared = Stream.of(value.words).filter(Arrays.asList(leader.words)::contains).count();
-    if (shared == 0) {
+    if (shared < Math.min(value.words.length, leader.words.length)) {
       return ValueComparison.CONFLICT;
     }
-    boolean contained = shared == Math.min(value.words.length, leader.words.length);
     return ValueComparison.of(
         shared == value.words.length ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT,
-        contained ? Math.min(value.weight, leader.weight) : 0);
+        Math.min(value.weight, leader.weight));
   }
 
   private static int editDistance(String a, String b, int most, int evidence) {

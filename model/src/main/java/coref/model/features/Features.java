@@ -30,7 +30,7 @@ public record Features(
     List<TokenizedField> fields,
     String document) {
   static final int MAX_FIELDS = 48;
-  private static final int MAX_IDENTIFIERS = 8;
+  private static final int MAX_IDENTIFIERS = 32;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
@@ -66,8 +66,8 @@ public record Features(
         dates = items(value, DateParser::digits);
         isField = dates.size() > 1;
       } else if (key.equals("identifier")) {
-        codes = items(value, Features::identifier);
-        isField = codes.size() > MAX_IDENTIFIERS;
+        codes = items(value, Features::identifier).stream().limit(MAX_IDENTIFIERS).toList();
+        isField = false;
       } else if (person && key.equals("gender")) {
         List<String> genders = items(value, item -> GENDERS.get(WordNormalizer.joined(item)));
         gender = genders.isEmpty() ? gender : genders.size() == 1 ? genders.get(0) : null;
@@ -79,7 +79,7 @@ public record Features(
     }
     String birthDate = sharedDate(dates);
     String identifier =
-        codes.isEmpty() || codes.size() > MAX_IDENTIFIERS ? null : String.join(";", codes);
+        codes.isEmpty() ? null : String.join(";", codes);
     if (mention.context() != null) {
       if (withFields) {
         addIfAny(reader.context(mention.context(), name), fields);

@@ -402,6 +402,16 @@ class AnalystEndpointsTest {
     assertThat(amongOthers.path("features")).isEqualTo(alone.path("features"));
   }
 
+  @Test
+  void twoWrongDatesSpeakAgainstAnEntityAsOneDoes() throws Exception {
+    String number = "{\"pid\":\"identifier\",\"v\":42886869}";
+    String born = "{\"pid\":\"birth_date\",\"v\":%s}";
+    assertThat(bestCandidate(number, born.formatted("[\"1917-11-02\",\"1999-12-30\"]")).path("features"))
+        .isIn(
+            bestCandidate(number, born.formatted("\"1917-11-02\"")).path("features"),
+            bestCandidate(number, born.formatted("\"1999-12-30\"")).path("features"));
+  }
+
   private JsonNode bestCandidate(String... properties) throws Exception {
     String queries =
         "{\"q\":{\"query\":\"%s\",\"properties\":[%s]}}"
