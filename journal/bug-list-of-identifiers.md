@@ -9,5 +9,11 @@
   - Of several birth dates, the year or month that they share is the date. They are also a list like any other.
   - Both genders are none.
 - **Test:** `ListsInSingleValuedFieldsTest`.
-- **Cost:** `Model.FORMAT` is 30, so an upgrade fits a new model and rebuilds the derived tables. It moves no mention: a refit joins what was kept apart. Birth dates of different years in one list speak against nobody.
+- **Cost:** `Model.FORMAT` is 30, so an upgrade fits a new model and rebuilds the derived tables. It moves no mention: a refit joins what was kept apart.
   The generated sets have no such lists, nor have fec_committees, ofac_sanctions, historical_50k, febrl3, patstat_companies and aminer_authors. The other sets were not looked at.
+
+## Still open
+
+Of birth dates in different years, the first counts, as before, and contradicts a filing that has another of them (`datesOfDifferentYearsStillContradictAllButTheFirst`).
+Reading such a list as no date was tried. Its tester showed that 85 and 91 of 100 such people then merge with a namesake who is 30 years younger, against 8 (`two-birth-dates-merge-strangers`).
+A date that is a set, as an identifier now is, has not been tried: blocking keys, signatures and the fit all read a date as one number.

@@ -66,7 +66,8 @@ public record Features(
         dates = items(value, DateParser::digits);
         isField = dates.size() > 1;
       } else if (key.equals("identifier")) {
-        codes = items(value, Features::identifier).stream().limit(MAX_IDENTIFIERS).toList();
+        codes =
+            items(value, Features::identifier).stream().sorted().limit(MAX_IDENTIFIERS).toList();
         isField = false;
       } else if (person && key.equals("gender")) {
         List<String> genders = items(value, item -> GENDERS.get(WordNormalizer.joined(item)));
@@ -78,8 +79,7 @@ public record Features(
       }
     }
     String birthDate = sharedDate(dates);
-    String identifier =
-        codes.isEmpty() ? null : String.join(";", codes);
+    String identifier = codes.isEmpty() ? null : String.join(";", codes);
     if (mention.context() != null) {
       if (withFields) {
         addIfAny(reader.context(mention.context(), name), fields);
@@ -114,11 +114,13 @@ public record Features(
         .map(reading)
         .filter(Objects::nonNull)
         .distinct()
-        .sorted()
         .toList();
   }
 
-  /** As much as all the known dates agree on, so that it contradicts none of them; or null. */
+  /**
+   * As much as all the known dates agree on, so that it contradicts none of them. Of different
+   * years the first, since with none it would join any namesake.
+   */
   private static String sharedDate(List<String> dates) {
     String shared = null;
     for (String date : dates) {
@@ -126,7 +128,7 @@ public record Features(
         shared = shared == null ? date : shared;
         while (!date.startsWith(shared)) {
           if (shared.length() <= 4) {
-            return null;
+            return dates.stream().filter(it -> !NO_DATES.contains(it)).findFirst().orElseThrow();
           }
           shared = shared.substring(0, shared.length() - 2);
         }

@@ -406,7 +406,9 @@ class AnalystEndpointsTest {
   void twoWrongDatesSpeakAgainstAnEntityAsOneDoes() throws Exception {
     String number = "{\"pid\":\"identifier\",\"v\":42886869}";
     String born = "{\"pid\":\"birth_date\",\"v\":%s}";
-    assertThat(bestCandidate(number, born.formatted("[\"1917-11-02\",\"1999-12-30\"]")).path("features"))
+    assertThat(
+            bestCandidate(number, born.formatted("[\"1917-11-02\",\"1999-12-30\"]"))
+                .path("features"))
         .isIn(
             bestCandidate(number, born.formatted("\"1917-11-02\"")).path("features"),
             bestCandidate(number, born.formatted("\"1999-12-30\"")).path("features"));
