@@ -1,5 +1,6 @@
 package coref.store;
 
+import static java.lang.Long.parseLong;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.store.snapshot.Provenance;
@@ -7,6 +8,7 @@ import java.io.IOException;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Locale;
+import java.util.Optional;
 
 /**
  * Stores the table of users and the audit trail, as bytes that the gateway interprets. Neither is
@@ -33,6 +35,23 @@ public interface AccessStore {
       return (RESTORE + salt + "\n" + entries).getBytes(UTF_8);
     }
 
+    /** A part of an uploaded trail, as the attempt with this salt has stored it. */
+    public record Piece(long salt, long upload, long index) {
+      public byte[] with(String entries) {
+        return (RESTORE + salt + " " + upload + " " + index + "\n" + entries).getBytes(UTF_8);
+      }
+    }
+
+    public Optional<Piece> piece() {
+      if (!isOfARestore()) {
+        return Optional.empty();
+      }
+      String[] words = new String(bytes, UTF_8).lines().findFirst().orElseThrow().split(" ", -1);
+      return words.length < 4
+          ? Optional.empty()
+          : Optional.of(new Piece(parseLong(words[1]), parseLong(words[2]), parseLong(words[3])));
+    }
+
     public boolean isOfARestore() {
       return new String(bytes, 0, Math.min(bytes.length, RESTORE.length()), UTF_8).equals(RESTORE);
     }
@@ -43,8 +62,12 @@ public interface AccessStore {
       if (!isOfARestore()) {
         return text;
       }
+      Provenance.RestoreInfo restore = snapshot.restore();
       boolean published =
-          snapshot.restore() != null && text.startsWith(RESTORE + snapshot.restore().salt() + "\n");
+          restore != null
+              && piece()
+                  .map(it -> it.salt == restore.writerOf(it.index))
+                  .orElseGet(() -> text.startsWith(RESTORE + restore.salt() + "\n"));
       return published ? text.substring(text.indexOf('\n') + 1) : "";
     }
 
@@ -86,6 +109,12 @@ public interface AccessStore {
    * being so, and a request that finds its change made must not be confirmed before this.
    */
   default void awaitDurable() throws IOException {}
+
+  /**
+   * Fails if so many bytes of records would take a disk's {@linkplain DiskReserve reserve}. A store
+   * whose appends stop before that need not tell.
+   */
+  default void requireRoom(long bytes) throws IOException {}
 
   /** Returns once the record is durable. */
   void appendAudit(byte[] auditRecord) throws IOException;

@@ -15,7 +15,9 @@ import coref.model.codec.ByteReader;
 import coref.model.mentions.BadInputException;
 import coref.store.export.ExportFile;
 import coref.store.export.SnapshotClaim;
+import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
+import coref.store.restore.RestoredAccess;
 import coref.store.restore.StagedChunk;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.FormatVersions;
@@ -51,6 +53,7 @@ final class Restorer {
   private final TaskEnvironment environment;
   private final InferenceSettings settings;
   private final List<RestoreSubmission> slices;
+  private final List<RestoreSubmission> submissions;
   private final Manifest empty;
   private final long epoch;
   private final RebuildPassExecutor passes;
@@ -62,10 +65,11 @@ final class Restorer {
       EpochWorkers.Factory workers,
       InferenceSettings settings,
       Manifest empty,
-      List<RestoreSubmission> slices) {
+      RestoreStaging.StagingState staged) {
     this.environment = environment;
     this.settings = settings;
-    this.slices = slices;
+    this.slices = staged.slices();
+    this.submissions = staged.submissions();
     this.empty = empty;
     long floor = slices.stream().mapToLong(RestoreSubmission::floor).max().orElseThrow();
     this.epoch = Math.max(empty.epoch(), floor) + 1;
@@ -117,7 +121,8 @@ final class Restorer {
     }
     long revision = passes.run(workers -> new BodyImporter(workers, settings).highestRevision());
     Provenance.RestoreInfo restore =
-        new Provenance.RestoreInfo(export, empty.epoch(), epoch, lastTicket, revision);
+        new Provenance.RestoreInfo(export, empty.epoch(), epoch, lastTicket, revision)
+            .after(new RestoredAccess(environment.storage()).storedEarlier(submissions));
     // The export's model may have been fitted to mentions that were erased since.
     ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
     return passes.result(restored, new Provenance(FormatVersions.CURRENT, restore).with(erasures));

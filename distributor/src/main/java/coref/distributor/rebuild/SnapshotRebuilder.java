@@ -80,7 +80,7 @@ public final class SnapshotRebuilder {
       withdrawClaims();
       RestoreStaging.StagingState staged = staging.state();
       if (staged.isComplete()) {
-        return Optional.of(() -> restore(published, staged.slices()));
+        return Optional.of(() -> restore(published, staged));
       }
       nextPollAt = System.nanoTime() + STAGING_POLL_INTERVAL.toNanos();
     }
@@ -104,11 +104,11 @@ public final class SnapshotRebuilder {
   public void claimRestore(Manifest next) throws IOException {
     Provenance.RestoreInfo restore = next.provenance().restore();
     if (restore != null && restore.epoch() == next.epoch()) {
-      List<RestoreSubmission> slices =
+      List<RestoreSubmission> submissions =
           staging
               .claim(restore.export(), restore.epoch())
               .orElseThrow(() -> new IOException("The restore was aborted"));
-      new RestoredAccess(environment.storage()).store(slices, restore.salt());
+      new RestoredAccess(environment.storage()).store(submissions, restore);
     }
   }
 
@@ -122,9 +122,9 @@ public final class SnapshotRebuilder {
     return rebuildMakingRoom(published, blob -> false);
   }
 
-  private Manifest restore(Manifest empty, List<RestoreSubmission> slices) throws IOException {
+  private Manifest restore(Manifest empty, RestoreStaging.StagingState staged) throws IOException {
     try {
-      return new Restorer(environment, workers, settings, empty, slices).run();
+      return new Restorer(environment, workers, settings, empty, staged).run();
     } catch (Restorer.InconsistentExportException e) {
       staging.refuse(e.getMessage());
       throw e;

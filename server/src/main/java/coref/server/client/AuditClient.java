@@ -13,6 +13,7 @@ import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.Map;
 import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 
 /** Reads the audit trail, and carries it from one service to another in an export. */
 public record AuditClient(CorefClient client) {
@@ -56,6 +57,30 @@ public record AuditClient(CorefClient client) {
     }
   }
 
+  /** Whether the service has the last entry of this trail, if there is one. */
+  boolean hasEndOf(Path file) throws IOException, InterruptedException {
+    if (!Files.exists(file)) {
+      return true;
+    }
+    JsonNode last = null;
+    try (MappingIterator<JsonNode> entries = entriesOf(file)) {
+      while (entries.hasNextValue()) {
+        last = entries.nextValue();
+      }
+    }
+    if (last == null) {
+      return true;
+    }
+    JsonNode id = last.path("id");
+    AtomicBoolean found = new AtomicBoolean();
+    read(Map.of(), "0", entry -> found.compareAndSet(false, entry.path("id").equals(id)));
+    return found.get();
+  }
+
+  private static MappingIterator<JsonNode> entriesOf(Path file) throws IOException {
+    return new ObjectMapper().readerFor(JsonNode.class).readValues(file.toFile());
+  }
+
   /** Skips the entries that the service has: they may have been imported before. */
   void upload(Path file, RestoreClient.Uploader uploader) throws IOException, InterruptedException {
     if (!Files.exists(file)) {
@@ -64,8 +89,7 @@ public record AuditClient(CorefClient client) {
     Set<String> present = new HashSet<>();
     read(Map.of(), "0", entry -> present.add(entry.path("id").asText()));
     StringBuilder lines = new StringBuilder();
-    try (MappingIterator<JsonNode> entries =
-        new ObjectMapper().readerFor(JsonNode.class).readValues(file.toFile())) {
+    try (MappingIterator<JsonNode> entries = entriesOf(file)) {
       while (entries.hasNextValue()) {
         JsonNode entry = entries.nextValue();
         if (!present.contains(entry.path("id").asText())) {

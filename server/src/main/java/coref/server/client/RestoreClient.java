@@ -90,7 +90,8 @@ public final class RestoreClient {
       throws IOException, InterruptedException {
     ExportFolder first = new ExportFolder(folders.get(0));
     String export = nameOf(first, above);
-    if (!isUnderWay(export, above)) {
+    boolean joins = isUnderWay(export, above);
+    if (!joins) {
       if (folders.size() != first.header().parts()) {
         throw refusal(
             "Expected each of %d slices once, and got %d. Name all their folders, or use --some-slices."
@@ -103,7 +104,9 @@ public final class RestoreClient {
         send(new ExportFolder(folder), above);
       }
     }
-    return await(first, export, above);
+    JsonNode restored = await(first, export, above);
+    checkAccess(folders, joins);
+    return restored;
   }
 
   /** The same while other machines upload the other slices. Empty if some are still to come. */
@@ -123,13 +126,45 @@ public final class RestoreClient {
           "The service has slices of another export (%s), and this is %s. All have to be exported with one --epoch; --abort drops the others."
               .formatted(state.path("export").asText(), export));
     }
-    boolean complete = isUnderWay(export, above);
-    for (int i = 0; i < folders.size() && !complete; i++) {
-      progress.accept("Checking " + folders.get(i));
-      verifier.verifySlice(folders.get(i));
-      complete = send(new ExportFolder(folders.get(i)), above);
+    boolean joins = isUnderWay(export, above);
+    boolean complete = joins;
+    // Or else another slice could complete an earlier upload of the one that has the trail.
+    List<Path> inOrder = new ArrayList<>(folders);
+    sliceZeroOf(folders).ifPresent(zero -> Collections.swap(inOrder, 0, inOrder.indexOf(zero)));
+    for (int i = 0; i < inOrder.size() && !complete; i++) {
+      progress.accept("Checking " + inOrder.get(i));
+      verifier.verifySlice(inOrder.get(i));
+      complete = send(new ExportFolder(inOrder.get(i)), above);
     }
-    return complete ? Optional.of(await(first, export, above)) : Optional.empty();
+    if (!complete) {
+      return Optional.empty();
+    }
+    JsonNode restored = await(first, export, above);
+    checkAccess(folders, joins);
+    return Optional.of(restored);
+  }
+
+  private static Optional<Path> sliceZeroOf(List<Path> folders) throws IOException {
+    for (Path folder : folders) {
+      if (new ExportFolder(folder).header().part() == 0) {
+        return Optional.of(folder);
+      }
+    }
+    return Optional.empty();
+  }
+
+  /** What was restored may be an earlier command's upload, with other options or another trail. */
+  private void checkAccess(List<Path> folders, boolean joined)
+      throws IOException, InterruptedException {
+    Optional<Path> zero = sliceZeroOf(folders);
+    if (zero.isEmpty()) {
+      return;
+    }
+    new RestrictionsClient(client).enforce(zero.get(), keepSharedTokens, progress);
+    if (joined && !new AuditClient(client).hasEndOf(zero.get().resolve(ExportFolder.AUDIT_TRAIL))) {
+      throw new IOException(
+          "An earlier command restored this epoch, but not with all of this export's audit trail. Restore into a new service.");
+    }
   }
 
   private String nameOf(ExportFolder slice, long above) throws IOException {

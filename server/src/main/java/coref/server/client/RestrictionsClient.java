@@ -55,11 +55,7 @@ record RestrictionsClient(CorefClient client) {
       RestoreClient.Uploader uploader,
       Consumer<String> progress)
       throws IOException, InterruptedException {
-    Path file = export.resolve(EXPORT_FILE);
-    Restrictions wanted =
-        Files.exists(file)
-            ? Restrictions.of(JSON.readTree(file.toFile()))
-            : inTrail(export.resolve(ExportFolder.AUDIT_TRAIL));
+    Restrictions wanted = inExport(export);
     boolean endsAll = !keepSharedTokens;
     Set<String> revoked = endsAll ? SHARED_TOKENS : wanted.revoked;
     uploader.upload(
@@ -70,6 +66,30 @@ record RestrictionsClient(CorefClient client) {
       progress.accept(
           "The shared read and write tokens are revoked with the restore, since they may have been after the export. `coref token create` gives personal ones.");
     }
+  }
+
+  /** Makes those that {@link #upload} would have made, and that the restored service lacks. */
+  void enforce(Path export, boolean keepSharedTokens, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    Restrictions wanted = inExport(export);
+    Restrictions present = Restrictions.of(client.get(PATH, "log_searches"));
+    for (String role : keepSharedTokens ? wanted.revoked : SHARED_TOKENS) {
+      if (!present.revoked.contains(role)) {
+        CorefClient.confirm(client.delete("/v1/tokens/" + role), "status", "revoked");
+        progress.accept(
+            "An earlier command had kept the shared " + role + " token. It is now revoked.");
+      }
+    }
+    if (wanted.logSearches && !present.logSearches) {
+      client.putInOrder("/v1/audit/settings", Map.of("log_searches", true));
+    }
+  }
+
+  private static Restrictions inExport(Path export) throws IOException {
+    Path file = export.resolve(EXPORT_FILE);
+    return Files.exists(file)
+        ? Restrictions.of(JSON.readTree(file.toFile()))
+        : inTrail(export.resolve(ExportFolder.AUDIT_TRAIL));
   }
 
   /** An older export tells them only in its audit trail, if it has one. */

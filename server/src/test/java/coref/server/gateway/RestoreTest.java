@@ -25,6 +25,7 @@ import coref.store.log.LogEntry;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.RestoredAccess;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -192,11 +193,15 @@ class RestoreTest {
 
   @ParameterizedTest
   @ValueSource(booleans = {true, false})
-  void whatADistributorStoredJustBeforeItDiedCountsForNothing(boolean aborted) throws Exception {
+  void whatADistributorStoredJustBeforeItDiedCountsOnlyIfTheNextPublishes(boolean aborted)
+      throws Exception {
     buildWithoutPublishing(client().keepingSharedTokens(false));
     RestoreStaging staging = new RestoreStaging(fixture.files.blobs());
     String export = staging.state().slices().get(0).export();
-    new RestoredAccess(fixture.files).store(staging.claim(export, 1000).orElseThrow(), 42);
+    new RestoredAccess(fixture.files)
+        .store(
+            staging.claim(export, 1000).orElseThrow(),
+            new Provenance.RestoreInfo(export, 0, 1000, 0, 0));
     String admin = GatewayFixture.TOKENS.of(TokenRole.ADMIN);
 
     assertThat(GatewayFixture.send(fixture.request("/v1/audit", admin).GET()).status())
@@ -215,8 +220,10 @@ class RestoreTest {
                 : fixture.client().latest().path("epoch").asLong() > 0);
 
     assertThat(actions())
-        .startsWith("restore", "restore", "revoke_token")
-        .hasSize(aborted ? 3 : 3 + 14 + 2);
+        .startsWith("restore", "restore", aborted ? "revoke_token" : "decide")
+        .hasSize(aborted ? 3 : 3 + 14 + 2)
+        .filteredOn("revoke_token"::equals)
+        .hasSize(aborted ? 1 : 3);
     assertThat(fixture.get("/v1/me").status()).isEqualTo(aborted ? 200 : 401);
     assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(401);
   }
@@ -228,6 +235,67 @@ class RestoreTest {
 
     assertThat(fixture.get("/v1/me").status()).isEqualTo(401);
     assertThat(actions()).hasSize(3 + 14 + 2);
+  }
+
+  @Test
+  void noCursorPassesWhatTheNextAttemptMayTakeOver() throws Exception {
+    buildWithoutPublishing(client());
+    RestoreStaging staging = new RestoreStaging(fixture.files.blobs());
+    new RestoredAccess(fixture.files)
+        .store(staging.state().slices(), new Provenance.RestoreInfo("", 0, 1000, 0, 0));
+    String admin = GatewayFixture.TOKENS.of(TokenRole.ADMIN);
+
+    assertThat(staging.claims()).isEmpty();
+    assertThat(GatewayFixture.send(fixture.request("/v1/audit", admin).GET()).status())
+        .isEqualTo(503);
+    client().abort();
+    assertThat(actions()).containsExactly("restore", "restore", "abort_restore");
+  }
+
+  private Path sliceZeroWithoutItsTrail() throws IOException {
+    Path copy = folder.resolve("no-audit");
+    try (Stream<Path> files = Files.walk(slices.get(0))) {
+      for (Path file : files.filter(it -> !it.endsWith("audit.ndjson")).toList()) {
+        Files.copy(file, copy.resolve(slices.get(0).relativize(file)));
+      }
+    }
+    new ExportFolder(copy).complete(snapshot.toString().getBytes(UTF_8), 0, 2);
+    return copy;
+  }
+
+  @Test
+  void theLastSliceDoesNotKeepACorrectedFirstOneOut() throws Exception {
+    client().restoreSome(List.of(sliceZeroWithoutItsTrail()), verifier, 0);
+    client().restoreSome(List.of(slices.get(1), slices.get(0)), verifier, 0);
+
+    assertThat(actions()).hasSize(3 + 14);
+  }
+
+  /** It lets the restore that is under way be published once it waits for that. */
+  private RestoreClient joining() {
+    return new RestoreClient(fixture.client(), line -> fixture.epochsHeld = false);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aCommandThatJoinsARestoreRevokesTheSharedTokensToo(boolean some) throws Exception {
+    buildWithoutPublishing(client().keepingSharedTokens(true));
+    if (some) {
+      joining().keepingSharedTokens(false).restoreSome(slices, verifier, 0);
+    } else {
+      joining().keepingSharedTokens(false).restore(slices, verifier, 0);
+    }
+
+    assertThat(fixture.get("/v1/me").status()).isEqualTo(401);
+    assertThat(fixture.post(GatewayFixture.mentions(0, 1)).status()).isEqualTo(401);
+  }
+
+  @Test
+  void aCommandThatJoinsARestoreWithoutItsTrailFails() throws Exception {
+    buildWithoutPublishing(client(), List.of(sliceZeroWithoutItsTrail(), slices.get(1)));
+
+    assertThatThrownBy(() -> joining().restore(slices, verifier, 0))
+        .hasMessageContaining("audit trail");
   }
 
   @Test
@@ -265,8 +333,12 @@ class RestoreTest {
   }
 
   private void buildWithoutPublishing(RestoreClient client) throws Exception {
+    buildWithoutPublishing(client, slices);
+  }
+
+  private void buildWithoutPublishing(RestoreClient client, List<Path> export) throws Exception {
     fixture.epochsHeld = true;
-    FutureTask<JsonNode> waiting = new FutureTask<>(() -> client.restore(slices, verifier, 0));
+    FutureTask<JsonNode> waiting = new FutureTask<>(() -> client.restore(export, verifier, 0));
     new Thread(waiting).start();
     GatewayFixture.await(() -> fixture.hasBuiltAnEpoch);
     waiting.cancel(true);

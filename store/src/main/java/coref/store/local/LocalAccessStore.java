@@ -3,6 +3,7 @@ package coref.store.local;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.store.AccessStore;
+import coref.store.DiskReserve;
 import coref.store.log.LogEntry;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -61,6 +62,11 @@ final class LocalAccessStore implements AccessStore {
     MirroredFile.write(folder.resolve(USERS), new String(bytes, UTF_8));
     users = new Versioned(expected.version() + 1, bytes);
     return true;
+  }
+
+  @Override
+  public void requireRoom(long bytes) throws IOException {
+    DiskReserve.require(folder, bytes);
   }
 
   @Override

@@ -33,9 +33,17 @@ public final class RestoreStaging {
 
   /**
    * @param slices those of one export that have arrived, in order, each once
+   * @param submissions the same, but each as often as it came
    * @param refusal why the last restore was given up, or null
    */
-  public record StagingState(List<RestoreSubmission> slices, String refusal) {
+  public record StagingState(
+      List<RestoreSubmission> slices, List<RestoreSubmission> submissions, String refusal) {
+    private static StagingState of(List<RestoreSubmission> submissions) {
+      Map<Integer, RestoreSubmission> slices = new TreeMap<>();
+      submissions.forEach(slice -> slices.put(slice.part(), slice));
+      return new StagingState(List.copyOf(slices.values()), submissions, null);
+    }
+
     public boolean isComplete() {
       return refusal == null && !slices.isEmpty() && slices.size() == slices.get(0).parts();
     }
@@ -90,24 +98,22 @@ public final class RestoreStaging {
             found.isEmpty()
                 ? Stream.empty()
                 : blobs.list().stream().filter(BlobStore.ListedBlob::isStaged));
-    Map<String, Map<Integer, RestoreSubmission>> exports = new TreeMap<>();
+    Map<String, List<RestoreSubmission>> exports = new TreeMap<>();
     for (StagedNote note : found) {
       if (note.refusal != null) {
-        return new StagingState(List.of(), note.refusal);
+        return new StagingState(List.of(), List.of(), note.refusal);
       }
       RestoreSubmission slice = note.submission;
       if (slice != null && slice.chunks().stream().mapToLong(StagedChunk::id).allMatch(stored)) {
-        exports
-            .computeIfAbsent(slice.export(), name -> new TreeMap<>())
-            .merge(slice.part(), slice, (one, other) -> other.withRestrictionsOf(one));
+        exports.computeIfAbsent(slice.export(), name -> new ArrayList<>()).add(slice);
       }
     }
     return exports.values().stream()
-        .map(slices -> new StagingState(List.copyOf(slices.values()), null))
+        .map(StagingState::of)
         .max(
             Comparator.comparing(StagingState::isComplete)
                 .thenComparing(state -> state.slices.size()))
-        .orElse(new StagingState(List.of(), null));
+        .orElse(StagingState.of(List.of()));
   }
 
   /** Drops all that was uploaded, and leaves the reason for the client that waits. */
@@ -118,16 +124,16 @@ public final class RestoreStaging {
   }
 
   /**
-   * Says that the restore is about to be published as this epoch. Returns its slices, if it still
-   * may. This writes and then looks for the upload; {@link #clear} deletes and then looks for the
-   * claim. So at least one of them sees the other.
+   * Says that the restore is about to be published as this epoch. Returns its submissions, if it
+   * still may. This writes and then looks for the upload; {@link #clear} deletes and then looks for
+   * the claim. So at least one of them sees the other.
    */
   public Optional<List<RestoreSubmission>> claim(String export, long epoch) throws IOException {
     blobs.write(new byte[1], BlobStore.STAGED_CLAIM);
     StagingState now = state();
     return now.isComplete()
             && now.slices.stream().allMatch(it -> it.export().equals(export) && it.above() < epoch)
-        ? Optional.of(now.slices)
+        ? Optional.of(now.submissions)
         : Optional.empty();
   }
 

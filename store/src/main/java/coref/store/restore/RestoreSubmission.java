@@ -5,7 +5,6 @@ import coref.model.mentions.BadInputException;
 import coref.store.export.SnapshotClaim;
 import coref.store.snapshot.EpochNumbers;
 import java.util.List;
-import java.util.stream.Stream;
 
 /**
  * A client's statement that one slice of an export has been uploaded in full.
@@ -48,12 +47,8 @@ public record RestoreSubmission(
     this(snapshot, part, parts, above, chunks, false, false);
   }
 
-  /** For a slice that was submitted twice, since nothing tells which was meant last. */
-  RestoreSubmission withRestrictionsOf(RestoreSubmission other) {
-    Stream<StagedChunk> more =
-        other.chunks.stream().filter(chunk -> chunk.kind().equals(StagedChunk.RESTRICTIONS));
-    List<StagedChunk> all = Stream.concat(chunks.stream(), more).toList();
-    return new RestoreSubmission(snapshot, part, parts, above, all, renumber, unsettled);
+  List<StagedChunk> chunksOf(String kind) {
+    return chunks.stream().filter(chunk -> chunk.kind().equals(kind)).toList();
   }
 
   /** The restored epoch is higher than this. */

@@ -1,13 +1,12 @@
 package coref.store.restore;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
 import coref.store.Storage;
 import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -19,11 +18,11 @@ import java.util.TreeSet;
  * its publish, and {@linkplain #withdraw withdraws} them before it gives up a claim.
  *
  * <p>No record can be taken out of the trail. So each {@linkplain AuditRecord#ofRestore names} its
- * attempt, and a reader passes over those of any but the published one.
+ * attempt, and a reader passes over those of any but the published one, and what that has taken
+ * over.
  */
 public record RestoredAccess(Storage storage) {
   private static final ObjectMapper JSON = new ObjectMapper();
-  private static final int RECORD_CHARS = 16 << 10;
 
   /** The field of the table of users that holds the {@link Restrictions}. */
   private static final String FIELD = "restored";
@@ -46,35 +45,31 @@ public record RestoredAccess(Storage storage) {
     }
   }
 
-  /** Only a distributor that has a claim may call this. */
-  public void store(List<RestoreSubmission> slices, long salt) throws IOException {
-    for (StagedChunk chunk : chunks(slices, StagedChunk.TRAIL)) {
-      append(new String(chunk.read(storage.blobs()), UTF_8), salt);
-    }
+  /**
+   * Only a distributor that has a claim may call this. Nothing tells which submission of a slice
+   * was meant last, so the restrictions of all hold.
+   */
+  public void store(List<RestoreSubmission> submissions, Provenance.RestoreInfo restore)
+      throws IOException {
+    StagedTrail.of(storage, submissions).append(restore);
     Restrictions all = Restrictions.NONE;
-    for (StagedChunk chunk : chunks(slices, StagedChunk.RESTRICTIONS)) {
-      var staged = JSON.readValue(chunk.read(storage.blobs()), StagedRestrictions.class);
-      if (!all.and(staged.restrictions).equals(all)) {
-        all = all.and(staged.restrictions);
-        restrict(all, AuditRecord.ofRestore(salt, staged.entries));
+    for (RestoreSubmission slice : submissions) {
+      for (StagedChunk chunk : slice.chunksOf(StagedChunk.RESTRICTIONS)) {
+        var staged = JSON.readValue(chunk.read(storage.blobs()), StagedRestrictions.class);
+        if (!all.and(staged.restrictions).equals(all)) {
+          all = all.and(staged.restrictions);
+          restrict(all, AuditRecord.ofRestore(restore.salt(), staged.entries));
+        }
       }
     }
   }
 
-  private static List<StagedChunk> chunks(List<RestoreSubmission> slices, String kind) {
-    return slices.stream()
-        .flatMap(slice -> slice.chunks().stream())
-        .filter(chunk -> chunk.kind().equals(kind))
-        .toList();
-  }
-
-  private void append(String entries, long salt) throws IOException {
-    for (int from = 0; from < entries.length(); ) {
-      int newline = entries.indexOf('\n', from + RECORD_CHARS);
-      int to = newline < 0 ? entries.length() : newline + 1;
-      storage.access().appendAudit(AuditRecord.ofRestore(salt, entries.substring(from, to)));
-      from = to;
-    }
+  /**
+   * What failed attempts have stored of this upload's trail, from its beginning and with no gap.
+   */
+  public List<Provenance.TrailRun> storedEarlier(List<RestoreSubmission> submissions)
+      throws IOException {
+    return StagedTrail.of(storage, submissions).stored();
   }
 
   /**
@@ -82,6 +77,14 @@ public record RestoredAccess(Storage storage) {
    */
   public void withdraw() throws IOException {
     restrict(null, AuditRecord.ofRestore(0, ""));
+  }
+
+  static void requireLead(Storage storage) throws IOException {
+    try {
+      storage.pointer().retireBefore(0);
+    } catch (DeposedException e) {
+      throw new IOException(e);
+    }
   }
 
   /**
@@ -92,11 +95,7 @@ public record RestoredAccess(Storage storage) {
     AccessStore access = storage.access();
     while (true) {
       AccessStore.Versioned base = access.readUsers();
-      try {
-        storage.pointer().retireBefore(0);
-      } catch (DeposedException e) {
-        throw new IOException(e);
-      }
+      requireLead(storage);
       ObjectNode table =
           base.bytes().length == 0
               ? JSON.createObjectNode()

@@ -1,6 +1,8 @@
 package coref.store.snapshot;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import java.security.SecureRandom;
+import java.util.List;
 
 /**
  * Where a snapshot's data comes from, and what was taken out of it.
@@ -24,6 +26,7 @@ public record Provenance(
    * @param lastTicket the highest that a restored decision has. New tickets are counted from it
    * @param highestRevision of the restored mentions, or 0. It has to stay open to correction
    * @param salt random, since the service that was exported may have gone on with the same seeds
+   * @param earlier what this attempt has taken over. A manifest of an older version has none
    */
   public record RestoreInfo(
       String export,
@@ -31,12 +34,43 @@ public record Provenance(
       long epoch,
       long lastTicket,
       long highestRevision,
-      long salt) {
+      long salt,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TrailRun> earlier) {
+    public RestoreInfo {
+      earlier = earlier == null ? List.of() : List.copyOf(earlier);
+    }
+
     public RestoreInfo(
         String export, long emptyEpoch, long epoch, long lastTicket, long highestRevision) {
-      this(export, emptyEpoch, epoch, lastTicket, highestRevision, new SecureRandom().nextLong());
+      this(
+          export,
+          emptyEpoch,
+          epoch,
+          lastTicket,
+          highestRevision,
+          new SecureRandom().nextLong(),
+          null);
+    }
+
+    public RestoreInfo after(List<TrailRun> stored) {
+      return new RestoreInfo(export, emptyEpoch, epoch, lastTicket, highestRevision, salt, stored);
+    }
+
+    /** The salt of the one attempt whose copy of this piece of the export's trail counts. */
+    public long writerOf(long piece) {
+      return earlier.stream()
+          .filter(run -> piece < run.end)
+          .findFirst()
+          .map(TrailRun::salt)
+          .orElse(salt);
     }
   }
+
+  /**
+   * Pieces of an upload's audit trail that the failed attempt with this salt has stored: from the
+   * end of the run before to this one's, exclusive.
+   */
+  public record TrailRun(long salt, long upload, long end) {}
 
   /**
    * What was given up with ledgers that had lost every copy.

@@ -113,17 +113,17 @@ public final class RestoreEndpoints implements AutoCloseable {
 
   /**
    * Tells which restore was published, if any, of those whose records were read before this call.
-   * They were stored under a claim, and that is given up only if they never will be. While that is
-   * open it fails, since a cursor must not pass records that are shown later.
+   * They may yet be published while their upload is complete, and after that while a claim stands.
+   * So long it fails, since a cursor must not pass records that are shown later.
    */
   Provenance outcome() throws IOException {
     Provenance known = epochs.lastSeen().provenance();
     if (known.restore() != null) {
       return known;
     }
-    boolean claimed = !staging.claims().isEmpty();
+    boolean open = staging.state().isComplete() || !staging.claims().isEmpty();
     Manifest newest = deployment.storage().pointer().latest();
-    if (claimed && newest.isEmpty()) {
+    if (open && newest.isEmpty()) {
       throw ProblemException.unavailable(
           "A restore is just being published, with its audit trail. Try again.");
     }
