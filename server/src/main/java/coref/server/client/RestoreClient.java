@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.LineReader;
+import coref.store.export.DecisionJson;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
 import coref.store.export.ExportVerifier;
@@ -321,11 +322,17 @@ public final class RestoreClient {
     ByteArrayOutputStream body = new ByteArrayOutputStream();
     try (InputStream in = Files.newInputStream(file)) {
       for (LineReader lines = ExportFolder.lines(in); lines.next(); ) {
-        body.writeBytes(lines.bytes());
-        body.write('\n');
-        if (body.size() >= StagedChunk.TARGET_BYTES) {
-          uploader.upload(kind.label(), body.toByteArray());
-          body.reset();
+        List<byte[]> parts =
+            kind == ExportFile.DECISIONS
+                ? DecisionJson.divide(lines.bytes(), StagedChunk.TARGET_BYTES)
+                : List.of(lines.bytes());
+        for (byte[] line : parts) {
+          body.writeBytes(line);
+          body.write('\n');
+          if (body.size() >= StagedChunk.TARGET_BYTES) {
+            uploader.upload(kind.label(), body.toByteArray());
+            body.reset();
+          }
         }
       }
     }

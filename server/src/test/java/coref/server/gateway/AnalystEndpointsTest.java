@@ -173,6 +173,46 @@ class AnalystEndpointsTest {
   }
 
   @Test
+  void aGatewayTakesOnlySoManyNotesOfOneDecisionBetweenTwoSnapshots() throws Exception {
+    String body = "{\"kind\":\"different\",\"mentions\":[\"m1\",\"m2\"],\"note\":\"%s\"}";
+    settled();
+    fixture.epochsHeld = true;
+    int taken = 0;
+    while (taken < 250 && decide(body.formatted(taken)).status() == 200) {
+      taken++;
+    }
+    assertThat(taken).as("an epoch may have been under way").isBetween(100, 200);
+    assertThat(decide(body.formatted(taken - 1)).status()).as("a repeat").isIn(200, 409);
+    assertThat(decide(body.formatted("")).status()).isEqualTo(200);
+    assertThat(decide(Kind.DIFFERENT, "m1", "m3").status()).isEqualTo(200);
+  }
+
+  @Test
+  void aDecisionThatIsLongerThanAnyRequestIsRestored() throws Exception {
+    fixture.epochsHeld = true;
+    Decision decision = new Decision(Kind.DIFFERENT, "m1", "m2");
+    String note = String.valueOf((char) 1).repeat(2000);
+    IngestLog.Appender log = fixture.files.log().appender();
+    IntStream.rangeClosed(1, 3000)
+        .mapToObj(n -> new DecisionEvent.Attribution(n, 0, "a" + n, note))
+        .map(signed -> log.append(LogEntry.of(new DecisionEvent(decision, false, signed))))
+        .toList()
+        .forEach(CompletableFuture::join);
+    fixture.epochsHeld = false;
+    settled();
+    List<Path> slices = export(2);
+    fixture.close();
+    fixture = new GatewayFixture(folder.resolve("restored"), GatewayLimits.DEFAULT);
+    new RestoreClient(fixture.client(), progress -> {})
+        .restore(slices, ExportContents.verifier(folder), 0);
+    JsonNode restored = fixture.get("/v1/decisions/" + decision.id()).json();
+    assertThat(restored.findValuesAsText("author"))
+        .isEqualTo(IntStream.rangeClosed(1, 3000).mapToObj(n -> "a" + n).toList());
+    assertThat(restored.findValuesAsText("note").stream().filter(note::equals).count())
+        .isEqualTo(3000);
+  }
+
+  @Test
   void aChainThatIsOverItsLimitKeepsWhatWasAcknowledgedAndRefusesMore() throws Exception {
     fixture.epochsHeld = true;
     List<CompletableFuture<Void>> appends = new ArrayList<>();

@@ -6,6 +6,7 @@ import com.fasterxml.jackson.core.JsonParser;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionEvent.Attribution;
@@ -53,6 +54,32 @@ public final class DecisionJson {
     return (of(state).put("ticket", state.made().ticket()) + "\n").getBytes(UTF_8);
   }
 
+  /**
+   * Divides an export's line into lines of about this size, which a restore joins again. Each has
+   * some of "also_made", and a null for each one before them.
+   */
+  public static List<byte[]> divide(byte[] line, int bytes) {
+    if (line.length <= bytes) {
+      return List.of(line);
+    }
+    ObjectNode json = (ObjectNode) parse(line);
+    JsonNode all = json.path("also_made");
+    List<byte[]> parts = new ArrayList<>();
+    int next = 0;
+    do {
+      ArrayNode some = json.putArray("also_made");
+      while (some.size() < next) {
+        some.addNull();
+      }
+      for (int size = 0; size < bytes && next < all.size(); next++) {
+        some.add(all.get(next));
+        size += all.get(next).toString().getBytes(UTF_8).length;
+      }
+      parts.add(json.toString().getBytes(UTF_8));
+    } while (next < all.size());
+    return parts;
+  }
+
   /** Reads {@link #toLine}. The first exports have no tickets, and the times stand in for them. */
   public static DecisionState parseState(JsonNode json) {
     long ticket = json.has("ticket") ? json.path("ticket").asLong() : Math.max(1, parseTime(json));
@@ -70,7 +97,8 @@ public final class DecisionJson {
     Decision decision = parseDecision(json);
     List<DecisionEvent> others = new ArrayList<>();
     for (JsonNode other : json.path("also_made")) {
-      others.add(new DecisionEvent(decision, false, parseAttribution(other, 0)));
+      Attribution attribution = other.isNull() ? Attribution.NONE : parseAttribution(other, 0);
+      others.add(new DecisionEvent(decision, false, attribution));
     }
     return new DecisionState(
         decision,

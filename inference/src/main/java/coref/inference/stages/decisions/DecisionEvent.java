@@ -3,6 +3,11 @@ package coref.inference.stages.decisions;
 import coref.model.Decision;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
 
 /** One request to make a decision, or to revoke it, as the log holds it. */
 public record DecisionEvent(Decision decision, boolean revokes, Attribution attribution) {
@@ -23,6 +28,15 @@ public record DecisionEvent(Decision decision, boolean revokes, Attribution attr
     static Attribution readFrom(ByteReader in) {
       return new Attribution(in.varint(), in.signed(), in.string(), in.string());
     }
+  }
+
+  /** By ticket. A decision's row may be long, so it is written once for all of its events. */
+  static Map<Decision, List<DecisionEvent>> byDecision(List<DecisionEvent> events) {
+    Map<Decision, List<DecisionEvent>> groups = new LinkedHashMap<>();
+    events.stream()
+        .sorted(Comparator.comparingLong(event -> event.attribution.ticket))
+        .forEach(event -> groups.computeIfAbsent(event.decision, it -> new ArrayList<>()).add(event));
+    return groups;
   }
 
   /** The same without its author and note, as it is kept for a salvage. */

@@ -10,10 +10,12 @@ import coref.inference.dataflow.KeyRange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
+import coref.model.Decision;
 import coref.model.codec.ByteWriter;
 import java.nio.ByteBuffer;
 import java.util.Arrays;
 import java.util.Comparator;
+import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
@@ -127,13 +129,16 @@ public final class DecisionStages {
 
   /**
    * Enters an export's decision states as they are, at the decision store's shard, and returns
-   * their highest ticket. A decision on mentions of two slices comes twice, and is entered once.
+   * their highest ticket. A decision on mentions of two slices comes twice, and one with many notes in parts; each is entered once.
    */
   public static long restore(List<DecisionState> states, Shard shard) {
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, new Counters());
     long highest = 0;
-    for (DecisionState state : states) {
-      writer.put(writer.stateOf(state.decision()), state, state.made().ticket());
+    Map<Decision, DecisionState> joined = new LinkedHashMap<>();
+    states.forEach(state -> joined.merge(state.decision(), state, DecisionState::joinedWith));
+    for (DecisionState state : joined.values()) {
+      DecisionState before = writer.stateOf(state.decision());
+      writer.put(before, state.joinedWith(before), state.made().ticket());
       highest = Math.max(highest, Math.max(state.lastMade(), state.revoked().ticket()));
     }
     writer.finish();

@@ -66,18 +66,35 @@ public record DecisionState(
     return new DecisionState(decision, Attribution.NONE, 0, Attribution.NONE, false, List.of());
   }
 
+  /** The same with these events. If they revoke it or make it anew, its verdict is forgotten. */
+  DecisionState after(List<DecisionEvent> arrived) {
+    DecisionState after = apply(arrived);
+    return after.isActive() != isActive() || after.made.ticket() > made.ticket()
+        ? after.withOutcome(after.isActive(), List.of())
+        : after;
+  }
+
   /** The outcome depends on the events' tickets, and not on the order in which they come. */
-  DecisionState apply(DecisionEvent event) {
+  private DecisionState apply(List<DecisionEvent> arrived) {
     List<DecisionEvent> events = new ArrayList<>(others);
     events.add(new DecisionEvent(decision, false, made));
     events.add(new DecisionEvent(decision, true, revoked));
     events.removeIf(one -> one.attribution().equals(Attribution.NONE));
-    if (events.stream().anyMatch(one -> one.equals(event) || one.withoutText().equals(event))) {
+    Set<DecisionEvent> known = new HashSet<>(events);
+    events.forEach(one -> known.add(one.withoutText()));
+    int had = events.size();
+    long last = lastMade;
+    for (DecisionEvent event : arrived) {
+      if (known.add(event)) {
+        known.add(event.withoutText());
+        events.add(event);
+        last = event.revokes() ? last : Math.max(last, event.attribution().ticket());
+      }
+    }
+    if (events.size() == had) {
       return this;
     }
-    events.add(event);
     events.sort(Comparator.comparingLong(one -> one.attribution().ticket()));
-    long last = event.revokes() ? lastMade : Math.max(lastMade, event.attribution().ticket());
     // It has stood since the first making after the last revocation that a making has followed.
     DecisionEvent undone = null;
     DecisionEvent since = null;
@@ -141,6 +158,22 @@ public record DecisionState(
     return events;
   }
 
+  /**
+   * Joins two parts of one exported state, in any order and however often. Each has {@link
+   * Attribution#NONE} in the places of the {@code others} that it leaves out, or ends before them.
+   */
+  DecisionState joinedWith(DecisionState part) {
+    List<DecisionEvent> all = new ArrayList<>(others);
+    for (int i = 0; i < part.others.size(); i++) {
+      if (i == all.size()) {
+        all.add(part.others.get(i));
+      } else if (all.get(i).attribution().equals(Attribution.NONE)) {
+        all.set(i, part.others.get(i));
+      }
+    }
+    return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts, all);
+  }
+
   DecisionState withOutcome(boolean inForce, List<Decision> contradicts) {
     return new DecisionState(decision, made, lastMade, revoked, inForce, contradicts, others);
   }
@@ -159,7 +192,7 @@ public record DecisionState(
   DecisionState orphaned() {
     Attribution attribution = new Attribution(lastMade, made.time(), "coref", LOST);
     return withoutText()
-        .apply(new DecisionEvent(decision, true, attribution))
+        .apply(List.of(new DecisionEvent(decision, true, attribution)))
         .withOutcome(false, List.of());
   }
 

@@ -8,6 +8,7 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.LossList;
 import coref.model.Decision;
 import coref.model.codec.ByteReader;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -34,19 +35,19 @@ record RepeatDecisionsStage(byte[] events, Map<String, Boolean> requested) imple
           return true;
         });
     DecisionStore store = new DecisionStore(shard);
+    List<DecisionEvent> all = new ArrayList<>();
     for (ByteReader in = new ByteReader(events); in.hasMore(); ) {
-      DecisionEvent event = DecisionEvent.readFrom(in);
-      Long key = keys.get(event.decision());
-      DecisionState before = key == null ? DecisionState.none(event.decision()) : store.state(key);
-      DecisionState after = before.apply(event);
-      if (after.lastMade() > before.lastMade()
-          || after.revoked().ticket() > before.revoked().ticket()) {
-        if (after.isActive() != before.isActive()) {
-          after = after.withOutcome(after.isActive(), List.of());
-        }
-        key = key == null ? freeKey(event.attribution().ticket(), shard) : key;
-        keys.put(event.decision(), key);
-        shard.put(InferenceTables.DECISION_STATES, key, after.toRow());
+      all.add(DecisionEvent.readFrom(in));
+    }
+    for (List<DecisionEvent> ofOne : DecisionEvent.byDecision(all).values()) {
+      Decision decision = ofOne.get(0).decision();
+      Long key = keys.get(decision);
+      DecisionState before = key == null ? DecisionState.none(decision) : store.state(key);
+      List<DecisionEvent> later = ofOne.stream().filter(event -> isLater(event, before)).toList();
+      if (!later.isEmpty()) {
+        key = key == null ? freeKey(later.get(0).attribution().ticket(), shard) : key;
+        keys.put(decision, key);
+        shard.put(InferenceTables.DECISION_STATES, key, before.after(later).toRow());
       }
     }
     LossList lost = new LossList();
@@ -60,6 +61,11 @@ record RepeatDecisionsStage(byte[] events, Map<String, Boolean> requested) imple
           }
         });
     lost.addTo(counters);
+  }
+
+  private static boolean isLater(DecisionEvent event, DecisionState state) {
+    return event.attribution().ticket()
+        > (event.revokes() ? state.revoked().ticket() : state.lastMade());
   }
 
   private static long freeKey(long ticket, Shard shard) {

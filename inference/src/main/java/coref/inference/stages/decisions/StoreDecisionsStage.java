@@ -8,7 +8,6 @@ import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
 import coref.model.Decision;
 import java.util.ArrayList;
-import java.util.Comparator;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Set;
@@ -26,12 +25,11 @@ record StoreDecisionsStage() implements Stage {
     List<DecisionEvent> events = new ArrayList<>();
     exchange.forEach(
         MessageChannels.DECISION_EVENTS, (storeKey, in) -> events.add(DecisionEvent.readFrom(in)));
-    events.sort(Comparator.comparingLong(event -> event.attribution().ticket()));
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, counters);
     Set<Decision> changed = new LinkedHashSet<>();
-    for (DecisionEvent event : events) {
-      if (store(event, writer)) {
-        changed.add(event.decision());
+    for (List<DecisionEvent> ofOne : DecisionEvent.byDecision(events).values()) {
+      if (store(ofOne, writer)) {
+        changed.add(ofOne.get(0).decision());
       }
     }
     writer.finish();
@@ -61,13 +59,11 @@ record StoreDecisionsStage() implements Stage {
   }
 
   /** Returns whether the decision has to be judged again. */
-  private static boolean store(DecisionEvent event, DecisionStoreWriter writer) {
-    DecisionState before = writer.stateOf(event.decision());
-    DecisionState after = before.apply(event);
-    if (after.isActive() != before.isActive()) {
-      after = after.withOutcome(after.isActive(), List.of());
-    }
-    writer.put(before, after, event.attribution().ticket());
+  private static boolean store(List<DecisionEvent> events, DecisionStoreWriter writer) {
+    DecisionEvent first = events.get(0);
+    DecisionState before = writer.stateOf(first.decision());
+    DecisionState after = before.after(events);
+    writer.put(before, after, first.attribution().ticket());
     // One of a new decision's mentions may have been erased, and only locating them would show it.
     return !before.wasMade()
         || after.isActive() != before.isActive()

@@ -6,11 +6,13 @@ import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.cache.CacheBuilder;
 import coref.inference.stages.decisions.ChainSize;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.DecisionState.Status;
 import coref.model.Decision;
+import coref.model.codec.Hashes;
 import coref.model.mentions.BadInputException;
 import coref.query.DecisionReader;
 import coref.query.SnapshotReader;
@@ -31,10 +33,13 @@ import coref.store.export.DecisionJson;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 
 /** Takes the analysts' decision events, and lists what has become of them. */
@@ -45,6 +50,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private static final int TIMEOUT_SECONDS = 10;
   private static final int MAX_NOTES = 100;
   private static final int MAX_AUTHORS = 2000;
+  private static final int RECENT_DECISIONS = 4096;
 
   private static final String CHAIN_TOO_LONG =
       "In epoch %d, the mentions that \"same\" joins to these have over %d decisions. Revoke some"
@@ -56,6 +62,10 @@ public final class DecisionEndpoints implements AutoCloseable {
               + " Nothing was stored.")
           .formatted(MAX_NOTES, MAX_AUTHORS);
 
+  private static final String TOO_MANY_AT_ONCE =
+      "Many notes or authors of this decision wait for a snapshot; send this again shortly."
+          + " Nothing was stored.";
+
   private final Deployment deployment;
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
@@ -64,8 +74,23 @@ public final class DecisionEndpoints implements AutoCloseable {
   private final AuditTrail audit;
   private final BoundedThreadPool tickets = new BoundedThreadPool("tickets", 4);
 
+  /** Hashes of each author and note that this gateway took while an epoch was the newest. */
+  private final Map<DecisionInEpoch, Set<Long>> recentTexts =
+      CacheBuilder.newBuilder()
+          .maximumSize(RECENT_DECISIONS)
+.expireAfterAccess(Duration.ofHours(1))
+          .<DecisionInEpoch, Set<Long>>build()
+          .asMap();
+
   /** A decision event that has no ticket yet. */
-  private record DecisionDraft(Decision decision, boolean revokes, String author, String note) {}
+  private record DecisionDraft(Decision decision, boolean revokes, String author, String note) {
+    /** How many authors and notes a decision may have before this one is refused. */
+    int limit() {
+      return note.isEmpty() ? MAX_AUTHORS : MAX_NOTES;
+    }
+  }
+
+  private record DecisionInEpoch(Decision decision, long epoch) {}
 
   public DecisionEndpoints(
       Deployment deployment,
@@ -140,14 +165,39 @@ public final class DecisionEndpoints implements AutoCloseable {
                       objection ->
                           objection.isPresent()
                               ? completedFuture(objection.get().toReply())
-                              : tickets
-                                  .call(() -> attribute(request, draft, snapshot))
-                                  .thenCompose(
-                                      event ->
-                                          record(request, draft)
-                                              .thenCompose(done -> storeIfWanted(request, event))));
+                              : accept(request, draft, snapshot));
             })
         .orTimeout(TIMEOUT_SECONDS, SECONDS);
+  }
+
+  /** A snapshot lacks the latest notes, so they have a limit of their own. */
+  private CompletableFuture<ApiResponse> accept(
+      ApiRequest request, DecisionDraft draft, Manifest snapshot) {
+    Set<Long> texts =
+        draft.revokes // Old revocations are not kept, so they need no room.
+            ? new HashSet<>()
+            : recentTexts.computeIfAbsent(
+                new DecisionInEpoch(draft.decision, snapshot.epoch()), key -> new HashSet<>());
+    long text = Hashes.of(Hashes.of(draft.author), Hashes.of(draft.note));
+    boolean isNew;
+    synchronized (texts) {
+      if (texts.size() >= draft.limit() && !texts.contains(text)) {
+        throw ProblemException.overloaded(TOO_MANY_AT_ONCE);
+      }
+      isNew = texts.add(text);
+    }
+    return completedFuture(draft)
+        .thenCompose(it -> tickets.call(() -> attribute(request, draft, snapshot)))
+        .thenCompose(
+            event -> record(request, draft).thenCompose(done -> storeIfWanted(request, event)))
+        .whenComplete(
+            (reply, failure) -> {
+              if (isNew && (failure != null || reply.status() != 200)) {
+                synchronized (texts) {
+                  texts.remove(text); // No further snapshot may come to make room.
+                }
+              }
+            });
   }
 
   private static Optional<ProblemException> rejectionReason(
@@ -197,7 +247,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private static boolean hasNoRoomFor(DecisionDraft draft, DecisionState state) {
     List<DecisionEvent.Attribution> kept = new ArrayList<>(state.alsoMade());
     kept.add(state.made());
-    return kept.size() >= (draft.note.isEmpty() ? MAX_AUTHORS : MAX_NOTES)
+    return kept.size() >= draft.limit()
         && kept.stream()
             .noneMatch(one -> one.author().equals(draft.author) && one.note().equals(draft.note));
   }

@@ -1,0 +1,50 @@
+package coref.inference.stages.decisions;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.dataflow.Shard;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.stages.decisions.DecisionEvent.Attribution;
+import coref.model.Decision;
+import java.lang.reflect.Proxy;
+import java.util.ArrayList;
+import java.util.List;
+import org.junit.jupiter.api.Test;
+
+final class StoreDecisionsStageTest {
+  @Test
+  void aDecisionsRowIsWrittenOnceForAllOfItsEvents() {
+    Decision decision = new Decision(Decision.Kind.SAME, "a", "b");
+    List<byte[]> rows = new ArrayList<>();
+    try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+      workers.run(
+          (shard, exchange, counters) -> {
+            for (int ticket = 1; ticket <= 300; ticket++) {
+              new DecisionEvent(decision, false, new Attribution(ticket, 0, "a" + ticket, "note"))
+                  .writeTo(exchange.send(MessageChannels.DECISION_EVENTS, DecisionStore.FIRST_KEY));
+            }
+          });
+      workers.run(
+          (shard, exchange, counters) ->
+              new StoreDecisionsStage().run(recordingStates(shard, rows), exchange, counters));
+    }
+    assertThat(rows.size()).isEqualTo(1);
+    assertThat(DecisionState.fromRow(rows.get(0)).alsoMade()).hasSize(299);
+  }
+
+  private static Shard recordingStates(Shard shard, List<byte[]> rows) {
+    return (Shard)
+        Proxy.newProxyInstance(
+            Shard.class.getClassLoader(),
+            new Class<?>[] {Shard.class},
+            (proxy, method, arguments) -> {
+              if (method.getName().equals("put")
+                  && arguments[0].equals(InferenceTables.DECISION_STATES)) {
+                rows.add((byte[]) arguments[2]);
+              }
+              return method.invoke(shard, arguments);
+            });
+  }
+}
