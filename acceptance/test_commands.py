@@ -459,6 +459,17 @@ def test_parquet_is_read_in_each_of_its_compressions(service: Service, client: C
     assert {client.mention(codec).mention.context for codec in codecs} == {context.strip()}
 
 
+def test_parquet_is_read_past_an_empty_page(service: Service, client: Client, tmp_path: Path) -> None:
+    for version in ("1.0", "2.0"):
+        ids, partners = [f"paged-{version}-{n}" for n in range(4)], [["Ada"], ["Bo"], ["Cy"], ["Di"]]
+        table = pa.table({"id": ids, "name": ["Tobiah Pageworth"] * 4, "partners": partners})
+        file = tmp_path / f"{version}.parquet"
+        # Arrow then writes an empty page before the last list.
+        pq.write_table(table, file, data_page_version=version, data_page_size=1, write_batch_size=1)
+        service.run("ingest", file, "--type", "person", "--wait")
+        assert [[client.mention(id).mention.attrs["partners"]] for id in ids] == partners
+
+
 def test_a_purge_is_awaited_also_on_a_service_of_an_older_version() -> None:
     pending = [2, 1, 1, 0]
 

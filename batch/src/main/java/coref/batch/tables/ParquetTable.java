@@ -109,7 +109,7 @@ final class ParquetTable implements InputTable {
         rows =
             new ColumnIOFactory()
                 .getColumnIO(schema)
-                .getRecordReader(group, new GroupRecordConverter(schema));
+                .getRecordReader(new ParquetPages(group), new GroupRecordConverter(schema));
       }
       left--;
       number++;
