@@ -254,6 +254,15 @@ def test_compare_calls_equal_only_what_is(page: Page, service: Service, client: 
     expect(page.get_by_role("row", name="City").get_by_text("equal", exact=True)).to_be_visible()
 
 
+def test_compare_heeds_every_sign_of_an_internet_address(page: Page, service: Service, client: Client) -> None:
+    one = {"email": "ann.lee@x", "website": "ann.lee.example", "contact": "Ann@X.example"}
+    other = {"email": "ann-lee@x", "website": "ann-lee.example", "contact": "ann@x.example"}
+    client.ingest([Mention("dot", "person", "Ann Lee", one), Mention("dash", "person", "Ann-Lee", other)], wait=True)
+    sign_in(page, service, "compare?a=dot&b=dash")
+    expect(page.locator(".comparison").get_by_text("differs", exact=True)).to_have_count(2)
+    expect(page.locator(".comparison").get_by_text("equal", exact=True)).to_have_count(2)
+
+
 def test_compare_shows_a_decision_beyond_the_first_page_and_knows_when_it_cannot_know(
     page: Page, service: Service, client: Client
 ) -> None:

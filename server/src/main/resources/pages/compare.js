@@ -83,6 +83,15 @@ function sideBySide(sides) {
   );
 }
 
+/** Of mail or of the web. Every sign in it has a meaning. */
+const INTERNET_ADDRESS = /@|:\/\/|[\p{L}\d]{2}\.\p{L}{2}/u;
+
+function plain(word) {
+  return word
+    .replace(/(?<=\p{Script=Latin})\p{M}+/gu, "") // In other scripts a mark may be a vowel.
+    .replace(/(?<=\p{L})[.,'’-]/gu, " "); // Beside digits, punctuation has a meaning.
+}
+
 /** Only a guide for the eye: the model also knows typos, nicknames and parts of dates. */
 function agreement(values) {
   if (values.includes(undefined)) return null;
@@ -90,8 +99,7 @@ function agreement(values) {
     value
       .normalize("NFD")
       .toLowerCase()
-      .replace(/(?<=\p{Script=Latin})\p{M}+/gu, "") // In other scripts a mark may be a vowel.
-      .replace(/(?<=\p{L})[.,'’-]/gu, " ") // Beside digits, punctuation has a meaning.
+      .replace(/\S+/gu, (word) => (INTERNET_ADDRESS.test(word) ? word : plain(word)))
       .replace(/\s+/gu, " ")
       .trim(),
   );

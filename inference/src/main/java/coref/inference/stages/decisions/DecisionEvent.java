@@ -35,7 +35,8 @@ public record DecisionEvent(Decision decision, boolean revokes, Attribution attr
     Map<Decision, List<DecisionEvent>> groups = new LinkedHashMap<>();
     events.stream()
         .sorted(Comparator.comparingLong(event -> event.attribution.ticket))
-        .forEach(event -> groups.computeIfAbsent(event.decision, it -> new ArrayList<>()).add(event));
+        .forEach(
+            event -> groups.computeIfAbsent(event.decision, it -> new ArrayList<>()).add(event));
     return groups;
   }
 

@@ -129,7 +129,8 @@ public final class DecisionStages {
 
   /**
    * Enters an export's decision states as they are, at the decision store's shard, and returns
-   * their highest ticket. A decision on mentions of two slices comes twice, and one with many notes in parts; each is entered once.
+   * their highest ticket. A decision on mentions of two slices comes twice, and one with many notes
+   * in parts; each is entered once.
    */
   public static long restore(List<DecisionState> states, Shard shard) {
     DecisionStoreWriter writer = new DecisionStoreWriter(shard, new Counters());

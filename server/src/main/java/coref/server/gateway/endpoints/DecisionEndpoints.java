@@ -78,7 +78,7 @@ public final class DecisionEndpoints implements AutoCloseable {
   private final Map<DecisionInEpoch, Set<Long>> recentTexts =
       CacheBuilder.newBuilder()
           .maximumSize(RECENT_DECISIONS)
-.expireAfterAccess(Duration.ofHours(1))
+          .expireAfterAccess(Duration.ofHours(1))
           .<DecisionInEpoch, Set<Long>>build()
           .asMap();
 
