@@ -100,17 +100,10 @@ final class AbsurdResolutionsTest {
     assertThat(entitiesOf(table, table, TestPopulation.MODEL)).isEqualTo(10);
   }
 
-  /** The first name is that of every other filing. A star is a new word each time. */
-  @ParameterizedTest
-  @CsvSource({
-    "Quorra Zyxwell Ltd, Quorra Zyxwell * *, true",
-    "Quorra Zyxwell Ltd, Quorra Zyxwell * Ltd, false",
-    "Quorra Zyxwell Ltd, * Quorra Zyxwell, false",
-    "Quorra Zyxwell *, Quorra Zyxwell * *, true"
-  })
-  void aCompanysBranchesAreOneEntityAndStrangersWithItsNumberAreNot(
-      String first, String second, boolean oneOffice) {
-    List<Mention> bank = some(300, i -> numbered("b" + i, i % 2 == 0 ? first : second, oneOffice));
+  /** A star is a new word each time. */
+  @Test
+  void aCompanysBranchesAreOneEntityAndStrangersWithItsNumberAreNot() {
+    List<Mention> bank = inTurn(300, "Quorra Zyxwell Ltd", "Quorra Zyxwell * *", true);
     List<Mention> all = new ArrayList<>(bank);
     all.addAll(some(3, i -> numbered("s" + i, "* * Ltd", false)));
     Model model = fitBesideCompanies(all);
@@ -125,14 +118,37 @@ final class AbsurdResolutionsTest {
     assertThat(fitBesideCompanies(all).hasProlificEntities()).isFalse();
   }
 
-  /** A known issue, which is expected to fail: subsidiaries and towns file the same. */
   @ParameterizedTest
-  @CsvSource({"Quorra Zyxwell Ltd, 10", "Quorra Zyxwell *, 100"})
-  void branchesStillStayApartIfTheyAreFewOrHaveNoPlainName(String first, int filings) {
-    List<Mention> bank =
-        some(filings, i -> numbered("b" + i, i % 2 == 0 ? first : "Quorra Zyxwell * *", false));
+  @CsvSource({
+    "Estate of * *, Estate of * *, true",
+    "Shanghai Co Ltd, Shanghai * * Co Ltd, false",
+    "Holdings Ltd, * * Holdings Ltd, true",
+    "Shanghai Pudong Ltd, Shanghai Pudong * *, false"
+  })
+  void neitherAShortNameNorAnAgentMakesStrangersBranches(
+      String first, String second, boolean oneOffice) {
+    assertThat(fitBesideCompanies(inTurn(60, first, second, oneOffice)).hasProlificEntities())
+        .isFalse();
+  }
+
+  /** A known issue, which is expected to fail: subsidiaries and strangers file the same. */
+  @ParameterizedTest
+  @CsvSource({
+    "Quorra Zyxwell Ltd, Quorra Zyxwell * *, false, 10",
+    "Quorra Zyxwell *, Quorra Zyxwell * *, false, 100",
+    "Quorra Zyxwell *, Quorra Zyxwell * *, true, 300",
+    "Quorra Zyxwell Ltd, Quorra Zyxwell * Ltd, false, 300",
+    "Quorra Zyxwell Ltd, * Quorra Zyxwell, false, 300"
+  })
+  void branchesStillStayApartIfOtherCompaniesCouldFileTheSame(
+      String first, String second, boolean oneOffice, int filings) {
+    List<Mention> bank = inTurn(filings, first, second, oneOffice);
     long entities = entitiesOf(bank, bank, fitBesideCompanies(bank));
     assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
+  }
+
+  private List<Mention> inTurn(int filings, String first, String second, boolean oneOffice) {
+    return some(filings, i -> numbered("b" + i, i % 2 == 0 ? first : second, oneOffice));
   }
 
   private Mention numbered(String id, String name, boolean oneOffice) {

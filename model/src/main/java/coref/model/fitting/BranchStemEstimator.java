@@ -12,15 +12,15 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
-import java.util.function.Function;
 
 /**
  * Finds the companies whose filings add the names of many branches to one <i>stem</i>. Such names
  * differ as those of relatives do, so a search leaves them apart. Counted as so many entities, they
  * would make the company's own identifier, name and address seem everyone's.
  *
- * <p>Strangers who share a placeholder can begin alike too, as towns and shelf companies do. So the
- * stem has to be the company's own name, or else the branches have to give one address.
+ * <p>Strangers who share a placeholder can begin alike and have one agent's address too, and to
+ * merge them is far worse. So the stem has to be the company's own name, with its legal form, and
+ * one name that may be another company's is enough to leave them all as they are.
  */
 final class BranchStemEstimator {
   /** In the corpus. Fewer may be subsidiaries that file under their parent's number. */
@@ -28,6 +28,9 @@ final class BranchStemEstimator {
 
   /** A name that one mention in this many gives is the company's own, and is never cut. */
   private static final int OWN_NAME_SHARE = 3;
+
+  /** One word may be a city or a trade. */
+  private static final int MIN_STEM_WORDS = 2;
 
   private BranchStemEstimator() {}
 
@@ -65,53 +68,37 @@ final class BranchStemEstimator {
   private static Optional<List<String>> stemOf(
       List<Features> mentions, List<Features> holders, double least) {
     long often = Math.max(2, mentions.size() / OWN_NAME_SHARE);
-    List<List<String>> usual = frequent(mentions, one -> one.name().words(), often);
-    if (!usual.isEmpty()) {
-      List<String> own = usual.get(0);
-      long branches = holders.stream().filter(one -> one.name().words().containsAll(own)).count();
-      return usual.size() == 1 && branches >= least ? Optional.of(own) : Optional.empty();
-    }
-    // Among a few, a name that is cut short and two misspellings would pass for branches.
-    List<String> shared = sharedBeginning(holders, Math.max(least, MIN_BRANCHES));
-    if (shared.isEmpty()) {
-      return Optional.empty();
-    }
-    return mentions.stream()
-        .map(Features::name)
-        .filter(name -> name.shape() == NameForm.COMPLETE && begins(shared, name.words()))
-        .map(name -> name.words())
-        .findFirst()
-        .or(() -> Optional.of(shared).filter(stem -> areOfOneOffice(holders, stem)));
+    Map<Office, Long> usual =
+        mentions.stream()
+            .filter(one -> one.name().shape() == NameForm.COMPLETE)
+            .collect(groupingBy(one -> new Office(one.name().words(), address(one)), counting()));
+    usual.values().removeIf(count -> count < often);
+    return usual.keySet().stream()
+        .findAny()
+        .filter(head -> usual.size() == 1)
+        .filter(head -> head.name.size() >= MIN_STEM_WORDS && !head.address.isEmpty())
+        .filter(head -> holders.stream().filter(head::isNamedIn).count() >= least)
+        .filter(head -> mentions.stream().filter(head::wouldCut).allMatch(head::hasBranch))
+        .map(Office::name);
   }
 
-  /** The most words with which so many of the names begin. */
-  private static List<String> sharedBeginning(List<Features> holders, double least) {
-    List<String> shared = List.of();
-    while (true) {
-      int length = shared.size() + 1;
-      List<Features> longer =
-          holders.stream().filter(one -> one.name().words().size() >= length).toList();
-      List<List<String>> found =
-          frequent(longer, one -> one.name().words().subList(0, length), least);
-      if (found.isEmpty()) {
-        return shared;
-      }
-      shared = found.get(0);
+  private record Office(List<String> name, List<Long> address) {
+    boolean isNamedIn(Features mention) {
+      return mention.name().words().containsAll(name);
     }
-  }
 
-  /** Whether most give one address, and add no number: that tells the members of a series apart. */
-  private static boolean areOfOneOffice(List<Features> holders, List<String> stem) {
-    List<Features> unnumbered =
-        holders.stream()
-            .filter(
-                one ->
-                    one.name().words().stream()
-                        .skip(stem.size())
-                        .noneMatch(WordNormalizer::hasDigit))
-            .toList();
-    return frequent(unnumbered, BranchStemEstimator::address, holders.size() / 2 + 1).stream()
-        .anyMatch(address -> !address.isEmpty());
+    boolean wouldCut(Features mention) {
+      return isNamedIn(mention) && mention.name().words().size() > name.size();
+    }
+
+    /** A legal form of its own marks a company, and a number the member of a series. */
+    boolean hasBranch(Features mention) {
+      List<String> words = mention.name().words();
+      return words.subList(0, name.size()).equals(name)
+          && mention.name().shape() != NameForm.COMPLETE
+          && words.stream().skip(name.size()).noneMatch(WordNormalizer::hasDigit)
+          && BranchStemEstimator.address(mention).equals(address);
+    }
   }
 
   private static List<Long> address(Features features) {
@@ -119,16 +106,5 @@ final class BranchStemEstimator {
         .filter(field -> field.key().equals("address"))
         .flatMap(field -> Arrays.stream(field.tokens()).boxed())
         .toList();
-  }
-
-  private static boolean begins(List<String> words, List<String> beginning) {
-    return words.size() >= beginning.size() && words.subList(0, beginning.size()).equals(beginning);
-  }
-
-  private static <T> List<T> frequent(
-      List<Features> mentions, Function<Features, T> value, double least) {
-    Map<T, Long> counts = mentions.stream().collect(groupingBy(value, counting()));
-    counts.values().removeIf(count -> count < least);
-    return List.copyOf(counts.keySet());
   }
 }

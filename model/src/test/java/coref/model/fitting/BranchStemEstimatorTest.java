@@ -8,6 +8,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 
 final class BranchStemEstimatorTest {
   private static final String NUMBER = "51732861";
@@ -15,8 +17,8 @@ final class BranchStemEstimatorTest {
 
   @Test
   void aFewNamesAreBranchesInAThinSampleButSubsidiariesInAWholeCorpus() {
-    String[] names = {"Dynavis Ltd", "Dynavis Ltd", "Dynavis Leeds", "Dynavis York"};
-    assertThat(stems(THIN, names)).isEqualTo(Map.of(NUMBER, List.of("dynavis")));
+    String[] names = {"Dyna Vista Ltd", "Dyna Vista Ltd", "Dyna Vista Leeds", "Dyna Vista York"};
+    assertThat(stems(THIN, names)).isEqualTo(Map.of(NUMBER, List.of("dyna", "vista")));
     assertThat(stems(1, names)).isEmpty();
   }
 
@@ -24,6 +26,18 @@ final class BranchStemEstimatorTest {
   void aFewMisspellingsAreNoBranches() {
     assertThat(stems(THIN, "Dynavis Ltd", "Dynavis Insurance Ltd", "Dynavis Insurance Oooo"))
         .isEmpty();
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Dyna Vista Ltd, Dyna Vista Leasing Ltd",
+    "Dyna Vista Ltd, Dyna Vista 2",
+    "Dyna Vista Ltd, Hull Dyna Vista",
+    "Dyna Vista, Dyna Vista Hull",
+    "Dyna Ltd, Dyna Vista Hull"
+  })
+  void namesThatMayBeOtherCompaniesAreNotCut(String own, String other) {
+    assertThat(stems(THIN, own, own, own, "Dyna Vista Leeds", "Dyna Vista York", other)).isEmpty();
   }
 
   /** As if the search had left each mention alone. */
