@@ -410,11 +410,15 @@ class UsersTest {
   @Test
   void aLateTryOfARemovalUndoesNoGrantThatFollowedIt() throws Exception {
     String read = "{\"rights\":[\"read\"]}";
+    String eve = tokenOfNewUser("eve", "admin");
+    String onlyTry = "/v1/users/eve?ticket=" + ticket("users");
+    String admin = "{\"rights\":[\"read\",\"admin\"]}";
+    send(ADMIN, "PUT", "/v1/users/eve?ticket=" + ticket("users"), admin);
+    problem(send(ADMIN, "DELETE", onlyTry, ""), 409);
+
     String removal = "/v1/users/eve?ticket=" + ticket("users");
-    send(ADMIN, "PUT", "/v1/users/eve", read);
-    assertThat(fixture.client().delete(removal).path("rights"))
-        .as("no change holds it off")
-        .isEmpty();
+    assertThat(send(eve, "PUT", "/v1/users/eve?ticket=" + ticket("users"), read).status()).isEqualTo(200);
+    assertThat(fixture.client().delete(removal).path("rights")).as("no change of her own holds it off").isEmpty();
     assertThat(fixture.client().delete(removal).path("rights")).isEmpty();
     send(ADMIN, "PUT", "/v1/users/eve?ticket=" + ticket("users"), read);
 

@@ -1,5 +1,6 @@
 package coref.inference.stages.fitting;
 
+import java.util.Set;
 import coref.inference.context.ModelStore;
 import coref.inference.dataflow.Counters;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -68,6 +69,13 @@ public final class NewSourceDetector {
         Model.UNFAMILIAR, (kind, sum) -> sum - Math.round(USUALLY_UNFAMILIAR * added));
     all.values().removeIf(sum -> sum <= 0);
     return fitted.withArrived(all);
+  }
+
+  /** The old model's unknown mentions may have come after the new one's sample was drawn. */
+  public static ModelRef inherit(ModelRef successor, ModelRef old) {
+    Map<Integer, Long> unknown = new TreeMap<>(old.arrived());
+    unknown.keySet().retainAll(Set.of(UNSEEN, Model.UNFAMILIAR));
+    return successor.withArrived(unknown);
   }
 
   /** Whether notably many mentions cannot be of any source that the model knows. */

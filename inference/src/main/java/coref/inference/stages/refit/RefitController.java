@@ -581,10 +581,13 @@ public final class RefitController {
     }
     workers.run(new ClearGenerationStage(state.generation));
     Slice first = new Slice(0, refit.slice().of());
-    return new ModelState(
+    ModelRef successor =
         refit.forPurge()
             ? refit.model().replacingUnreviewed(state.model)
-            : refit.model().makingUpFor(state.model),
+            : refit.model().makingUpFor(state.model);
+    // A refit that is made at once has sampled all that there is.
+    return new ModelState(
+        dispatched ? NewSourceDetector.inherit(successor, state.model) : successor,
         other,
         score,
         new RefitProgress(RefitPhase.REVIEWING, state.model, first, 0, refit.forPurge()));

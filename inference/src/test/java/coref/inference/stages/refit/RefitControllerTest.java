@@ -1,5 +1,7 @@
 package coref.inference.stages.refit;
 
+import coref.model.Model;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.EpochResolver;
@@ -74,12 +76,14 @@ class RefitControllerTest {
 
       var earlier = refits.save(TestPopulation.MODEL, new CorpusSize(fittedTo, 0));
       earlier = new ModelRef(earlier.version(), earlier.address(), fittedTo, 0, fittedTo);
+      earlier = earlier.withArrived(Map.of(Model.UNFAMILIAR, 8L));
       ModelState state = new ModelState(earlier, 0, stored.score(), RefitProgress.FOR_PURGE);
       while (state.isFitting()) {
         state = refits.afterSearch(workers, stored, state, new CorpusSize(500, 0), false);
       }
 
       assertThat(state.generation()).isOne();
+      assertThat(state.model().arrived()).as("they may have come after the sample").containsEntry(Model.UNFAMILIAR, 8L);
       boolean due = fittedTo == 200;
       assertThat(refits.review(state, true) != null).isEqualTo(due);
       assertThat(state.model().corpusSize()).isEqualTo(due ? 500 : fittedTo);

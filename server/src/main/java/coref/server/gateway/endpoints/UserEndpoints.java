@@ -112,6 +112,9 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
               .formatted(name));
     }
     UserTable next = inOrder(request, name, table, roomy.withRights(name, rights));
+    if (!name.equals(request.caller().user()) && next != table) {
+      next = next.withChangedAt(byOthers(name), next.lastChangeOf(name));
+    }
     // It may be meant to take back a grant that has not arrived yet.
     boolean restricts =
         Tickets.isIn(request) || (table.users().containsKey(name) && before.containsAll(rights));
@@ -161,9 +164,9 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
               requireUser(table, name);
               List<String> tokens = table.tokenIdsOf(name);
               var details = Map.of("user", name, "before", table.rightsOf(name));
-              // It yields only to another removal, or the user could hold it off with changes.
+              // It yields to no change of the user's own, who could hold it off with those.
               Tickets.Places ticket = tickets.of(request);
-              String removal = name + ":removed";
+              String removal = byOthers(name);
               if (ticket.begun() < table.lastChangeOf(removal) && !table.rightsOf(name).isEmpty()) {
                 throw changedMeanwhile();
               }
@@ -175,6 +178,11 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
                   false);
             })
         .thenApply(table -> rightsOf(name, table));
+  }
+
+  /** The subject of a user's removals, and of the changes that others make to their rights. */
+  private static String byOthers(String name) {
+    return name + ":by-others";
   }
 
   private static ApiResponse rightsOf(String name, UserTable table) {
