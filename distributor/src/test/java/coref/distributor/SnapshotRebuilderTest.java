@@ -310,7 +310,9 @@ final class SnapshotRebuilderTest {
   void aRefitOutlastsTheLossOfTheModel() throws IOException {
     ResolutionState was = original.resolution();
     ResolutionState fitting =
-        was.with(was.model(), new RefitProgress(RefitPhase.FITTING, null, null, 0));
+        was.with(
+            was.model().withArrived(Map.of(Model.UNFAMILIAR, 8L)),
+            new RefitProgress(RefitPhase.FITTING, null, null, 0));
     Manifest base =
         new Manifest(
             original.epoch(), 0, original.cut(), fitting, original.segments(), original.report());
@@ -318,6 +320,7 @@ final class SnapshotRebuilderTest {
 
     Manifest rebuilt = builder.rebuilder().rebuild(base, blob -> blob == model);
 
+    assertThat(rebuilt.resolution().model().arrived()).containsEntry(Model.UNFAMILIAR, 8L);
     assertThat(next(rebuilt, List.of()).resolution().refit()).isNotNull();
   }
 

@@ -417,8 +417,11 @@ class UsersTest {
     problem(send(ADMIN, "DELETE", onlyTry, ""), 409);
 
     String removal = "/v1/users/eve?ticket=" + ticket("users");
-    assertThat(send(eve, "PUT", "/v1/users/eve?ticket=" + ticket("users"), read).status()).isEqualTo(200);
-    assertThat(fixture.client().delete(removal).path("rights")).as("no change of her own holds it off").isEmpty();
+    assertThat(send(eve, "PUT", "/v1/users/eve?ticket=" + ticket("users"), read).status())
+        .isEqualTo(200);
+    assertThat(fixture.client().delete(removal).path("rights"))
+        .as("no change of her own holds it off")
+        .isEmpty();
     assertThat(fixture.client().delete(removal).path("rights")).isEmpty();
     send(ADMIN, "PUT", "/v1/users/eve?ticket=" + ticket("users"), read);
 

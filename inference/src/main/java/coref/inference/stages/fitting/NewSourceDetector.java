@@ -1,6 +1,5 @@
 package coref.inference.stages.fitting;
 
-import java.util.Set;
 import coref.inference.context.ModelStore;
 import coref.inference.dataflow.Counters;
 import coref.inference.schema.ResolutionState.ModelRef;
@@ -8,6 +7,7 @@ import coref.model.Model;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /**
@@ -71,7 +71,9 @@ public final class NewSourceDetector {
     return fitted.withArrived(all);
   }
 
-  /** The old model's unknown mentions may have come after the new one's sample was drawn. */
+  /**
+   * The old model's unknown mentions may have come after the new one's sample, or had no review.
+   */
   public static ModelRef inherit(ModelRef successor, ModelRef old) {
     Map<Integer, Long> unknown = new TreeMap<>(old.arrived());
     unknown.keySet().retainAll(Set.of(UNSEEN, Model.UNFAMILIAR));

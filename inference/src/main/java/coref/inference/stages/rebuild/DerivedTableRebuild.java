@@ -24,6 +24,7 @@ import coref.inference.stages.admission.UpdateQuarantineStage;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.fitting.FindProlificEntitiesStage;
 import coref.inference.stages.fitting.ModelFitter;
+import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.refit.ClearGenerationStage;
 import coref.inference.stages.refit.RefitController.CorpusSize;
 import coref.inference.stages.refit.RescoreEntitiesStage;
@@ -163,7 +164,9 @@ public final class DerivedTableRebuild {
     }
     if (fitted == null) {
       fitted = model == null ? fit(previous, size, shards) : keep(model, previous, size, shards);
-      fitted = previous.model() == null ? fitted : fitted.replacing(previous.model());
+      if (previous.model() != null && !fitted.equals(previous.model())) {
+        fitted = NewSourceDetector.inherit(fitted.replacing(previous.model()), previous.model());
+      }
     }
     RefitProgress refit =
         fitted.equals(previous.model()) ? restarted(previous.refit()) : owed(previous.refit());

@@ -1,7 +1,5 @@
 package coref.inference.stages.refit;
 
-import coref.model.Model;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.EpochResolver;
@@ -17,6 +15,8 @@ import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.fitting.RefitTrial;
 import coref.inference.stages.refit.RefitController.CorpusSize;
 import coref.inference.stages.refit.RefitController.ModelState;
+import coref.model.Model;
+import java.util.Map;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
@@ -83,7 +83,9 @@ class RefitControllerTest {
       }
 
       assertThat(state.generation()).isOne();
-      assertThat(state.model().arrived()).as("they may have come after the sample").containsEntry(Model.UNFAMILIAR, 8L);
+      assertThat(state.model().arrived())
+          .as("they may have come after the sample")
+          .containsEntry(Model.UNFAMILIAR, 8L);
       boolean due = fittedTo == 200;
       assertThat(refits.review(state, true) != null).isEqualTo(due);
       assertThat(state.model().corpusSize()).isEqualTo(due ? 500 : fittedTo);
