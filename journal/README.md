@@ -147,7 +147,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 One file for each bug that was mended after the review of `3a1c9726`: how it showed, its cause, the fix, its test, and what it cost. They are in the order of
 [their cases](../cases/README.md)' names. Those that are still open are [known issues](../README.md#known-issues).
 
-- [An aborted restore leaves its export's audit trail](bug-abort-keeps-the-trail.md)
+- [An aborted restore left its export's audit trail and restrictions](bug-abort-keeps-the-trail.md)
 - [An abort missed a claim that it could not read](bug-abort-misses-the-claim.md)
 - [A restore was published after its abort was confirmed](bug-aborted-restore-is-published.md)
 - [`restore --above` was ignored on a second run](bug-above-is-ignored.md)
@@ -192,6 +192,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Revoking and deciding again were applied out of order](bug-decided-again-under-load.md)
 - [A decision that was made again was listed last](bug-decided-again.md)
 - [Strangers joined an entity that a "same" made](bug-decided-pair-draws-strangers.md)
+- [One decision could make every export fail](bug-decision-stops-backups.md)
 - [A bookie deleted on the word of any ZooKeeper, and of its own index](bug-deleting-on-doubt.md)
 - [One stray disk, or one node with wrong seeds, destroyed a cluster](bug-disk-of-an-earlier-cluster.md)
 - [A drain waited for ever for a node that was back in service](bug-drain-waits-for-ever.md)
@@ -201,7 +202,9 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [An election broke every running download](bug-election-breaks-downloads.md)
 - [A drain never ended if the node lost its files meanwhile](bug-emptied-while-draining.md)
 - [An empty body got a 500 on a cluster](bug-empty-body-at-a-cluster.md)
+- [Parquet with an empty page was refused](bug-empty-parquet-page.md)
 - [A timed export of a new, empty service replaced the only backup](bug-empty-service-replaces-backup.md)
+- [An erased entity's id could be given to a stranger](bug-erased-id-names-a-stranger.md)
 - [Erased text could stay in error messages and in temporary files](bug-erased-text-left-over.md)
 - [Entities went on showing the text of erased and corrected mentions](bug-erased-value-shown.md)
 - [A waiting mention could not be erased, and a mistyped id got no 404](bug-erasing-a-waiting-mention.md)
@@ -234,7 +237,9 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [One bit in a bookie's index, and it deleted its intact segments](bug-index-deletes-segments.md)
 - ["SMITH, J. R." was not "J. R. Smith"](bug-initials-in-any-order.md)
 - [A stopped export left no export, and none was synced](bug-interrupted-export.md)
+- [A proxy's page in JSON passed for the end of the audit trail](bug-json-page-cuts-the-trail.md)
 - [`ShareClass` and `share_class` were two keys](bug-keys-without-punctuation.md)
+- [Every attempt at a restore appended the whole audit trail again](bug-kill-doubles-the-trail.md)
 - [Three kills in one epoch left a merge half done](bug-kills-end-a-merge.md)
 - [Three kills in one epoch let a placeholder merge strangers](bug-kills-hide-a-placeholder.md)
 - [Large entities never merged, and stopped growing](bug-large-entities-merge.md)
@@ -242,9 +247,12 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Near epoch 2^28 a service deleted its data, and from 2^27 its backups were refused](bug-last-epochs.md)
 - [A day did not part a false merge](bug-late-evidence.md)
 - [A grant that was taken back before it arrived still took effect](bug-late-grant-never-repeated.md)
+- [A late try of `user remove` undid a later grant](bug-late-removal.md)
 - [A request that its client gave up undid a later revocation](bug-late-request-undoes.md)
+- [A list of identifiers contradicted its own items](bug-list-of-identifiers.md)
 - [Answered reads had no audit entry after a crash](bug-logged-reads-and-a-crash.md)
 - [Two long chains stayed apart after their "different" was revoked](bug-long-chains-stay-apart.md)
+- [A decision with very many notes stalled the epochs, and its export could not be restored](bug-long-decision-stops-a-restore.md)
 - [A key of over 50,000 bytes made its entity unreadable](bug-long-key-hides-entity.md)
 - [Rows of over 8 KB got a model that was fitted to nothing](bug-long-rows.md)
 - [A lost archive of the audit trail was never reported](bug-lost-audit-archive.md)
@@ -276,20 +284,26 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A note on a mention that a salvage had lost could not be erased](bug-note-on-a-lost-mention.md)
 - [Acknowledged notes of decisions were not stored](bug-notes-of-decisions.md)
 - [A token that was listed as revoked worked again when its secret returned](bug-old-secret-revives-tokens.md)
+- [A cluster's salvage gives up 256 KiB for one bad bit](bug-one-bit-costs-an-entry.md)
+- [Two companies that share only an identifier are merged](bug-one-number-across-sources.md)
 - [`resolve --out` wrote over its input](bug-out-is-an-input.md)
+- [`--out X.parquet/` without Spark wrote TSV over the file X.parquet](bug-out-with-a-slash.md)
 - [A result that could not be written gave exit 0](bug-output-on-a-full-disk.md)
 - [Later evidence broke a decision](bug-outweighed-decision.md)
 - [On Spark a row was lost to an overlapping id](bug-overlapping-ids-on-spark.md)
+- [A column `revision` hid that the ids of two tables overlap](bug-overlapping-ids-with-revisions.md)
 - [A proxy's maintenance page was saved as part of a backup](bug-page-in-a-backup.md)
 - [A paused gateway's late append left erased bytes](bug-paused-append.md)
 - [A ledger could name one bookie twice](bug-paused-rebuild.md)
 - [One hung supervisor stopped the epochs for good](bug-paused-supervisor.md)
 - [A person without an identifier stopped growing](bug-person-stops-growing.md)
+- [A restore or a purge hid a placeholder](bug-placeholder-across-a-restore.md)
 - [A prolific entity lost its name](bug-prolific-loses-its-name.md)
 - [A person who files often fell apart](bug-prolific-person.md)
 - [Once an old salvage's list was lost, no purge could succeed](bug-purge-after-lost-list.md)
 - [`purge --wait` returned while the log held an erased line that was sent again](bug-purge-before-the-resent-epoch.md)
 - [A wrong wall clock started a purge, and a purge's back-off was forgotten](bug-purge-by-the-wall-clock.md)
+- [A purge took the place of a refit that was due](bug-purge-cancels-a-refit.md)
 - [A purge dropped the search that an epoch had carried over](bug-purge-drops-carried-search.md)
 - [No epoch was published during a purge, which also needed the disk twice](bug-purge-holds-epochs.md)
 - [A purge reported done while an aborted restore's copy stayed](bug-purge-misses-aborted-restore.md)
@@ -299,7 +313,9 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Two ditto marks swallowed 600 rows](bug-quote-in-a-tsv.md)
 - [Taking a mention from an entity could leave a wrong score](bug-rare-values-keep-a-link.md)
 - [Spark launched 33,550 executors in a minute](bug-read-only-spark-folder.md)
+- [An upgrade, or the loss of the model, dropped a refit](bug-rebuild-drops-a-refit.md)
 - [On a nearly full disk, lost derived tables were never made again](bug-rebuild-on-a-full-disk.md)
+- [A reconciliation query with several values for a property found nobody](bug-reconcile-several-values.md)
 - [One reader could close a node to everybody](bug-reconcile-stalls-gateway.md)
 - [`attr.mandate=FR-2019-42` found the bearer of `UK-2019-42`](bug-reference-with-other-letters.md)
 - [The trail had a decision that was refused for its ticket](bug-refused-decision-in-the-trail.md)
@@ -311,10 +327,13 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Repeating a failed `ingest` of a frame left rows out](bug-repeated-call-skips-rows.md)
 - [With the seeds replaced, one damaged list of voters kept the cluster down](bug-replaced-seeds.md)
 - [A replaced voter and two empty disks made a quorum of the past](bug-replaced-voter-returns.md)
+- [A refit that had begun rescoring stopped the epochs on a nearly full disk](bug-rescoring-without-room.md)
 - [`coref salvage` said that nothing was lost, if `serve` had just restarted](bug-restart-during-salvage.md)
 - [A restore revived shared tokens if the secret had changed after the export](bug-restore-after-a-new-secret.md)
+- [A command that joined a restore left the shared tokens valid](bug-restore-again-keeps-shared-tokens.md)
 - [A restore that could not fit was repeated for ever](bug-restore-into-a-smaller-heap.md)
 - [A kill just after a restore lost the copy of its erasures](bug-restore-loses-its-orders.md)
+- [A restore dropped the work that its snapshot had left](bug-restore-of-an-unsettled-epoch.md)
 - [A restore of over 3 TB was impossible](bug-restore-of-many-chunks.md)
 - [A restore stored entries of the trail twice](bug-restore-repeats-the-trail.md)
 - [A restore made revoked shared tokens valid again](bug-restore-revives-shared-tokens.md)
@@ -344,12 +363,16 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A salvage gave up a whole segment for its last bytes](bug-salvage-without-a-footer.md)
 - [A numbered table was refused after one of its names had been corrected](bug-same-file-after-a-correction.md)
 - [A page said "Nothing was saved" of a decision that stood](bug-saved-after-all.md)
+- [The users could not be listed with a voter down, unless somebody had listed them before](bug-saved-users-nobody-listed.md)
 - [The users could not be listed with a voter down, though their table was on three disks](bug-saved-users-not-listed.md)
+- [`search --json` rounded the numbers of unknown fields](bug-search-json-changes-numbers.md)
 - [`coref search` mixed two epochs under the heading of one](bug-search-over-epochs.md)
+- [A frame with sets in it made conflicts when it was sent again](bug-sets-in-a-frame.md)
 - [`cluster up` on an existing folder ignored its settings](bug-settings-are-ignored.md)
 - [`settled` was said while probes were carried over, and a refit was given up without a word](bug-settled-too-early.md)
 - [A flipped length could make a running follower forget an acknowledged write](bug-short-log-of-a-follower.md)
 - [A hung shard server was never given up](bug-silent-servers.md)
+- [A slice that was sent again could lose its audit trail](bug-slice-sent-again-loses-its-trail.md)
 - [Slices of two epochs all exited 0, and restored nothing](bug-slices-of-two-epochs.md)
 - [Slips of the commands](bug-slips-of-commands.md)
 - [Line numbers that drifted, and other slips of tables and limits](bug-slips-of-tables-and-limits.md)
@@ -358,13 +381,17 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [The loss of one small file took `serve` back in time](bug-small-files-of-serve.md)
 - [Smaller slips of the commands](bug-small-slips-of-the-commands.md)
 - [The smaller part of a split kept the id](bug-smaller-part-keeps-id.md)
+- [`serve` could call a sound file corrupt for good](bug-sound-file-called-corrupt.md)
+- [A source that arrived during a refit never got its own](bug-source-arrives-during-a-refit.md)
 - [`resolve --spark` exited 0 with yesterday's output](bug-spark-in-cluster-mode.md)
 - [Two Spark jobs with one output folder both exited 0](bug-spark-jobs-at-once.md)
 - [Spark's pages asked for the admin token over plain HTTP](bug-spark-pages-in-clear.md)
 - [`--spark` replaced a link or a pipe](bug-spark-replaces-a-link.md)
+- [On Spark, a file whose name Java cannot decode was left out](bug-spark-skips-a-foreign-name.md)
 - [On Spark, `link/../file` meant another file](bug-spark-steps-out-of-a-link.md)
 - [Bad mentions spoiled an identifier for good](bug-spoiled-identifier.md)
 - [A steady feed ran `serve` out of open files](bug-steady-feed-open-files.md)
+- [A company's score went wrong when its stem turned common](bug-stem-turns-common.md)
 - [92 bytes from a stranger ended a voter](bug-stranger-ends-voters.md)
 - [The limits on connections made users pay for a flood](bug-stranger-evicts-users.md)
 - [A stranger could use up Spark's network memory](bug-stranger-fills-spark.md)
@@ -376,6 +403,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Nodes that started on each other's disks erased the cluster](bug-swapped-disks.md)
 - [A table that the older version had sent gave conflicts when it was sent again](bug-tables-sent-again.md)
 - [The fix of `repeat-of-a-replaced-conflict` ranked whole numbers anew](bug-third-body-after-an-upgrade.md)
+- [Filings that each named another branch left their company](bug-thousands-of-branches.md)
 - [A ticket that was lost with two disks outranked a later revocation](bug-ticket-on-two-disks.md)
 - [After an upgrade that was given up, the next one ignored revocations](bug-tickets-after-going-back.md)
 - [An upload that stopped kept its connection for four minutes, and not two](bug-timed-out-upload-stays-open.md)
