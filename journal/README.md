@@ -247,7 +247,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Near epoch 2^28 a service deleted its data, and from 2^27 its backups were refused](bug-last-epochs.md)
 - [A day did not part a false merge](bug-late-evidence.md)
 - [A grant that was taken back before it arrived still took effect](bug-late-grant-never-repeated.md)
-- [A late try of `user remove` undid a later grant](bug-late-removal.md)
+- [A late try of `user remove` undoes a later grant](bug-late-removal.md)
 - [A request that its client gave up undid a later revocation](bug-late-request-undoes.md)
 - [A list of identifiers contradicted its own items](bug-list-of-identifiers.md)
 - [Answered reads had no audit entry after a crash](bug-logged-reads-and-a-crash.md)
@@ -383,6 +383,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [The smaller part of a split kept the id](bug-smaller-part-keeps-id.md)
 - [`serve` could call a sound file corrupt for good](bug-sound-file-called-corrupt.md)
 - [A source that arrived during a refit never got its own](bug-source-arrives-during-a-refit.md)
+- [A source that arrives while a refit is on trial gets none of its own](bug-source-arrives-during-a-trial.md)
 - [`resolve --spark` exited 0 with yesterday's output](bug-spark-in-cluster-mode.md)
 - [Two Spark jobs with one output folder both exited 0](bug-spark-jobs-at-once.md)
 - [Spark's pages asked for the admin token over plain HTTP](bug-spark-pages-in-clear.md)

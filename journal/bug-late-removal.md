@@ -1,8 +1,11 @@
-# A late try of `user remove` undid a later grant
+# A late try of `user remove` undoes a later grant
 
-- **Showed:** found by a tester of the clients, by reading, and then in the test. The README called the command safe from late tries.
-- **Cause:** a removal took no ticket, so that a user could not hold it off with changes of their own.
-- **Fix:** the command and the Python client send one. A removal yields if somebody other than the user has changed their rights since its ticket, and they have any.
-  At first it yielded only after another removal, which missed a command that was ended (`only-try-of-a-removal-comes-late`, found by the fix's tester).
-- **Test:** `UsersTest.aLateTryOfARemovalUndoesNoGrantThatFollowedIt`.
-- **Cost:** one more request, and one more entry in the table of users. Against a service of version 0.1, use that version's command.
+- **Showed:** `only-try-of-a-removal-comes-late`, found by a tester of the clients. The README had called the command safe from late tries.
+- **Cause:** a removal takes no ticket, so that a user cannot hold it off with changes of their own.
+- **Test:** the case, expected to fail in `cases/ci.txt`.
+
+## Given up
+
+Two fixes gave the removal a ticket, and both are undone. With the first it yielded only after another removal, which missed a command that was ended.
+With the second it yielded to any change by somebody else. Its tester then made a second account, and held off 12 of 12 removals (`second-account-holds-off-a-removal`).
+An administrator who cannot be removed is worse than a user who has to be added again.

@@ -165,8 +165,7 @@ class Client:
 
     def remove_user(self, user: str) -> None:
         """Takes all their rights, and revokes their tokens."""
-        path = f"/v1/users/{_segment(user)}?ticket={self._ticket('users')}"
-        self._transport.send("DELETE", path).confirm("rights")
+        self._transport.send("DELETE", f"/v1/users/{_segment(user)}").confirm("rights")
 
     def create_token(self, user: str, *, read_only: bool = False) -> Token:
         created = self._send_json("POST", "/v1/tokens", user=user, read_only=read_only).confirm("token")

@@ -264,16 +264,12 @@ public final class CorefClient {
   /** A change of users or settings that undoes no later one, however late a try of it arrives. */
   public JsonNode putInOrder(String path, Map<String, ?> body)
       throws IOException, InterruptedException {
-    JsonNode answer = put(withTicket(path), body);
+    long ticket = confirm(post("/v1/tickets/users", ""), "ticket").asLong();
+    JsonNode answer = put(path + "?ticket=" + ticket, body);
     for (String field : body.keySet()) {
       confirm(answer, field);
     }
     return answer;
-  }
-
-  /** The path of such a change, with a new ticket. */
-  public String withTicket(String path) throws IOException, InterruptedException {
-    return path + "?ticket=" + confirm(post("/v1/tickets/users", ""), "ticket").asLong();
   }
 
   public JsonNode delete(String path) throws IOException, InterruptedException {

@@ -408,28 +408,6 @@ class UsersTest {
   }
 
   @Test
-  void aLateTryOfARemovalUndoesNoGrantThatFollowedIt() throws Exception {
-    String read = "{\"rights\":[\"read\"]}";
-    String eve = tokenOfNewUser("eve", "admin");
-    String onlyTry = "/v1/users/eve?ticket=" + ticket("users");
-    String admin = "{\"rights\":[\"read\",\"admin\"]}";
-    send(ADMIN, "PUT", "/v1/users/eve?ticket=" + ticket("users"), admin);
-    problem(send(ADMIN, "DELETE", onlyTry, ""), 409);
-
-    String removal = "/v1/users/eve?ticket=" + ticket("users");
-    assertThat(send(eve, "PUT", "/v1/users/eve?ticket=" + ticket("users"), read).status())
-        .isEqualTo(200);
-    assertThat(fixture.client().delete(removal).path("rights"))
-        .as("no change of her own holds it off")
-        .isEmpty();
-    assertThat(fixture.client().delete(removal).path("rights")).isEmpty();
-    send(ADMIN, "PUT", "/v1/users/eve?ticket=" + ticket("users"), read);
-
-    problem(send(ADMIN, "DELETE", removal, ""), 409);
-    assertThat(fixture.client().get("/v1/users").at("/users/0/rights")).hasSize(1);
-  }
-
-  @Test
   void aGrantWithoutATicketUndoesNeitherTheLossOfARightNorARemoval() throws Exception {
     String admin = "{\"rights\":[\"read\",\"admin\"]}";
     String read = "{\"rights\":[\"read\"]}";

@@ -27,8 +27,7 @@ import java.util.TreeSet;
  * @param users the rights of each name. A user who was removed stays, with none
  * @param tokens by their ids, the oldest first
  * @param revokedSharedTokens the labels of their roles
- * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS},
- *     and of each user's last removal or change by another
+ * @param changedAt the ticket of the last change to each user's rights, and to {@link #SETTINGS}
  * @param everRestricted the users who have ever lost a right or were removed, or whose rights were
  *     set with a ticket or without a gain; and {@link #SETTINGS}, unless logging was only ever
  *     turned on, once and without a ticket

@@ -112,9 +112,6 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
               .formatted(name));
     }
     UserTable next = inOrder(request, name, table, roomy.withRights(name, rights));
-    if (!name.equals(request.caller().user()) && next != table) {
-      next = next.withChangedAt(byOthers(name), next.lastChangeOf(name));
-    }
     // It may be meant to take back a grant that has not arrived yet.
     boolean restricts =
         Tickets.isIn(request) || (table.users().containsKey(name) && before.containsAll(rights));
@@ -164,25 +161,16 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
               requireUser(table, name);
               List<String> tokens = table.tokenIdsOf(name);
               var details = Map.of("user", name, "before", table.rightsOf(name));
-              // It yields to no change of the user's own, who could hold it off with those.
-              Tickets.Places ticket = tickets.of(request);
-              String removal = byOthers(name);
-              if (ticket.begun() < table.lastChangeOf(removal) && !table.rightsOf(name).isEmpty()) {
-                throw changedMeanwhile();
-              }
+              // It yields to no ticket, or else the user could hold it off with changes of their
+              // own.
               UserTable removed =
                   table.withRights(name, Set.of()).withRestricted(name).withRevoked(tokens);
               return new Change(
-                  removed.withChangedAt(name, ticket.now()).withChangedAt(removal, ticket.now()),
+                  removed.withChangedAt(name, tickets.of(request).now()),
                   AuditTrail.entry(request, "remove_user", details),
                   false);
             })
         .thenApply(table -> rightsOf(name, table));
-  }
-
-  /** The subject of a user's removals, and of the changes that others make to their rights. */
-  private static String byOthers(String name) {
-    return name + ":by-others";
   }
 
   private static ApiResponse rightsOf(String name, UserTable table) {
@@ -328,16 +316,12 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
       return before;
     }
     if (isLate) {
-      throw changedMeanwhile();
+      throw new ProblemException(
+          409,
+          "This was changed after the request had begun. Look at it, and ask anew if you still want"
+              + " to. Nothing was changed.");
     }
     return after.withChangedAt(subject, ticket.now());
-  }
-
-  private static ProblemException changedMeanwhile() {
-    return new ProblemException(
-        409,
-        "This was changed after the request had begun. Look at it, and ask anew if you still want"
-            + " to. Nothing was changed.");
   }
 
   private boolean hasEnded(UserTable.Token token) {
