@@ -317,6 +317,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [On a nearly full disk, lost derived tables were never made again](bug-rebuild-on-a-full-disk.md)
 - [A reconciliation query with several values for a property found nobody](bug-reconcile-several-values.md)
 - [One reader could close a node to everybody](bug-reconcile-stalls-gateway.md)
+- [Recovery splits an epoch for lack of room, and then needs more](bug-recovery-splits-for-room.md)
 - [`attr.mandate=FR-2019-42` found the bearer of `UK-2019-42`](bug-reference-with-other-letters.md)
 - [The trail had a decision that was refused for its ticket](bug-refused-decision-in-the-trail.md)
 - [Without TLS, a stranger could pass a handshake on and make its own calls](bug-relayed-handshake.md)
