@@ -170,6 +170,11 @@ final class FullDiskTest {
       publishADayThatFitsOnlyWithoutTheRefit(/* inRecovery= */ true);
     } catch (AssertionError known) {
       assertThat(known).hasMessageContainingAll("attempts that failed with", "No space left");
+      collector.discardAttempts();
+      disk.leave(AMPLE);
+      publish();
+      assertThat(resolution().quarantine().mentions()).isZero();
+      requireWholeAndExact();
     }
   }
 
