@@ -113,7 +113,18 @@ class MainJobTest {
     firstPort = FreePorts.blocks(5, Optional.empty(), List.of()).get(0).basePort();
     capture =
         LoopbackCapture.start(port -> port >= firstPort && port < firstPort + 5 * NodePort.BLOCK);
-    cluster.up("--nodes", 5, "--shards", 10, "--port", firstPort, "--set", "spark.ui.enabled=true");
+    // The idle search would move mentions between two exports that are compared.
+    cluster.up(
+        "--nodes",
+        5,
+        "--shards",
+        10,
+        "--port",
+        firstPort,
+        "--set",
+        "spark.ui.enabled=true",
+        "--set",
+        "idle-search=off");
   }
 
   @AfterAll
