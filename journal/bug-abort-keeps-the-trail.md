@@ -13,3 +13,8 @@
   The restored entries follow the new service's own `restore` entries. An earlier release's command still imports at once, through `POST /v1/audit`.
 
 Two designs lost. Importing after the publication leaves a service in use without its trail, and with revoked tokens valid, if the importer dies. A point of no return before the import leaves no way out of a restore that then keeps failing.
+
+## Given up
+
+Freeing what an aborted restore has appended (`RestoredAccessTest.whatAnAbortedRestoreHasAppendedStillTakesRoom`). Those records lie among the service's own, whose numbers are the readers' cursors, in files that are never rewritten.
+That nobody can remove a record is itself a promise. The only ways around it are to append at another time, which are the two designs that lost.

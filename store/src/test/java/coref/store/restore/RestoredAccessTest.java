@@ -163,6 +163,19 @@ final class RestoredAccessTest {
     assertShown(last, 2);
   }
 
+  /** A known issue, which is expected to fail: nothing can be taken out of the trail. */
+  @Test
+  void whatAnAbortedRestoreHasAppendedStillTakesRoom() throws IOException {
+    submit(10);
+    dieAfter(4);
+    access.withdraw();
+    staging.clear();
+    long bytes = storage.access().readAudit(0).stream().mapToLong(it -> it.bytes().length).sum();
+
+    assertThatThrownBy(() -> assertThat(bytes).isLessThan(20_000))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void nothingIsAppendedUnlessAllTheRestFits() throws IOException {
     submit(10);
