@@ -602,6 +602,34 @@ class UsersTest {
   }
 
   @Test
+  void noFieldOfAMentionGetsIntoTheTrail() throws Exception {
+    fixture.resolve(
+        """
+        {"id":"m0","type":"person","name":"Ada King","result":[{"id":"passport"}]}
+        """);
+    fixture.client().put("/v1/audit/settings", Map.of("log_searches", true));
+    assertThat(fixture.get("/v1/mentions/m0").json().toString()).contains("passport");
+    assertThat(accessFiles()).contains("m0").doesNotContain("passport");
+  }
+
+  @Test
+  void suchFieldsThatAnOlderVersionLoggedAreNotShownAndStopNoImport() throws Exception {
+    String entry =
+        """
+        {"id":"%s","time":"t","user":"ana","token":"t1","action":"read",\
+        "details":{"entities":["e1"%s],"id":"m0","route":"/v1/mentions/{id}"}}
+        """;
+    String text = ",\"passport\"".repeat(10_000);
+    fixture.access().appendAudit(entry.formatted("a", text).getBytes(UTF_8));
+    assertThat(send(ADMIN, "POST", "/v1/audit", entry.formatted("b", text)).status())
+        .isEqualTo(200);
+
+    assertThat(trail(Map.of("user", "ana")))
+        .map(it -> it.at("/details/entities").toString())
+        .containsExactly("[\"e1\"]", "[\"e1\"]");
+  }
+
+  @Test
   void noImportMakesTheTrailUnreadable() throws Exception {
     String entry =
         "{\"id\":\"x\",\"time\":\"t\",\"user\":null,\"token\":\"admin\",\"action\":\"purge\",\"details\":%s}";

@@ -137,7 +137,7 @@ public final class AuditTrail implements AutoCloseable {
     }
     boolean isSearch = SEARCHES.contains(route);
     if (isSearch || READS_OF_ENTITIES.contains(route)) {
-      details.put("entities", entitiesIn(reply));
+      details.put("entities", entitiesIn(route, reply));
     }
     WaitingRead read =
         new WaitingRead(
@@ -159,14 +159,16 @@ public final class AuditTrail implements AutoCloseable {
   }
 
   /** As the answer has them, since a request may give a retired id, or a mention's. */
-  private static List<String> entitiesIn(ApiResponse reply) {
+  private static List<String> entitiesIn(String route, ApiResponse reply) {
     try {
       JsonNode answer = JSON.readTree(reply.body());
       List<JsonNode> ids = new ArrayList<>(List.of(answer.path("id"), answer.path("entity")));
       answer.path("entities").forEach(hit -> ids.add(hit.path("id")));
       answer.path("alternatives").forEach(other -> ids.add(other.path("entity")));
-      // A reconciliation has a list of results for each of its queries.
-      answer.forEach(query -> query.path("result").forEach(it -> ids.add(it.path("id"))));
+      // Elsewhere, a "result" at that depth is a mention's own field.
+      if (route.equals("/v1/reconcile")) {
+        answer.forEach(query -> query.path("result").forEach(it -> ids.add(it.path("id"))));
+      }
       return ids.stream().filter(JsonNode::isTextual).map(JsonNode::textValue).distinct().toList();
     } catch (IOException e) {
       throw new UncheckedIOException(e);

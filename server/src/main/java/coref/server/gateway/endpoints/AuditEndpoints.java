@@ -108,10 +108,22 @@ public record AuditEndpoints(
   static Optional<ObjectNode> readable(String line) {
     try {
       return Optional.of(ApiJson.parseObject(line.getBytes(UTF_8)))
-          .filter(entry -> depth(entry) <= MAX_DEPTH);
+          .filter(entry -> depth(entry) <= MAX_DEPTH)
+          .map(AuditEndpoints::withoutText);
     } catch (BadInputException notJson) {
       return Optional.empty();
     }
+  }
+
+  /** A mention has one entity. After that, an older version may have listed some of its text. */
+  private static ObjectNode withoutText(ObjectNode entry) {
+    if (entry.at("/details/route").asText().equals("/v1/mentions/{id}")
+        && entry.at("/details/entities") instanceof ArrayNode entities
+        && entities.size() > 1) {
+      JsonNode entity = entities.get(0);
+      entities.removeAll().add(entity);
+    }
+    return entry;
   }
 
   private static int depth(JsonNode json) {
