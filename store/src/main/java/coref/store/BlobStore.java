@@ -105,6 +105,14 @@ public interface BlobStore {
   /** Takes a part of a blob. */
   interface PartConsumer {
     void accept(long offset, byte[] bytes) throws IOException;
+
+    /**
+     * Takes what one copy has of a part that is damaged in all. Any of the bytes may be wrong, so
+     * only a consumer that has checks of its own may use them.
+     *
+     * @param copy the same name for all parts of one copy
+     */
+    default void acceptDamaged(String copy, long offset, byte[] bytes) throws IOException {}
   }
 
   /**

@@ -22,6 +22,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.ConcurrentSkipListMap;
 import java.util.function.Predicate;
 import java.util.stream.Stream;
 import org.apache.bookkeeper.client.api.LedgerMetadata;
@@ -60,6 +61,9 @@ public final class UnreadableLedgerDetector {
   /** Takes an entry that can be read, with its number. */
   public interface SurvivorConsumer {
     void accept(long entry, byte[] bytes) throws IOException;
+
+    /** Takes one bookie's copy of an entry that none has intact. Any of its bytes may be wrong. */
+    default void acceptDamaged(String bookie, long entry, byte[] bytes) throws IOException {}
   }
 
   private final LedgerClient ledgers;
@@ -120,8 +124,9 @@ public final class UnreadableLedgerDetector {
   }
 
   /**
-   * Reads the entries that some bookie has intact, and skips the others. If one of those may be on
-   * a node that is down and not known to be gone, it reports the entry and fails.
+   * Reads the entries that some bookie has intact, and offers the damaged copies of the others. If
+   * one of those may be on a node that is down and not known to be gone, it reports the entry and
+   * fails.
    */
   public void readSurvivors(
       long id, long first, long end, Predicate<String> isGone, SurvivorConsumer consumer)
@@ -131,7 +136,11 @@ public final class UnreadableLedgerDetector {
     for (LedgerMetadata ledger : new LedgerInventory(ledgers).describe(List.of(id))) {
       long stop = LedgerIds.isStream(id) ? end : Math.min(end, ledger.getLastEntryId() + 1);
       for (long entry = first; entry < stop; entry++) {
-        EntryLookup lookup = read(ledger, entry, up);
+        Map<String, byte[]> damaged = new ConcurrentSkipListMap<>();
+        RawEntryReader entries =
+            new RawEntryReader(
+                ledgers.client(), ledger, (bookie, bytes) -> damaged.put(bookie.getId(), bytes));
+        EntryLookup lookup = read(ledger, entry, up, entries);
         if (lookup.stored.isPresent()) {
           consumer.accept(entry, RawEntryReader.payloadOf(lookup.stored.get()));
           continue;
@@ -143,13 +152,18 @@ public final class UnreadableLedgerDetector {
               "Entry %d of ledger %d may survive on the nodes %s, which are down"
                   .formatted(entry, id, down));
         }
+        for (var copy : damaged.entrySet()) {
+          consumer.acceptDamaged(copy.getKey(), entry, copy.getValue());
+        }
       }
     }
   }
 
-  private EntryLookup read(LedgerMetadata ledger, long entry, Set<BookieId> up) throws IOException {
-    EntryLookup lookup = read(ledger, entry, up, ledger.getEnsembleAt(entry));
-    return lookup.stored.isPresent() ? lookup : readFormerCopy(ledger, entry, up, lookup);
+  private EntryLookup read(
+      LedgerMetadata ledger, long entry, Set<BookieId> up, RawEntryReader entries)
+      throws IOException {
+    EntryLookup lookup = readHolders(ledger, entry, up, entries);
+    return lookup.stored.isPresent() ? lookup : readFormerCopy(ledger, entry, up, entries, lookup);
   }
 
   /**
@@ -158,11 +172,15 @@ public final class UnreadableLedgerDetector {
    * One that cannot be asked is named with the present holders that are down.
    */
   private EntryLookup readFormerCopy(
-      LedgerMetadata ledger, long entry, Set<BookieId> up, EntryLookup otherwise)
+      LedgerMetadata ledger,
+      long entry,
+      Set<BookieId> up,
+      RawEntryReader entries,
+      EntryLookup otherwise)
       throws IOException {
     List<BookieId> holders = ledger.getEnsembleAt(entry);
     Set<BookieId> others = Sets.difference(up, Set.copyOf(holders));
-    var answers = new RawEntryReader(ledgers.client(), ledger).readEach(others, entry);
+    var answers = entries.readEach(others, entry);
     Set<BookieId> accountedFor = new HashSet<>(holders);
     IOException silence = null;
     for (var answer : answers.entrySet()) {
@@ -219,13 +237,12 @@ public final class UnreadableLedgerDetector {
     }
   }
 
-  private EntryLookup read(
-      LedgerMetadata ledger, long entry, Set<BookieId> up, List<BookieId> holders)
+  private EntryLookup readHolders(
+      LedgerMetadata ledger, long entry, Set<BookieId> up, RawEntryReader entries)
       throws IOException {
-    RawEntryReader entries = new RawEntryReader(ledgers.client(), ledger);
     List<String> down = new ArrayList<>();
     IOException silence = null;
-    for (BookieId bookie : holders) {
+    for (BookieId bookie : ledger.getEnsembleAt(entry)) {
       String node = LedgerInventory.nodeOf(bookie).toString();
       if (!up.contains(bookie)) {
         down.add(node);
@@ -328,7 +345,7 @@ public final class UnreadableLedgerDetector {
       EntryRange range = rangeOf(ledger);
       long first = Math.max(from, range.first);
       for (long entry = first; entry < Math.min(first + entries, range.end); entry++) {
-        EntryLookup lookup = read(ledger, entry, up);
+        EntryLookup lookup = read(ledger, entry, up, new RawEntryReader(ledgers.client(), ledger));
         if (lookup.stored.isEmpty()) {
           failing.addAll(ledger.getEnsembleAt(entry));
           Stream<String> down = lookup.downNodes.stream();

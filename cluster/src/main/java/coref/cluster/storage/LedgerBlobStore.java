@@ -172,7 +172,18 @@ final class LedgerBlobStore implements BlobStore {
             0,
             Long.MAX_VALUE,
             isGone,
-            (entry, bytes) -> parts.accept(entry * ENTRY_BYTES, bytes));
+            new UnreadableLedgerDetector.SurvivorConsumer() {
+              @Override
+              public void accept(long entry, byte[] bytes) throws IOException {
+                parts.accept(entry * ENTRY_BYTES, bytes);
+              }
+
+              @Override
+              public void acceptDamaged(String bookie, long entry, byte[] bytes)
+                  throws IOException {
+                parts.acceptDamaged(bookie, entry * ENTRY_BYTES, bytes);
+              }
+            });
   }
 
   @Override

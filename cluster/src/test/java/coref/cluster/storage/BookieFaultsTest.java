@@ -7,6 +7,7 @@ import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.assertj.core.api.Assertions.catchThrowable;
 
 import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
@@ -20,6 +21,7 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.BlobStore;
 import coref.store.DurableFiles;
 import coref.store.log.Cut;
 import java.io.IOException;
@@ -27,6 +29,7 @@ import java.nio.ByteBuffer;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -267,6 +270,42 @@ class BookieFaultsTest {
     } finally {
       kill(bookie);
     }
+  }
+
+  @Test
+  void damagedCopiesReachOnlyASalvageThatAsksForThemAndOnlyIfNoneIsSound() throws Exception {
+    Files.write(fileOn(holders.get(0)), new byte[] {0, 2, 3});
+    Files.write(fileOn(holders.get(1)), new byte[] {1, 0, 3});
+    assertThat(retry(this::survivors)).containsExactly("sound [1, 2, 3]");
+
+    // While they run, one may mend its copy from another's.
+    await(
+        "three damaged copies, which no reader gets",
+        () -> {
+          Files.write(fileOn(holders.get(0)), new byte[] {0, 2, 3});
+          Files.write(fileOn(holders.get(1)), new byte[] {1, 0, 3});
+          Files.write(fileOn(holders.get(2)), new byte[] {1, 2});
+          return Set.copyOf(survivors()).equals(Set.of("[0, 2, 3]", "[1, 0, 3]", "[1, 2]"))
+              && catchThrowable(() -> storage.blobs().read(blob)) instanceof IOException;
+        });
+  }
+
+  private List<String> survivors() throws IOException {
+    List<String> parts = new ArrayList<>();
+    BlobStore.PartConsumer consumer =
+        new BlobStore.PartConsumer() {
+          @Override
+          public void accept(long offset, byte[] bytes) {
+            parts.add("sound " + Arrays.toString(bytes));
+          }
+
+          @Override
+          public void acceptDamaged(String copy, long offset, byte[] bytes) {
+            parts.add(Arrays.toString(bytes));
+          }
+        };
+    storage.blobs().readSurvivors(blob, node -> true, consumer);
+    return parts;
   }
 
   /** It is the blob's first bookie, and no longer knows of the blob. */

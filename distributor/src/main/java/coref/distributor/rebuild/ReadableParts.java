@@ -1,6 +1,7 @@
 package coref.distributor.rebuild;
 
 import coref.model.codec.Hashes;
+import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
@@ -55,7 +56,18 @@ public final class ReadableParts {
             .readSurvivors(
                 id,
                 node -> true,
-                (offset, bytes) -> parts.add(Hashes.of(Hashes.of(id, offset), Hashes.of(bytes))));
+                new BlobStore.PartConsumer() {
+                  @Override
+                  public void accept(long offset, byte[] bytes) {
+                    parts.add(Hashes.of(Hashes.of(id, offset), Hashes.of(bytes)));
+                  }
+
+                  /** It may have a sound block that the other copies lack. */
+                  @Override
+                  public void acceptDamaged(String copy, long offset, byte[] bytes) {
+                    accept(offset, bytes);
+                  }
+                });
       }
     }
     return parts;

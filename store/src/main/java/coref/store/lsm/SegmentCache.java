@@ -7,9 +7,7 @@ import coref.store.BlobStore;
 import coref.store.DiskReserve;
 import coref.store.DurableFiles;
 import coref.store.ThreadPools;
-import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.DamagedSegment;
-import coref.store.segment.FileBytes;
 import coref.store.segment.Layer;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Manifest;
@@ -17,7 +15,6 @@ import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.io.OutputStream;
-import java.io.RandomAccessFile;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardCopyOption;
@@ -46,7 +43,6 @@ import org.slf4j.LoggerFactory;
 public final class SegmentCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentCache.class);
   private static final int SWEEP_SECONDS = 10;
-  private static final int COPY_BYTES = 64 << 10;
 
   /** An executor opens the same files for every task, and should not check them anew each time. */
   private static final int SWEEPS_UNTIL_CLOSED = 3;
@@ -118,7 +114,7 @@ public final class SegmentCache implements AutoCloseable {
 
   /**
    * Opens what is left of a segment whose blob is lost: this node's own copy if that is intact, or
-   * else the blob's readable parts, with that copy in the gaps.
+   * else each block that is sound in that copy or in any other.
    *
    * @param isGone as {@link BlobStore#readSurvivors} takes it
    */
@@ -128,55 +124,22 @@ public final class SegmentCache implements AutoCloseable {
     synchronized (this) {
       writing.add(pieced);
     }
-    try (RandomAccessFile out = new RandomAccessFile(pieced.toFile(), "rw")) {
-      out.setLength(segment.bytes());
-      FileBytes file = new FileBytes(pieced);
-      try {
-        List<Path> copies = new ArrayList<>(List.of(fileOf(segment)));
-        LocalSegment.blobOf(segment, blobs).ifPresent(copies::add);
-        boolean intact = false;
-        for (Path own : copies) {
-          intact = intact || (copyStart(own, out) && file.checksum() == segment.checksum());
-        }
-        if (!intact) {
-          blobs.readSurvivors(
-              segment.blob(),
-              isGone,
-              (offset, bytes) -> {
-                out.seek(offset);
-                out.write(bytes);
-              });
-        }
-        return new DamagedSegment(file, segment.firstKey(), segment.lastKey());
-      } catch (IOException | RuntimeException e) {
-        file.close();
-        throw e;
+    try (SegmentCopies copies = new SegmentCopies(segment, pieced)) {
+      List<Path> own = new ArrayList<>(List.of(fileOf(segment)));
+      LocalSegment.blobOf(segment, blobs).ifPresent(own::add);
+      for (Path file : own) {
+        copies.add(file);
       }
+      if (!copies.isWhole()) {
+        blobs.readSurvivors(segment.blob(), isGone, copies);
+      }
+      return copies.pieceTogether();
     } finally {
       synchronized (this) {
         writing.remove(pieced);
       }
       Files.deleteIfExists(pieced);
     }
-  }
-
-  /** Copies as much of the file as can be read, and says whether there is one. */
-  private static boolean copyStart(Path file, RandomAccessFile target) throws IOException {
-    if (!Files.isReadable(file)) {
-      return false;
-    }
-    FileBytes source = new FileBytes(file);
-    try {
-      target.seek(0);
-      for (long at = 0; at < source.length(); at += COPY_BYTES) {
-        target.write(source.copy(at, (int) Math.min(COPY_BYTES, source.length() - at)));
-      }
-    } catch (CorruptSegmentException badSector) {
-      LOG.warn("{} cannot be read to its end: {}", file, badSector.getMessage());
-    } finally {
-      source.close();
-    }
-    return true;
   }
 
   /**

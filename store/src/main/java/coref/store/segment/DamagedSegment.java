@@ -8,6 +8,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.TreeMap;
+import java.util.function.BiConsumer;
 
 /**
  * The blocks of a segment that pass their checks. The others are <em>holes</em>: keys of which it
@@ -18,7 +19,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
   /** From the first key of a hole to its last, by table. */
   private final Map<Integer, NavigableMap<Long, Long>> holes = new HashMap<>();
 
-  private final FileBytes file;
+  private final Runnable closeFile;
   private final long firstKey;
   private final long lastKey;
 
@@ -26,14 +27,24 @@ public final class DamagedSegment implements Layer, AutoCloseable {
 
   /** Reads the whole file, which it closes in the end. Only these keys count. */
   public DamagedSegment(FileBytes file, long firstKey, long lastKey) {
-    this.file = file;
+    this(file, file::close, firstKey, lastKey, (from, end) -> {});
+  }
+
+  private DamagedSegment(
+      SegmentBytes file,
+      Runnable closeFile,
+      long firstKey,
+      long lastKey,
+      BiConsumer<Long, Long> sound) {
+    this.closeFile = closeFile;
     this.firstKey = firstKey;
     this.lastKey = lastKey;
     SegmentReader listed = open(file);
     if (listed != null) {
       reader = listed;
+      sound.accept(SegmentReader.startOfContents(file), file.length());
     } else {
-      Landmarks marks = Landmarks.find(file);
+      Landmarks marks = Landmarks.find(file, sound);
       Landmarks found = marks.headers().isEmpty() ? CutContents.find(file).orElse(marks) : marks;
       reader = new SegmentReader(file, found);
       for (int table = 0; table < Table.MAX_TABLES; table++) {
@@ -42,14 +53,30 @@ public final class DamagedSegment implements Layer, AutoCloseable {
         }
       }
     }
-    tables().forEach(table -> holes.put(table.id(), reader.damagedKeys(table.id())));
+    tables().forEach(table -> holes.put(table.id(), reader.damagedKeys(table.id(), sound)));
+  }
+
+  /**
+   * Gives the start and the end of all that passes a check: the list of tables, landmarks, indexes
+   * and blocks.
+   */
+  public static void findSoundBytes(SegmentBytes file, BiConsumer<Long, Long> sound) {
+    new DamagedSegment(file, () -> {}, 0, Long.MAX_VALUE, sound).close();
+  }
+
+  public static boolean hasListOfTables(SegmentBytes file) {
+    SegmentReader listed = open(file);
+    if (listed != null) {
+      listed.close();
+    }
+    return listed != null;
   }
 
   /**
    * Null without the list of tables. The file's start may be gone: the list's check covers the
    * version.
    */
-  private static SegmentReader open(FileBytes file) {
+  private static SegmentReader open(SegmentBytes file) {
     for (int version = SegmentWriter.VERSION; version >= SegmentReader.OLDEST_VERSION; version--) {
       try {
         return new SegmentReader(file, version);
@@ -133,6 +160,6 @@ public final class DamagedSegment implements Layer, AutoCloseable {
   @Override
   public void close() {
     reader.close();
-    file.close();
+    closeFile.run();
   }
 }

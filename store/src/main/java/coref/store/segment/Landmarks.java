@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 
 /**
  * A second copy of a segment's list of tables, spread over the file, so that a salvage can read
@@ -43,8 +44,8 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown) {
     out.write(bytes);
   }
 
-  /** Reads the whole file. */
-  static Landmarks find(SegmentBytes file) {
+  /** Reads the whole file, and gives the start and the end of each landmark to {@code sound}. */
+  static Landmarks find(SegmentBytes file, BiConsumer<Long, Long> sound) {
     Map<Integer, TableHeader> headers = new LinkedHashMap<>();
     long cleared = 0;
     long possible = -1;
@@ -55,15 +56,16 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown) {
       }
       cleared = in.fixed64();
       long finished = in.fixed64();
-      if (!in.hasMore()) {
+      TableHeader header = in.hasMore() ? TableHeader.readFrom(in, SegmentWriter.VERSION) : null;
+      long end = at + FRAME_BYTES + in.position();
+      sound.accept(at, end);
+      if (header == null) {
         possible = finished;
         break;
       }
-      TableHeader header = TableHeader.readFrom(in, SegmentWriter.VERSION);
       TableHeader opened = headers.get(header.table().id());
       if (header.blocks() == 0) {
-        long start = at + FRAME_BYTES + in.position();
-        headers.put(header.table().id(), header.withoutIndex(start, next(file, start)));
+        headers.put(header.table().id(), header.withoutIndex(end, next(file, end)));
       } else if (opened != null) {
         headers.put(header.table().id(), header.withDictionary(opened.dictionary()));
       } else if (!header.table().kind().isText()) {

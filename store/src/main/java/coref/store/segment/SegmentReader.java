@@ -8,6 +8,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;
 import java.util.Optional;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 
 /**
@@ -81,6 +82,13 @@ public final class SegmentReader implements Layer {
     return contents;
   }
 
+  /** The offset of a list of tables that has passed its check. */
+  static long startOfContents(SegmentBytes bytes) {
+    long end = bytes.length() - FOOTER_BYTES;
+    int length = new ByteReader(bytes.copy(end, FOOTER_BYTES)).fixed32();
+    return end - length;
+  }
+
   /** It covers the version too, or one wrong bit could make a file pass for an older one. */
   static int checksum(byte[] contents, int version) {
     return RowBlock.crc(contents, 0, contents.length) ^ (version - OLDEST_VERSION);
@@ -128,8 +136,8 @@ public final class SegmentReader implements Layer {
     return readers[table] == null ? 0 : readers[table].bytes(first, last);
   }
 
-  NavigableMap<Long, Long> damagedKeys(int table) {
-    return readers[table].damagedKeys();
+  NavigableMap<Long, Long> damagedKeys(int table, BiConsumer<Long, Long> sound) {
+    return readers[table].damagedKeys(sound);
   }
 
   /** Gives up the dictionaries, once. Nobody may be reading, now or later. */

@@ -10,6 +10,7 @@ import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.concurrent.atomic.AtomicReference;
+import java.util.function.BiConsumer;
 import java.util.function.Function;
 import java.util.zip.CRC32C;
 
@@ -99,24 +100,32 @@ final class TableReader {
     return (long) (header.bytes() * ((double) (to - from) / (header.index() - header.start())));
   }
 
-  /** Reads every block. Gives the first key of each that is damaged, and its last. */
-  NavigableMap<Long, Long> damagedKeys() {
+  /**
+   * Reads every block. Gives the first key of each that is damaged, and its last.
+   *
+   * @param sound takes the start and the end of all that passes its check
+   */
+  NavigableMap<Long, Long> damagedKeys(BiConsumer<Long, Long> sound) {
     NavigableMap<Long, Long> damaged = new TreeMap<>();
     TableIndex index;
     try {
       index = index();
     } catch (CorruptSegmentException e) {
       rebuilt = indexOfBlocks();
+      sound.accept(header.start(), rebuilt.end(rebuilt.blocks() - 1));
       long reached = rebuilt.lastKey(rebuilt.blocks() - 1);
       if (reached < header.lastKey()) {
         damaged.put(reached + 1, header.lastKey());
       }
       return damaged;
     }
+    sound.accept(header.index(), header.index() + header.indexBytes());
     for (int number = 1; number <= header.blocks(); number++) {
       byte[] block =
           bytes.copy(index.end(number - 1), (int) (index.end(number) - index.end(number - 1)));
-      if (!RowBlock.isIntact(block, 0, block.length - Integer.BYTES)) {
+      if (RowBlock.isIntact(block, 0, block.length - Integer.BYTES)) {
+        sound.accept(index.end(number - 1), index.end(number));
+      } else {
         damaged.put(index.lastKey(number - 1) + 1, index.lastKey(number));
       }
     }

@@ -106,9 +106,11 @@ public final class BlobFiles {
   /**
    * The whole entry. Whoever reads it checks its digest.
    *
+   * @param onCutShort runs if the file ends within the entry. What is left fails the digest, but a
+   *     salvage can use it
    * @throws NoEntryException if it is certainly gone. Any other failure may pass
    */
-  ByteBuf join(ByteBuf stub) throws IOException {
+  ByteBuf join(ByteBuf stub, Runnable onCutShort) throws IOException {
     int length = hasPayload(stub) ? stub.getInt(stub.writerIndex() - Integer.BYTES) : ENTRY_BYTES;
     if (length < 0 || length > ENTRY_BYTES) {
       throw gone("is damaged", stub);
@@ -119,13 +121,17 @@ public final class BlobFiles {
       file.position(numberOf(stub) * ENTRY_BYTES);
       while (entry.hasRemaining()) {
         if (file.read(entry) < 0) {
-          throw gone("was cut short", stub);
+          if (entry.position() == HEADER_BYTES) {
+            throw gone("was cut short", stub);
+          }
+          onCutShort.run();
+          break;
         }
       }
     } catch (NoSuchFileException e) {
       throw gone("has no file", stub);
     }
-    return Unpooled.wrappedBuffer(entry.array());
+    return Unpooled.wrappedBuffer(entry.array(), 0, entry.position());
   }
 
   private static NoEntryException gone(String how, ByteBuf stub) {

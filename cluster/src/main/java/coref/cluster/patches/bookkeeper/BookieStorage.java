@@ -60,7 +60,7 @@ public final class BookieStorage extends FailStopStorage {
   @Override
   public ByteBuf getEntry(long ledger, long entry) throws IOException, BookieException {
     try {
-      return read(ledger, entry);
+      return read(ledger, entry, () -> suspect(ledger));
     } catch (IOException e) {
       if (entry != BookieProtocol.LAST_ADD_CONFIRMED) {
         suspect(ledger);
@@ -84,12 +84,17 @@ public final class BookieStorage extends FailStopStorage {
 
   /** Like {@link #getEntry}, for a check: a failure asks for no other. */
   public ByteBuf read(long ledger, long entry) throws IOException, BookieException {
+    return read(ledger, entry, () -> {});
+  }
+
+  private ByteBuf read(long ledger, long entry, Runnable onCutShort)
+      throws IOException, BookieException {
     ByteBuf stored = super.getEntry(ledger, entry);
     if (!BlobFiles.isOfBlob(stored)) {
       return stored;
     }
     try {
-      return blobs.join(stored);
+      return blobs.join(stored, onCutShort);
     } finally {
       stored.release();
     }

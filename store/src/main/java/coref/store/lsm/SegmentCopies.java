@@ -1,0 +1,202 @@
+package coref.store.lsm;
+
+import coref.store.BlobStore;
+import coref.store.lsm.ByteRanges.ByteRange;
+import coref.store.segment.CorruptSegmentException;
+import coref.store.segment.DamagedSegment;
+import coref.store.segment.FileBytes;
+import coref.store.segment.SegmentBytes;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.io.RandomAccessFile;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Comparator;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.zip.CRC32C;
+
+/**
+ * Makes one file of the damaged copies of a segment.
+ *
+ * <p>What is known to be sound, at first the blob's intact parts, is never replaced, and is laid
+ * over each copy. Whatever then passes a check in that copy is sound too. This is repeated until
+ * nothing is gained, since one copy's index may lead to another's blocks.
+ */
+final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
+  private static final int COPY_BYTES = 64 << 10;
+
+  private final Segment segment;
+  private final Path path;
+  private final RandomAccessFile pieced;
+  private final ByteRanges sound = new ByteRanges();
+
+  private final List<Copy> copies = new ArrayList<>();
+  private final Map<String, RandomAccessFile> received = new HashMap<>();
+
+  /** The caller deletes the new file at this path. */
+  SegmentCopies(Segment segment, Path path) throws IOException {
+    this.segment = segment;
+    this.path = path;
+    this.pieced = create(path);
+  }
+
+  /** Adds a copy on this node, if there is one. */
+  void add(Path file) throws IOException {
+    if (!isWhole() && Files.isReadable(file)) {
+      Copy copy = new Copy(new FileBytes(file));
+      copies.add(copy);
+      if (copy.checksum() == segment.checksum()) {
+        keep(copy, 0, segment.bytes());
+      }
+    }
+  }
+
+  boolean isWhole() {
+    return sound.size() == segment.bytes();
+  }
+
+  @Override
+  public void accept(long offset, byte[] bytes) throws IOException {
+    sound.add(offset, offset + write(pieced, offset, bytes));
+  }
+
+  @Override
+  public void acceptDamaged(String copy, long offset, byte[] bytes) throws IOException {
+    if (!received.containsKey(copy)) {
+      Path file = path.resolveSibling(received.size() + "-" + path.getFileName());
+      try {
+        received.put(copy, create(file));
+        copies.add(new Copy(new FileBytes(file)));
+      } finally {
+        Files.deleteIfExists(file);
+      }
+    }
+    write(received.get(copy), offset, bytes);
+  }
+
+  /** The result checks every block again, so it does not rely on what was found here. */
+  DamagedSegment pieceTogether() throws IOException {
+    if (!isWhole()) {
+      // It has zeros where nothing is sound, which may serve better than any copy's noise.
+      copies.add(new Copy(new FileBytes(path)));
+      keep(mendEachOther(), 0, segment.bytes());
+    }
+    FileBytes file = new FileBytes(path);
+    try {
+      return new DamagedSegment(file, segment.firstKey(), segment.lastKey());
+    } catch (RuntimeException e) {
+      file.close();
+      throw e;
+    }
+  }
+
+  /**
+   * Returns the copy of which most can be read in the end. They differ only in a segment of version
+   * 0.1, where a part of the list of tables may serve although it has no check.
+   */
+  private Copy mendEachOther() throws IOException {
+    // Landmarks do not depend on the file's length, so those of another segment would pass.
+    copies.sort(Comparator.comparing(copy -> !DamagedSegment.hasListOfTables(copy)));
+    while (true) {
+      long before = sound.size();
+      Copy best = null;
+      long most = -1;
+      for (Copy copy : copies) {
+        ByteRanges found = new ByteRanges();
+        DamagedSegment.findSoundBytes(copy, found::add);
+        for (ByteRange range : found.within(0, segment.bytes())) {
+          keep(copy, range.from(), range.end());
+        }
+        if (found.size() > most) {
+          best = copy;
+          most = found.size();
+        }
+      }
+      if (sound.size() == before) {
+        return best;
+      }
+    }
+  }
+
+  private void keep(Copy copy, long from, long end) throws IOException {
+    for (ByteRange range : sound.gaps(from, end)) {
+      for (long at = range.from(); at < range.end(); at += COPY_BYTES) {
+        accept(at, copy.copy(at, (int) Math.min(COPY_BYTES, range.end() - at)));
+      }
+    }
+  }
+
+  private RandomAccessFile create(Path file) throws IOException {
+    RandomAccessFile out = new RandomAccessFile(file.toFile(), "rw");
+    try {
+      out.setLength(segment.bytes());
+      return out;
+    } catch (IOException e) {
+      out.close();
+      throw e;
+    }
+  }
+
+  /** Leaves out what lies past the segment's end, and returns how much it wrote. */
+  private int write(RandomAccessFile file, long offset, byte[] bytes) throws IOException {
+    int count = (int) Math.max(0, Math.min(bytes.length, segment.bytes() - offset));
+    file.seek(offset);
+    file.write(bytes, 0, count);
+    return count;
+  }
+
+  @Override
+  public void close() throws IOException {
+    copies.forEach(copy -> copy.file.close());
+    for (RandomAccessFile file : received.values()) {
+      file.close();
+    }
+    pieced.close();
+  }
+
+  /** One copy, with the sound bytes laid over it. What it cannot read is zeros. */
+  private final class Copy implements SegmentBytes {
+    private final FileBytes file;
+
+    Copy(FileBytes file) {
+      this.file = file;
+    }
+
+    @Override
+    public long length() {
+      return segment.bytes();
+    }
+
+    @Override
+    public void read(long from, int count, byte[] target) {
+      Arrays.fill(target, 0, count, (byte) 0);
+      try {
+        file.read(from, count, target);
+      } catch (CorruptSegmentException cutShortOrBadSector) {
+        // What came before has been read.
+      }
+      try {
+        for (ByteRange range : sound.within(from, from + count)) {
+          long start = range.from();
+          pieced.seek(start);
+          pieced.readFully(target, (int) (start - from), (int) (range.end() - start));
+        }
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
+    }
+
+    int checksum() {
+      CRC32C crc = new CRC32C();
+      for (long at = 0; at < length(); at += COPY_BYTES) {
+        crc.update(copy(at, (int) Math.min(COPY_BYTES, length() - at)));
+      }
+      return (int) crc.getValue();
+    }
+  }
+}

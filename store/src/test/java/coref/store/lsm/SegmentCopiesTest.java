@@ -1,0 +1,183 @@
+package coref.store.lsm;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.inference.dataflow.Table;
+import coref.store.BlobStore;
+import coref.store.segment.DamagedSegment;
+import coref.store.segment.SegmentTest;
+import coref.store.segment.SegmentWriter;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Random;
+import java.util.TreeMap;
+import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+/** A salvage's view of a segment of which every copy is damaged. */
+final class SegmentCopiesTest {
+  private static final Table TABLE = new Table(8, "verdicts", Table.Kind.PACKED);
+  private static final int ROWS = 1_000;
+  private static final int ROWS_IN_A_BLOCK = 20;
+  private static final int ENTRY = 16 << 10;
+
+  /** A byte of the index, counted from the end. */
+  private static final int INDEX = -500;
+
+  @TempDir Path dir;
+  private byte[] whole;
+  private Segment segment;
+
+  @BeforeEach
+  void write() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    int checksum = write(out, ROWS, "row");
+    whole = out.toByteArray();
+    segment = new Segment(TableFamily.RECORD, 1, whole.length, checksum, 0, Long.MAX_VALUE);
+  }
+
+  @Test
+  void oneBitInTheLastCopyCostsOneBlock() throws IOException {
+    byte[] zeros = new byte[whole.length];
+    assertThat(lost(null, zeros, flipped(5_000), zeros)).isBetween(1, ROWS_IN_A_BLOCK);
+  }
+
+  @Test
+  void aBlockIsKeptIfAnyCopyHasIt() throws IOException {
+    assertThat(lost(null, flipped(2_000, 8_000), flipped(5_000, 8_000), flipped(2_000, 5_000)))
+        .isZero();
+    assertThat(lost(flipped(2_000), flipped(5_000))).as("with the cache").isZero();
+  }
+
+  @Test
+  void aBlockMayBeginInASoundEntryAndEndInADamagedOne() throws IOException {
+    assertThat(lost(null, flipped(ENTRY - 1, ENTRY + 5_000), flipped(ENTRY))).isZero();
+  }
+
+  @Test
+  void oneCopysIndexAndListLeadToAnothersBlocks() throws IOException {
+    assertThat(lost(null, flipped(2_000, INDEX, -1), flipped(2_000, 5_000, -3_000)))
+        .isBetween(1, ROWS_IN_A_BLOCK);
+  }
+
+  @Test
+  void withoutAnyIndexOrListTheCopiesTakeTurns() throws IOException {
+    assertThat(lost(null, flipped(2_000, 8_000, INDEX, -1), flipped(20, 5_000, 11_000, INDEX, -1)))
+        .isZero();
+  }
+
+  @Test
+  void anotherSegmentInThePlaceOfOneCopyDoesNotSpoilTheOthers() throws IOException {
+    ByteArrayOutputStream other = new ByteArrayOutputStream();
+    write(other, 2 * ROWS, "another row");
+    assertThat(lost(null, other.toByteArray(), flipped(5_000))).isBetween(1, ROWS_IN_A_BLOCK);
+  }
+
+  @Test
+  void noRowIsWrongAndASecondCopyNeverCostsOne() throws IOException {
+    for (int seed = 0; seed < 100; seed++) {
+      Random random = new Random(seed);
+      byte[] one = flipped(random.ints(8, -2_000, whole.length).toArray());
+      byte[] two = flipped(random.ints(8, -2_000, whole.length).toArray());
+      assertThat(lost(null, one, two))
+          .as("seed %d", seed)
+          .isLessThanOrEqualTo(Math.min(lost(one), lost(two)));
+    }
+  }
+
+  private static int write(ByteArrayOutputStream out, int count, String text) throws IOException {
+    NavigableMap<Long, byte[]> rows = new TreeMap<>();
+    IntStream.range(0, count).forEach(key -> rows.put((long) key, row(text, key)));
+    SegmentWriter writer = new SegmentWriter(out, true);
+    writer.addLandmarks();
+    writer.write(TABLE, SegmentTest.cursor(rows));
+    return writer.finish();
+  }
+
+  private static byte[] row(String text, int key) {
+    return (text + " " + key).repeat(10).getBytes(UTF_8);
+  }
+
+  private byte[] flipped(int... offsets) {
+    byte[] copy = whole.clone();
+    for (int offset : offsets) {
+      copy[Math.floorMod(offset, copy.length)] ^= 1;
+    }
+    return copy;
+  }
+
+  /** How many rows are in holes. All others must be right. */
+  private int lost(byte[] cached, byte[]... onBookies) throws IOException {
+    try (SegmentCache cache = new SegmentCache(dir, new Bookies(onBookies))) {
+      if (cached != null) {
+        Files.write(cache.fileOf(segment), cached);
+      }
+      int lost = 0;
+      try (DamagedSegment left = cache.openSurvivors(segment, node -> true)) {
+        for (int key = 0; key < ROWS; key++) {
+          if (left.isHole(TABLE.id(), key)) {
+            lost++;
+          } else {
+            assertThat(left.get(TABLE.id(), key).row()).isEqualTo(row("row", key));
+          }
+        }
+      }
+      Files.deleteIfExists(cache.fileOf(segment));
+      return lost;
+    }
+  }
+
+  /** Hands over a blob as a cluster does. */
+  private final class Bookies implements BlobStore {
+    private final List<byte[]> copies;
+
+    Bookies(byte[]... copies) {
+      this.copies = List.of(copies);
+    }
+
+    @Override
+    public void readSurvivors(long id, Predicate<String> isGone, PartConsumer parts)
+        throws IOException {
+      for (int at = 0; at < whole.length; at += ENTRY) {
+        int from = at;
+        int to = Math.min(at + ENTRY, whole.length);
+        if (copies.stream().anyMatch(it -> Arrays.equals(it, from, to, whole, from, to))) {
+          parts.accept(from, Arrays.copyOfRange(whole, from, to));
+        } else {
+          for (int i = 0; i < copies.size(); i++) {
+            parts.acceptDamaged("bookie " + i, from, Arrays.copyOfRange(copies.get(i), from, to));
+          }
+        }
+      }
+    }
+
+    @Override
+    public long put(Path file, long epoch) {
+      throw new UnsupportedOperationException();
+    }
+
+    @Override
+    public void fetch(long id, Path file) throws IOException {
+      throw new IOException("no copy is intact");
+    }
+
+    @Override
+    public List<ListedBlob> list() {
+      return List.of();
+    }
+
+    @Override
+    public void delete(long id) {}
+  }
+}
