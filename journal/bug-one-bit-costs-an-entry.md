@@ -9,4 +9,19 @@
 - **Test:** `SegmentCopiesTest`, and `BookieFaultsTest.damagedCopiesReachOnlyASalvageThatAsksForThemAndOnlyIfNoneIsSound`.
 - **Cost:** a salvage reads each damaged copy at least twice, and keeps the damaged entries of one segment at a time in temporary files. No format changes.
 - **Limits:** a block that is damaged in every copy is lost, even if in different bytes. A bookie still hands over nothing of an entry whose stub it has lost, or in which its disk fails a read.
-  A block's check does not name its segment, so if *another* segment's file was put in a copy's place and no copy has the list of tables, its rows can pass for the lost ones. That held for the node's own copy before, and now holds for any bookie's.
+
+## Another segment's file in a copy's place
+
+- **Showed:** found by reading the code. A block's check does not name its segment, so such a file's rows passed for the lost ones: the node's own file before this fix, and any bookie's with it.
+- **Fix:** unless it has a list of tables where the segment ends, a copy is left out if it is longer, or has such a list at its own end. One of the right length is left out if every byte passes a check, and yet the file's checksum is wrong.
+  For that a bookie adds a byte to a damaged last entry if its file goes on, and a copy that was offered once is read to its end.
+  A block must also end with the key that the index gives, and none is used without the index if a landmark contradicts the list.
+- **Test:** the four tests of `SegmentCopiesTest` that speak of another segment, and two in `BookieFaultsTest`.
+- **Cost:** a copy that is too long and has also lost its list of tables is not used.
+- **Limits:** another segment's file that has *itself* been damaged or cut short cannot always be told from a damaged copy, nor can one of exactly the same length, which ordinary readers take too. That would take a format in which each block names its segment.
+
+## A disk that gives other noise at each read
+
+- **Showed:** found by reading the code. Each look at a damaged copy would find something new, and the salvage would begin again for ever.
+- **Fix:** each damaged copy restarts it three times at most. A part that has become sound always does.
+- **Test:** `ReadablePartsTest`.

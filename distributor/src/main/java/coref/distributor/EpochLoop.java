@@ -123,6 +123,7 @@ public final class EpochLoop implements AutoCloseable {
   private final Semaphore wakeUps = new Semaphore(0);
   private final EpochRateLimit rate = new EpochRateLimit(System::nanoTime);
   private final StallTimer stall = new StallTimer(this::progress, System::nanoTime);
+  private final ReadableParts.RestartCounts salvageRestarts = new ReadableParts.RestartCounts();
   private volatile Thread runner;
 
   /** Whether the last turn of the loop published an epoch, so that none has begun on the next. */
@@ -289,7 +290,7 @@ public final class EpochLoop implements AutoCloseable {
                           state.purgeFailures() + (purgeFailed ? 1 : 0))));
     }
     monitor.confirmForSalvage(dataLoss);
-    readable.requireNoMore();
+    readable.requireNoMore(salvageRestarts);
     loadAndPublish(withErasuresCounted(builder.keepOrders(published, next), requests));
     debouncer.published(Duration.ofMillis(next.report().millis()));
     idle.postpone();

@@ -62,7 +62,7 @@ public final class UnreadableLedgerDetector {
   public interface SurvivorConsumer {
     void accept(long entry, byte[] bytes) throws IOException;
 
-    /** Takes one bookie's copy of an entry that none has intact. Any of its bytes may be wrong. */
+    /** Takes one bookie's copy of an entry that none has intact, and then that bookie's damaged copies of later ones. Any of the bytes may be wrong. */
     default void acceptDamaged(String bookie, long entry, byte[] bytes) throws IOException {}
   }
 
@@ -135,25 +135,40 @@ public final class UnreadableLedgerDetector {
     Set<BookieId> up = new LedgerInventory(ledgers).bookiesUp();
     for (LedgerMetadata ledger : new LedgerInventory(ledgers).describe(List.of(id))) {
       long stop = LedgerIds.isStream(id) ? end : Math.min(end, ledger.getLastEntryId() + 1);
+      Set<BookieId> offered = new HashSet<>();
       for (long entry = first; entry < stop; entry++) {
-        Map<String, byte[]> damaged = new ConcurrentSkipListMap<>();
+        Map<BookieId, byte[]> damaged = new ConcurrentSkipListMap<>(Comparator.comparing(BookieId::getId));
         RawEntryReader entries =
             new RawEntryReader(
-                ledgers.client(), ledger, (bookie, bytes) -> damaged.put(bookie.getId(), bytes));
+                ledgers.client(), ledger, damaged::put);
         EntryLookup lookup = read(ledger, entry, up, entries);
         if (lookup.stored.isPresent()) {
           consumer.accept(entry, RawEntryReader.payloadOf(lookup.stored.get()));
-          continue;
-        }
-        List<String> down = lookup.downNodes;
-        if (!down.stream().allMatch(isGone)) {
+          // Where such a copy ends can show that it is another blob's.
+          askEach(offered, entry, entries);
+          damaged.keySet().retainAll(offered);
+        } else if (!lookup.downNodes.stream().allMatch(isGone)) {
           report(ledgers.zooKeeper(), id, entry);
           throw new IOException(
               "Entry %d of ledger %d may survive on the nodes %s, which are down"
-                  .formatted(entry, id, down));
+                  .formatted(entry, id, lookup.downNodes));
         }
         for (var copy : damaged.entrySet()) {
-          consumer.acceptDamaged(copy.getKey(), entry, copy.getValue());
+          offered.add(copy.getKey());
+          consumer.acceptDamaged(copy.getKey().getId(), entry, copy.getValue());
+        }
+      }
+    }
+  }
+
+  private static void askEach(Set<BookieId> bookies, long entry, RawEntryReader entries)
+      throws IOException {
+    for (var answer : entries.readEach(bookies, entry).values()) {
+      try {
+        LedgerClient.await(answer);
+      } catch (IOException e) {
+        if (!RawEntryReader.isDiskError(e)) {
+          throw e;
         }
       }
     }

@@ -290,6 +290,41 @@ class BookieFaultsTest {
         });
   }
 
+  @Test
+  void aSalvageSeesThatADamagedCopyIsTooLongButASoundOneServes() throws Exception {
+    await(
+        "the sound copy",
+        () -> writeCopies(new byte[] {1, 2, 3, 4, 5}).equals(Set.of("sound [1, 2, 3]")));
+    await(
+        "the damaged copies",
+        () -> writeCopies(new byte[] {1, 0, 3, 4, 5}).equals(Set.of("[1, 0, 3, 0]")));
+  }
+
+  @Test
+  void aSalvageSeesWhereADamagedCopyEndsAlthoughThatEntryIsSoundElsewhere() throws Exception {
+    byte[] bytes = new byte[BlobFiles.ENTRY_BYTES + 3];
+    Arrays.fill(bytes, BlobFiles.ENTRY_BYTES, bytes.length, (byte) 7);
+    deleteIt();
+    blob = retry(() -> storage.blobs().write(bytes, 1));
+    holders = retry(this::holders);
+    bytes[0] = 1;
+    await(
+        "the end of the short copy",
+        () -> {
+          Files.write(fileOn(holders.get(0)), bytes);
+          Files.write(fileOn(holders.get(1)), bytes);
+          Files.write(fileOn(holders.get(2)), Arrays.copyOf(bytes, bytes.length - 1));
+          return survivors().containsAll(List.of("sound [7, 7, 7]", "[7, 7]"));
+        });
+  }
+
+  private Set<String> writeCopies(byte[] bytes) throws IOException {
+    for (var holder : holders) {
+      Files.write(fileOn(holder), bytes);
+    }
+    return Set.copyOf(survivors());
+  }
+
   private List<String> survivors() throws IOException {
     List<String> parts = new ArrayList<>();
     BlobStore.PartConsumer consumer =
@@ -301,7 +336,7 @@ class BookieFaultsTest {
 
           @Override
           public void acceptDamaged(String copy, long offset, byte[] bytes) {
-            parts.add(Arrays.toString(bytes));
+            parts.add(Arrays.toString(Arrays.copyOf(bytes, Math.min(bytes.length, 9))));
           }
         };
     storage.blobs().readSurvivors(blob, node -> true, consumer);

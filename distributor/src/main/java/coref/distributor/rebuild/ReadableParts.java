@@ -6,7 +6,9 @@ import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
 import java.io.IOException;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.Map;
 import java.util.Set;
 
 /**
@@ -14,11 +16,24 @@ import java.util.Set;
  * a part, so that its ledger stays lost, and yet hold more than the salvage has kept.
  */
 public final class ReadableParts {
+  /** A disk may give other noise at each read, so one damaged copy is waited for only this often. */
+  private static final int MAX_RESTARTS = 3;
+
+  /** How often each damaged copy has made a salvage begin again. */
+  public static final class RestartCounts {
+    private final Map<DamagedCopy, Integer> counts = new HashMap<>();
+  }
+
+  private record DamagedCopy(long ledger, String name) {}
+
+  /** A hash of each part. */
+  private record PartHashes(Set<Long> sound, Map<DamagedCopy, Set<Long>> damaged) {}
+
   private final Storage storage;
   private final DataLoss loss;
   private final Cut published;
   private final Cut cut;
-  private final Set<Long> atFirst;
+  private final PartHashes atFirst;
 
   /** Of the log, it looks at the entries between the two cuts. */
   public ReadableParts(Storage storage, DataLoss loss, Cut published, Cut cut) throws IOException {
@@ -30,14 +45,21 @@ public final class ReadableParts {
   }
 
   /** Fails if anything can be read that could not be then. */
-  public void requireNoMore() throws IOException {
-    if (!atFirst.containsAll(read())) {
+  public void requireNoMore(RestartCounts restarts) throws IOException {
+    PartHashes now = read();
+    boolean hasMore = !atFirst.sound.containsAll(now.sound);
+    for (var copy : now.damaged.entrySet()) {
+      if (!atFirst.damaged.getOrDefault(copy.getKey(), Set.of()).containsAll(copy.getValue())) {
+        hasMore |= restarts.counts.merge(copy.getKey(), 1, Integer::sum) <= MAX_RESTARTS;
+      }
+    }
+    if (hasMore) {
       throw new IOException("A part of a lost ledger has returned, so the salvage begins again");
     }
   }
 
-  /** A hash of each part. */
-  private Set<Long> read() throws IOException {
+  private PartHashes read() throws IOException {
+    Map<DamagedCopy, Set<Long>> damaged = new HashMap<>();
     Set<Long> parts = new HashSet<>();
     for (DataLoss.LostLedger ledger : loss.irreplaceable()) {
       long id = ledger.id();
@@ -65,11 +87,11 @@ public final class ReadableParts {
                   /** It may have a sound block that the other copies lack. */
                   @Override
                   public void acceptDamaged(String copy, long offset, byte[] bytes) {
-                    accept(offset, bytes);
+                    damaged.computeIfAbsent(new DamagedCopy(id, copy), it -> new HashSet<>()).add(Hashes.of(offset, Hashes.of(bytes)));
                   }
                 });
       }
     }
-    return parts;
+    return new PartHashes(parts, damaged);
   }
 }

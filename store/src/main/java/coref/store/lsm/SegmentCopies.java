@@ -26,6 +26,9 @@ import java.util.zip.CRC32C;
  * <p>What is known to be sound, at first the blob's intact parts, is never replaced, and is laid
  * over each copy. Whatever then passes a check in that copy is sound too. This is repeated until
  * nothing is gained, since one copy's index may lead to another's blocks.
+ *
+ * <p>A block's check does not name its segment, so a file that shows itself to be another segment's
+ * is left out.
  */
 final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   private static final int COPY_BYTES = 64 << 10;
@@ -35,8 +38,11 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   private final RandomAccessFile pieced;
   private final ByteRanges sound = new ByteRanges();
 
+  private final List<RandomAccessFile> outputs = new ArrayList<>();
   private final List<Copy> copies = new ArrayList<>();
-  private final Map<String, RandomAccessFile> received = new HashMap<>();
+  private final Map<String, ReceivedCopy> received = new HashMap<>();
+
+  private record ReceivedCopy(RandomAccessFile out, Copy copy) {}
 
   /** The caller deletes the new file at this path. */
   SegmentCopies(Segment segment, Path path) throws IOException {
@@ -48,11 +54,16 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   /** Adds a copy on this node, if there is one. */
   void add(Path file) throws IOException {
     if (!isWhole() && Files.isReadable(file)) {
-      Copy copy = new Copy(new FileBytes(file));
+      FileBytes bytes = new FileBytes(file);
+      Copy copy = new Copy(bytes, bytes.length());
       copies.add(copy);
-      if (copy.checksum() == segment.checksum()) {
-        keep(copy, 0, segment.bytes());
-      }
+      keepIfIntact(copy);
+    }
+  }
+
+  private void keepIfIntact(Copy copy) throws IOException {
+    if (!isWhole() && copy.checksum() == segment.checksum()) {
+      keep(copy, 0, segment.bytes());
     }
   }
 
@@ -70,21 +81,31 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
     if (!received.containsKey(copy)) {
       Path file = path.resolveSibling(received.size() + "-" + path.getFileName());
       try {
-        received.put(copy, create(file));
-        copies.add(new Copy(new FileBytes(file)));
+        outputs.add(create(file));
+        copies.add(new Copy(new FileBytes(file), 0));
+        received.put(copy, new ReceivedCopy(outputs.get(outputs.size() - 1), copies.get(copies.size() - 1)));
       } finally {
         Files.deleteIfExists(file);
       }
     }
-    write(received.get(copy), offset, bytes);
+    ReceivedCopy target = received.get(copy);
+    write(target.out, offset, bytes);
+    target.copy.end = Math.max(target.copy.end, offset + bytes.length);
   }
 
   /** The result checks every block again, so it does not rely on what was found here. */
   DamagedSegment pieceTogether() throws IOException {
+    for (ReceivedCopy it : received.values()) {
+      keepIfIntact(it.copy);
+    }
     if (!isWhole()) {
+      List<Copy> usable = new ArrayList<>(copies);
+      usable.removeIf(this::isAnotherSegment);
       // It has zeros where nothing is sound, which may serve better than any copy's noise.
-      copies.add(new Copy(new FileBytes(path)));
-      keep(mendEachOther(), 0, segment.bytes());
+      Copy blank = new Copy(new FileBytes(path), segment.bytes());
+      copies.add(blank);
+      usable.add(blank);
+      keep(mendEachOther(usable), 0, segment.bytes());
     }
     FileBytes file = new FileBytes(path);
     try {
@@ -95,18 +116,29 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
     }
   }
 
+  /** For a copy that fails the segment's checksum. */
+  private boolean isAnotherSegment(Copy copy) {
+    SegmentBytes own = copy.ownBytes(segment.bytes());
+    if (!DamagedSegment.hasListOfTables(own)) {
+      return copy.end > segment.bytes() || DamagedSegment.hasListOfTables(copy.ownBytes(copy.end));
+    }
+    ByteRanges found = new ByteRanges();
+    DamagedSegment.findAllSoundBytes(own, found::add);
+    return found.size() == segment.bytes();
+  }
+
   /**
    * Returns the copy of which most can be read in the end. They differ only in a segment of version
    * 0.1, where a part of the list of tables may serve although it has no check.
    */
-  private Copy mendEachOther() throws IOException {
+  private Copy mendEachOther(List<Copy> usable) throws IOException {
     // Landmarks do not depend on the file's length, so those of another segment would pass.
-    copies.sort(Comparator.comparing(copy -> !DamagedSegment.hasListOfTables(copy)));
+    usable.sort(Comparator.comparing(copy -> !DamagedSegment.hasListOfTables(copy)));
     while (true) {
       long before = sound.size();
       Copy best = null;
       long most = -1;
-      for (Copy copy : copies) {
+      for (Copy copy : usable) {
         ByteRanges found = new ByteRanges();
         DamagedSegment.findSoundBytes(copy, found::add);
         for (ByteRange range : found.within(0, segment.bytes())) {
@@ -153,7 +185,7 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   @Override
   public void close() throws IOException {
     copies.forEach(copy -> copy.file.close());
-    for (RandomAccessFile file : received.values()) {
+    for (RandomAccessFile file : outputs) {
       file.close();
     }
     pieced.close();
@@ -163,8 +195,27 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   private final class Copy implements SegmentBytes {
     private final FileBytes file;
 
-    Copy(FileBytes file) {
+    /** The length of the file that it was read from, as far as that has been seen. */
+    private long end;
+
+    Copy(FileBytes file, long end) {
       this.file = file;
+      this.end = end;
+    }
+
+    /** Its start, without the sound bytes. */
+    SegmentBytes ownBytes(long length) {
+      return new SegmentBytes() {
+            @Override
+            public long length() {
+              return length;
+            }
+
+            @Override
+            public void read(long from, int count, byte[] target) {
+              readOwn(from, count, target);
+            }
+          };
     }
 
     @Override
@@ -172,14 +223,18 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
       return segment.bytes();
     }
 
-    @Override
-    public void read(long from, int count, byte[] target) {
+    private void readOwn(long from, int count, byte[] target) {
       Arrays.fill(target, 0, count, (byte) 0);
       try {
         file.read(from, count, target);
       } catch (CorruptSegmentException cutShortOrBadSector) {
         // What came before has been read.
       }
+    }
+
+    @Override
+    public void read(long from, int count, byte[] target) {
+      readOwn(from, count, target);
       try {
         for (ByteRange range : sound.within(from, from + count)) {
           long start = range.from();

@@ -16,6 +16,8 @@ import java.util.function.BiConsumer;
  * or its {@link CutContents}, and a table of which they do not tell is one hole.
  */
 public final class DamagedSegment implements Layer, AutoCloseable {
+  private static final BiConsumer<Long, Long> IGNORED = (from, end) -> {};
+
   /** From the first key of a hole to its last, by table. */
   private final Map<Integer, NavigableMap<Long, Long>> holes = new HashMap<>();
 
@@ -27,7 +29,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
 
   /** Reads the whole file, which it closes in the end. Only these keys count. */
   public DamagedSegment(FileBytes file, long firstKey, long lastKey) {
-    this(file, file::close, firstKey, lastKey, (from, end) -> {});
+    this(file, file::close, firstKey, lastKey, IGNORED);
   }
 
   private DamagedSegment(
@@ -40,6 +42,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     this.firstKey = firstKey;
     this.lastKey = lastKey;
     SegmentReader listed = open(file);
+    boolean hasForeignParts = listed != null && !listed.agreesWith(Landmarks.find(file, IGNORED));
     if (listed != null) {
       reader = listed;
       sound.accept(SegmentReader.startOfContents(file), file.length());
@@ -53,7 +56,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
         }
       }
     }
-    tables().forEach(table -> holes.put(table.id(), reader.damagedKeys(table.id(), sound)));
+    tables().forEach(table -> holes.put(table.id(), reader.damagedKeys(table.id(), sound, hasForeignParts)));
   }
 
   /**
@@ -62,6 +65,18 @@ public final class DamagedSegment implements Layer, AutoCloseable {
    */
   public static void findSoundBytes(SegmentBytes file, BiConsumer<Long, Long> sound) {
     new DamagedSegment(file, () -> {}, 0, Long.MAX_VALUE, sound).close();
+  }
+
+  /** Like {@link #findSoundBytes}, with what a reader that has the list of tables does not need. */
+  public static void findAllSoundBytes(SegmentBytes file, BiConsumer<Long, Long> sound) {
+    findSoundBytes(file, sound);
+    Landmarks.find(file, sound);
+    try {
+      new SegmentReader(file).close();
+      sound.accept(0L, (long) SegmentReader.HEADER_BYTES);
+    } catch (CorruptSegmentException e) {
+      // Its start is damaged, or the list whose check covers the version.
+    }
   }
 
   public static boolean hasListOfTables(SegmentBytes file) {

@@ -104,14 +104,15 @@ final class TableReader {
    * Reads every block. Gives the first key of each that is damaged, and its last.
    *
    * @param sound takes the start and the end of all that passes its check
+   * @param needsIndex whether a block may be another segment's, which only the index can tell
    */
-  NavigableMap<Long, Long> damagedKeys(BiConsumer<Long, Long> sound) {
+  NavigableMap<Long, Long> damagedKeys(BiConsumer<Long, Long> sound, boolean needsIndex) {
     NavigableMap<Long, Long> damaged = new TreeMap<>();
     TableIndex index;
     try {
       index = index();
     } catch (CorruptSegmentException e) {
-      rebuilt = indexOfBlocks();
+      rebuilt = indexOfBlocks(needsIndex ? header.start() : header.index());
       sound.accept(header.start(), rebuilt.end(rebuilt.blocks() - 1));
       long reached = rebuilt.lastKey(rebuilt.blocks() - 1);
       if (reached < header.lastKey()) {
@@ -123,7 +124,10 @@ final class TableReader {
     for (int number = 1; number <= header.blocks(); number++) {
       byte[] block =
           bytes.copy(index.end(number - 1), (int) (index.end(number) - index.end(number - 1)));
-      if (RowBlock.isIntact(block, 0, block.length - Integer.BYTES)) {
+      int length = block.length - Integer.BYTES;
+      if (RowBlock.isIntact(block, 0, length)
+          && lastKeyOf(block, length, index.lastKey(number - 1))
+              .equals(OptionalLong.of(index.lastKey(number)))) {
         sound.accept(index.end(number - 1), index.end(number));
       } else {
         damaged.put(index.lastKey(number - 1) + 1, index.lastKey(number));
@@ -136,13 +140,13 @@ final class TableReader {
    * A block ends where its checksum follows. Its keys are counted from the block before, so those
    * after a damaged one cannot be told. The last entry stands for them, and may have no bytes.
    */
-  private TableIndex indexOfBlocks() {
+  private TableIndex indexOfBlocks(long end) {
     LongArrayList lastKeys = LongArrayList.of(header.firstKey() - 1);
     LongArrayList ends = LongArrayList.of(header.start());
     CRC32C crc = new CRC32C();
     int lastFour = 0;
     Window window = Window.NONE;
-    for (long at = header.start(); at < header.index(); at++) {
+    for (long at = header.start(); at < end; at++) {
       if (!window.holds(at, at + 1)) {
         window = bytes.window(at, (int) Math.min(MAX_READ_AHEAD, header.index() - at), window);
       }
@@ -153,7 +157,7 @@ final class TableReader {
       lastFour = lastFour >>> Byte.SIZE | window.bytes()[(int) (at - window.from())] << 24;
       if (hasRows && lastFour == (int) crc.getValue()) {
         byte[] stored = bytes.copy(ends.topLong(), (int) (at + 1 - Integer.BYTES - ends.topLong()));
-        OptionalLong last = lastKeyOf(stored, lastKeys.topLong());
+        OptionalLong last = lastKeyOf(stored, stored.length, lastKeys.topLong());
         if (last.isPresent()) {
           lastKeys.add(last.getAsLong());
           ends.add(at + 1);
@@ -167,10 +171,10 @@ final class TableReader {
   }
 
   /** Empty if it is no block, and the checksum has matched by chance. */
-  private OptionalLong lastKeyOf(byte[] stored, long before) {
+  private OptionalLong lastKeyOf(byte[] stored, int length, long before) {
     try {
-      byte[] plain = dictionary == null ? stored : dictionary.decompress(stored, 0, stored.length);
-      RowBlock block = new RowBlock(plain, 0, plain.length, before);
+      byte[] plain = dictionary == null ? stored : dictionary.decompress(stored, 0, length);
+      RowBlock block = new RowBlock(plain, 0, dictionary == null ? length : plain.length, before);
       OptionalLong last = OptionalLong.empty();
       while (block.next()) {
         last = OptionalLong.of(block.key());
@@ -179,6 +183,10 @@ final class TableReader {
     } catch (CorruptSegmentException e) {
       return OptionalLong.empty();
     }
+  }
+
+  boolean beginsLike(TableHeader other) {
+    return other.start() == header.start() && other.firstKey() == header.firstKey();
   }
 
   Optional<byte[]> trainedDictionary() {

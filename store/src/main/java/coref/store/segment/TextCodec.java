@@ -85,7 +85,11 @@ final class TextCodec {
     ZstdDecompressCtx idle = IDLE.poll();
     ZstdDecompressCtx context = idle == null ? new ZstdDecompressCtx() : idle;
     try {
-      byte[] plain = new byte[(int) Zstd.getFrameContentSize(stored, start, end - start)];
+      long size = Zstd.getFrameContentSize(stored, start, end - start);
+      if (size < 0) {
+        throw new CorruptSegmentException("a block of text is not compressed");
+      }
+      byte[] plain = new byte[(int) size];
       context
           .loadDict(dictionary)
           .decompressByteArray(plain, 0, plain.length, stored, start, end - start);

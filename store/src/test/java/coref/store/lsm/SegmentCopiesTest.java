@@ -85,6 +85,49 @@ final class SegmentCopiesTest {
   }
 
   @Test
+  void anotherSegmentNeverPassesForTheLostOne() throws IOException {
+    for (int rows : new int[] {1, ROWS / 2, ROWS - 1, ROWS, ROWS + 1, 2 * ROWS}) {
+      byte[] other = another(rows);
+      assertThat(lost(null, other)).as("%d rows on a bookie", rows).isEqualTo(ROWS);
+      assertThat(lost(other)).as("%d rows in the cache", rows).isEqualTo(ROWS);
+      assertThat(lost(null, other, flipped(5_000, -1))).as("%d rows beside a copy", rows).isBetween(1, ROWS_IN_A_BLOCK);
+    }
+  }
+
+  @Test
+  void anotherSegmentOverTheStartOfACopyCostsWhatItCovers() throws IOException {
+    byte[] other = another(ROWS / 4);
+    byte[] mixed = whole.clone();
+    System.arraycopy(other, 0, mixed, 0, other.length);
+    assertThat(lost(null, mixed)).isBetween(ROWS / 4, ROWS / 2);
+    mixed[mixed.length + INDEX] ^= 1;
+    assertThat(lost(null, mixed)).isEqualTo(ROWS);
+  }
+
+  @Test
+  void aCopyOfTheWrongLengthServesIfItIsNoOtherSegment() throws IOException {
+    assertThat(lost(null, Arrays.copyOf(flipped(5_000), whole.length + 9)))
+        .isBetween(1, ROWS_IN_A_BLOCK);
+    assertThat(lost(null, Arrays.copyOf(whole, whole.length - 9))).isZero();
+  }
+
+  @Test
+  void noBitOutsideTheBlocksMakesACopyPassForAnotherSegment() throws IOException {
+    for (int offset = -120; offset < 40; offset++) {
+      assertThat(lost(flipped(offset))).as("at %d", offset).isZero();
+    }
+  }
+
+  /** Its blocks lie where the lost one's do, and have other keys. */
+  private static byte[] another(int count) throws IOException {
+    NavigableMap<Long, byte[]> rows = new TreeMap<>();
+    IntStream.range(0, count).forEach(key -> rows.put(2L * key + 1, row("foe", key)));
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    write(out, rows);
+    return out.toByteArray();
+  }
+
+  @Test
   void noRowIsWrongAndASecondCopyNeverCostsOne() throws IOException {
     for (int seed = 0; seed < 100; seed++) {
       Random random = new Random(seed);
@@ -99,6 +142,10 @@ final class SegmentCopiesTest {
   private static int write(ByteArrayOutputStream out, int count, String text) throws IOException {
     NavigableMap<Long, byte[]> rows = new TreeMap<>();
     IntStream.range(0, count).forEach(key -> rows.put((long) key, row(text, key)));
+    return write(out, rows);
+  }
+
+  private static int write(ByteArrayOutputStream out, NavigableMap<Long, byte[]> rows) throws IOException {
     SegmentWriter writer = new SegmentWriter(out, true);
     writer.addLandmarks();
     writer.write(TABLE, SegmentTest.cursor(rows));
@@ -149,14 +196,21 @@ final class SegmentCopiesTest {
     @Override
     public void readSurvivors(long id, Predicate<String> isGone, PartConsumer parts)
         throws IOException {
+      boolean anyLost = false;
       for (int at = 0; at < whole.length; at += ENTRY) {
         int from = at;
         int to = Math.min(at + ENTRY, whole.length);
-        if (copies.stream().anyMatch(it -> Arrays.equals(it, from, to, whole, from, to))) {
+        if (copies.stream().anyMatch(it -> it.length >= to && Arrays.equals(it, from, to, whole, from, to))) {
           parts.accept(from, Arrays.copyOfRange(whole, from, to));
         } else {
+          anyLost = true;
+        }
+        if (anyLost) {
           for (int i = 0; i < copies.size(); i++) {
-            parts.acceptDamaged("bookie " + i, from, Arrays.copyOfRange(copies.get(i), from, to));
+            int end = Math.min(copies.get(i).length, to == whole.length ? to + 1 : to);
+            if (from < end && !Arrays.equals(copies.get(i), from, end, whole, from, to)) {
+              parts.acceptDamaged("bookie " + i, from, Arrays.copyOfRange(copies.get(i), from, end));
+            }
           }
         }
       }

@@ -17,11 +17,13 @@ import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 import java.util.stream.Stream;
+import java.util.zip.CRC32C;
 import org.apache.bookkeeper.bookie.Bookie.NoEntryException;
 
 /**
@@ -128,10 +130,22 @@ public final class BlobFiles {
           break;
         }
       }
+      if (length < ENTRY_BYTES && file.size() > file.position() && !isIntact(entry.array())) {
+        // One more byte tells a salvage that the file is too long, and may be another blob's.
+        return Unpooled.wrappedBuffer(Arrays.copyOf(entry.array(), entry.capacity() + 1));
+      }
     } catch (NoSuchFileException e) {
       throw gone("has no file", stub);
     }
     return Unpooled.wrappedBuffer(entry.array(), 0, entry.position());
+  }
+
+  private static boolean isIntact(byte[] entry) {
+    int digestAt = HEADER_BYTES - Integer.BYTES;
+    CRC32C crc = new CRC32C();
+    crc.update(entry, 0, digestAt);
+    crc.update(entry, HEADER_BYTES, entry.length - HEADER_BYTES);
+    return (int) crc.getValue() == ByteBuffer.wrap(entry).getInt(digestAt);
   }
 
   private static NoEntryException gone(String how, ByteBuf stub) {
