@@ -243,6 +243,24 @@ final class StagedRestoreTest {
   }
 
   @Test
+  void aSalvageOfTheLogWithdrawsTheClaimOfAnAbortedRestore() throws IOException {
+    RestoreStaging gateway = new RestoreStaging(local.storage.blobs());
+    builder.rebuilder().claimRestore(firstEpoch());
+    assertThat(gateway.clear()).isFalse();
+
+    Manifest salvaged = builder.salvager().salvage(empty, lossOfTheLog());
+
+    assertThat(gateway.clear()).isTrue();
+    assertThat(salvaged.provenance().restore()).isNull();
+  }
+
+  private DataLoss lossOfTheLog() throws IOException {
+    long stream = local.storage.log().cut(empty.cut()).streams().firstKey();
+    return new DataLoss(
+        0, List.of(new DataLoss.LostLedger(stream, DataLoss.Kind.LOG, null, 1L, List.of())));
+  }
+
+  @Test
   void aSalvageOfTheLogRestoresTheExportToo() throws IOException {
     long stream = local.storage.log().cut(empty.cut()).streams().firstKey();
     DataLoss dataLoss =

@@ -107,8 +107,9 @@ public interface BlobStore {
     void accept(long offset, byte[] bytes) throws IOException;
 
     /**
-     * Takes what one copy has of a part that may be damaged in all, and from then on each part that is damaged in that copy. Any of the bytes may be wrong, so
-     * only a consumer that has checks of its own may use them.
+     * Takes what one copy has of a part that may be damaged in all, and from then on each part that
+     * is damaged in that copy. Any of the bytes may be wrong, so only a consumer that has checks of
+     * its own may use them.
      *
      * @param copy the same name for all parts of one copy
      */

@@ -62,7 +62,10 @@ public final class UnreadableLedgerDetector {
   public interface SurvivorConsumer {
     void accept(long entry, byte[] bytes) throws IOException;
 
-    /** Takes one bookie's copy of an entry that none has intact, and then that bookie's damaged copies of later ones. Any of the bytes may be wrong. */
+    /**
+     * Takes one bookie's copy of an entry that none has intact, and then that bookie's damaged
+     * copies of later ones. Any of the bytes may be wrong.
+     */
     default void acceptDamaged(String bookie, long entry, byte[] bytes) throws IOException {}
   }
 
@@ -137,10 +140,9 @@ public final class UnreadableLedgerDetector {
       long stop = LedgerIds.isStream(id) ? end : Math.min(end, ledger.getLastEntryId() + 1);
       Set<BookieId> offered = new HashSet<>();
       for (long entry = first; entry < stop; entry++) {
-        Map<BookieId, byte[]> damaged = new ConcurrentSkipListMap<>(Comparator.comparing(BookieId::getId));
-        RawEntryReader entries =
-            new RawEntryReader(
-                ledgers.client(), ledger, damaged::put);
+        Map<BookieId, byte[]> damaged =
+            new ConcurrentSkipListMap<>(Comparator.comparing(BookieId::getId));
+        RawEntryReader entries = new RawEntryReader(ledgers.client(), ledger, damaged::put);
         EntryLookup lookup = read(ledger, entry, up, entries);
         if (lookup.stored.isPresent()) {
           consumer.accept(entry, RawEntryReader.payloadOf(lookup.stored.get()));

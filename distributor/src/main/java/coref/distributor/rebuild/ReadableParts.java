@@ -16,7 +16,9 @@ import java.util.Set;
  * a part, so that its ledger stays lost, and yet hold more than the salvage has kept.
  */
 public final class ReadableParts {
-  /** A disk may give other noise at each read, so one damaged copy is waited for only this often. */
+  /**
+   * A disk may give other noise at each read, so one damaged copy is waited for only this often.
+   */
   private static final int MAX_RESTARTS = 3;
 
   /** How often each damaged copy has made a salvage begin again. */
@@ -87,7 +89,9 @@ public final class ReadableParts {
                   /** It may have a sound block that the other copies lack. */
                   @Override
                   public void acceptDamaged(String copy, long offset, byte[] bytes) {
-                    damaged.computeIfAbsent(new DamagedCopy(id, copy), it -> new HashSet<>()).add(Hashes.of(offset, Hashes.of(bytes)));
+                    damaged
+                        .computeIfAbsent(new DamagedCopy(id, copy), it -> new HashSet<>())
+                        .add(Hashes.of(offset, Hashes.of(bytes)));
                   }
                 });
       }

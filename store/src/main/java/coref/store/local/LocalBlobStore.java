@@ -132,7 +132,8 @@ final class LocalBlobStore implements BlobStore {
     try {
       for (long at = 0; at < file.length(); at += PART_BYTES) {
         try {
-          parts.acceptDamaged(folder.toString(), at, file.copy(at, (int) Math.min(PART_BYTES, file.length() - at)));
+          parts.acceptDamaged(
+              folder.toString(), at, file.copy(at, (int) Math.min(PART_BYTES, file.length() - at)));
         } catch (CorruptSegmentException badSector) {
           // The other parts may still be read.
         }

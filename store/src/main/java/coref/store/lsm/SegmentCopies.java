@@ -83,7 +83,8 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
       try {
         outputs.add(create(file));
         copies.add(new Copy(new FileBytes(file), 0));
-        received.put(copy, new ReceivedCopy(outputs.get(outputs.size() - 1), copies.get(copies.size() - 1)));
+        received.put(
+            copy, new ReceivedCopy(outputs.get(outputs.size() - 1), copies.get(copies.size() - 1)));
       } finally {
         Files.deleteIfExists(file);
       }
@@ -206,16 +207,16 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
     /** Its start, without the sound bytes. */
     SegmentBytes ownBytes(long length) {
       return new SegmentBytes() {
-            @Override
-            public long length() {
-              return length;
-            }
+        @Override
+        public long length() {
+          return length;
+        }
 
-            @Override
-            public void read(long from, int count, byte[] target) {
-              readOwn(from, count, target);
-            }
-          };
+        @Override
+        public void read(long from, int count, byte[] target) {
+          readOwn(from, count, target);
+        }
+      };
     }
 
     @Override

@@ -56,7 +56,9 @@ public final class DamagedSegment implements Layer, AutoCloseable {
         }
       }
     }
-    tables().forEach(table -> holes.put(table.id(), reader.damagedKeys(table.id(), sound, hasForeignParts)));
+    tables()
+        .forEach(
+            table -> holes.put(table.id(), reader.damagedKeys(table.id(), sound, hasForeignParts)));
   }
 
   /**

@@ -136,13 +136,15 @@ public final class SegmentReader implements Layer {
     return readers[table] == null ? 0 : readers[table].bytes(first, last);
   }
 
-  NavigableMap<Long, Long> damagedKeys(int table, BiConsumer<Long, Long> sound, boolean needsIndex) {
+  NavigableMap<Long, Long> damagedKeys(
+      int table, BiConsumer<Long, Long> sound, boolean needsIndex) {
     return readers[table].damagedKeys(sound, needsIndex);
   }
 
   boolean agreesWith(Landmarks marks) {
     return marks.headers().stream()
-        .allMatch(it -> readers[it.table().id()] != null && readers[it.table().id()].beginsLike(it));
+        .allMatch(
+            it -> readers[it.table().id()] != null && readers[it.table().id()].beginsLike(it));
   }
 
   /** Gives up the dictionaries, once. Nobody may be reading, now or later. */

@@ -90,7 +90,9 @@ final class SegmentCopiesTest {
       byte[] other = another(rows);
       assertThat(lost(null, other)).as("%d rows on a bookie", rows).isEqualTo(ROWS);
       assertThat(lost(other)).as("%d rows in the cache", rows).isEqualTo(ROWS);
-      assertThat(lost(null, other, flipped(5_000, -1))).as("%d rows beside a copy", rows).isBetween(1, ROWS_IN_A_BLOCK);
+      assertThat(lost(null, other, flipped(5_000, -1)))
+          .as("%d rows beside a copy", rows)
+          .isBetween(1, ROWS_IN_A_BLOCK);
     }
   }
 
@@ -145,7 +147,8 @@ final class SegmentCopiesTest {
     return write(out, rows);
   }
 
-  private static int write(ByteArrayOutputStream out, NavigableMap<Long, byte[]> rows) throws IOException {
+  private static int write(ByteArrayOutputStream out, NavigableMap<Long, byte[]> rows)
+      throws IOException {
     SegmentWriter writer = new SegmentWriter(out, true);
     writer.addLandmarks();
     writer.write(TABLE, SegmentTest.cursor(rows));
@@ -200,7 +203,8 @@ final class SegmentCopiesTest {
       for (int at = 0; at < whole.length; at += ENTRY) {
         int from = at;
         int to = Math.min(at + ENTRY, whole.length);
-        if (copies.stream().anyMatch(it -> it.length >= to && Arrays.equals(it, from, to, whole, from, to))) {
+        if (copies.stream()
+            .anyMatch(it -> it.length >= to && Arrays.equals(it, from, to, whole, from, to))) {
           parts.accept(from, Arrays.copyOfRange(whole, from, to));
         } else {
           anyLost = true;
@@ -209,7 +213,8 @@ final class SegmentCopiesTest {
           for (int i = 0; i < copies.size(); i++) {
             int end = Math.min(copies.get(i).length, to == whole.length ? to + 1 : to);
             if (from < end && !Arrays.equals(copies.get(i), from, end, whole, from, to)) {
-              parts.acceptDamaged("bookie " + i, from, Arrays.copyOfRange(copies.get(i), from, end));
+              parts.acceptDamaged(
+                  "bookie " + i, from, Arrays.copyOfRange(copies.get(i), from, end));
             }
           }
         }
