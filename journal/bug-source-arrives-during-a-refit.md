@@ -4,4 +4,4 @@
 - **Cause:** the new model had not seen it, but began with no count of unknown mentions.
 - **Fix:** it takes over the old model's count.
 - **Test:** `RefitControllerTest.aPurgesRefitHasAReviewIfOneWasDueAndElseLeavesGrowthCounted`.
-- **Cost:** a source that the new model does know can bring one more refit. One that arrives while an automatic refit is on trial is [still not counted](bug-source-arrives-during-a-trial.md).
+- **Cost:** a source that the new model does know can bring one more refit. One that arrives while an automatic refit is on trial had [a bug of its own](bug-source-arrives-during-a-trial.md).

@@ -71,6 +71,21 @@ public final class NewSourceDetector {
     return fitted.withArrived(all);
   }
 
+  /** What is left of earlier counts. A sum that falls loses its oldest part first. */
+  public static Map<Integer, Long> stillCounted(Map<Integer, Long> earlier, ModelRef fitted) {
+    Map<Integer, Long> left = new TreeMap<>(earlier);
+    left.replaceAll((kind, sum) -> Math.min(sum, fitted.arrived().getOrDefault(kind, 0L)));
+    return left;
+  }
+
+  /** What has been counted on top of earlier counts. */
+  public static Map<Integer, Long> since(Map<Integer, Long> earlier, ModelRef fitted) {
+    Map<Integer, Long> later = new TreeMap<>(fitted.arrived());
+    later.replaceAll((kind, sum) -> sum - earlier.getOrDefault(kind, 0L));
+    later.values().removeIf(sum -> sum <= 0);
+    return later;
+  }
+
   /**
    * The old model's unknown mentions may have come after the new one's sample, or had no review.
    */
@@ -78,6 +93,22 @@ public final class NewSourceDetector {
     Map<Integer, Long> unknown = new TreeMap<>(old.arrived());
     unknown.keySet().retainAll(Set.of(UNSEEN, Model.UNFAMILIAR));
     return successor.withArrived(unknown);
+  }
+
+  /**
+   * The same, if the old model can be read. The two number their sources differently, so a lesser
+   * source that has doubled goes on as unseen mentions, which call for a trial just as well.
+   */
+  public static ModelRef inherit(ModelRef successor, ModelRef old, ModelStore models) {
+    Map<Integer, Long> all = new TreeMap<>(old.arrived());
+    old.arrived()
+        .forEach(
+            (kind, sum) -> {
+              if (kind > Model.UNFAMILIAR && hasDoubled(old, kind, models)) {
+                all.merge(UNSEEN, sum, Long::sum);
+              }
+            });
+    return inherit(successor, old.withArrived(all));
   }
 
   /** Whether notably many mentions cannot be of any source that the model knows. */
@@ -90,9 +121,11 @@ public final class NewSourceDetector {
     return fitted.arrived().entrySet().stream()
         .filter(kind -> isNotable(kind.getValue(), mentions))
         .anyMatch(
-            kind ->
-                kind.getKey() <= Model.UNFAMILIAR
-                    || kind.getValue() >= models.load(fitted.address()).fittedOf(kind.getKey()));
+            kind -> kind.getKey() <= Model.UNFAMILIAR || hasDoubled(fitted, kind.getKey(), models));
+  }
+
+  private static boolean hasDoubled(ModelRef fitted, int kind, ModelStore models) {
+    return fitted.arrived().get(kind) >= models.load(fitted.address()).fittedOf(kind);
   }
 
   private static boolean isNotable(long arrived, long mentions) {

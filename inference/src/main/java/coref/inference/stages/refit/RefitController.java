@@ -97,6 +97,9 @@ public final class RefitController {
 
   private long sampledBytes;
 
+  /** The part of the old model's {@link ModelRef#arrived} that it sees. */
+  private Map<Integer, Long> sampledArrivals;
+
   /** A corpus's mentions, and how many of them are of companies. */
   public record CorpusSize(long mentions, long companies) {
     /** A type with less than this share is no reason to rescore all the rest. */
@@ -286,6 +289,10 @@ public final class RefitController {
     }
     if (fitted && state.is(RefitPhase.TRYING)) {
       state = applyTrial(state);
+      // What came after the sample may call for another, and there may be no next epoch to ask.
+      if (state.refit == null && isDue(state.model, previous, size)) {
+        state = state.with(awaitQuietEpochs(null, false));
+      }
     }
     if (fitted && advancing && state.is(RefitPhase.FITTING)) {
       int least =
@@ -499,10 +506,12 @@ public final class RefitController {
       TrainingSampleBySource sample =
           ModelFitter.collectSample(workers, survey, settings.fitBytes());
       sampledCorpus = size;
+      sampledArrivals = state.model.arrived();
       sampledBytes = survey.get(CollectTrainingSampleStage.BYTES);
       fitting = CompletableFuture.supplyAsync(() -> fitter.apply(old, sample));
       fittingForPurge = state.isForPurge();
     }
+    sampledArrivals = NewSourceDetector.stillCounted(sampledArrivals, state.model);
     if (state.isForPurge() && added <= 0) {
       fitting
           .handle((trial, failure) -> null)
@@ -529,7 +538,7 @@ public final class RefitController {
 
   /**
    * Either way the old model counts as tried, so that a refit without disk space is not begun
-   * daily.
+   * daily. Only what came after the sample stays counted, so refits end when the mentions do.
    */
   private ModelState applyTrial(ModelState state) {
     RefitTrial trial = takeTrial();
@@ -547,11 +556,12 @@ public final class RefitController {
     fitting = stays ? null : CompletableFuture.completedFuture(trial);
     ModelRef tried =
         new ModelRef(
-            old.version(),
-            old.address(),
-            sampledCorpus.mentions,
-            sampledCorpus.companies,
-            old.madeFor());
+                old.version(),
+                old.address(),
+                sampledCorpus.mentions,
+                sampledCorpus.companies,
+                old.madeFor())
+            .withArrived(NewSourceDetector.since(sampledArrivals, old));
     return new ModelState(
         tried.replacing(old), state.generation, state.score, stays ? null : FITTING);
   }
@@ -587,7 +597,7 @@ public final class RefitController {
             : refit.model().makingUpFor(state.model);
     // A refit that is made at once has sampled all that there is.
     return new ModelState(
-        dispatched ? NewSourceDetector.inherit(successor, state.model) : successor,
+        dispatched ? NewSourceDetector.inherit(successor, state.model, models) : successor,
         other,
         score,
         new RefitProgress(RefitPhase.REVIEWING, state.model, first, 0, refit.forPurge()));

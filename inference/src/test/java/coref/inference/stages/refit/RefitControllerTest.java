@@ -10,15 +10,24 @@ import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.fitting.ModelFitter;
 import coref.inference.stages.fitting.RefitTrial;
 import coref.inference.stages.refit.RefitController.CorpusSize;
 import coref.inference.stages.refit.RefitController.ModelState;
 import coref.model.Model;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 class RefitControllerTest {
@@ -89,6 +98,91 @@ class RefitControllerTest {
       boolean due = fittedTo == 200;
       assertThat(refits.review(state, true) != null).isEqualTo(due);
       assertThat(state.model().corpusSize()).isEqualTo(due ? 500 : fittedTo);
+    }
+  }
+
+  /** The count at the sample, in an epoch of the fit, and at its end. Kind -1 keeps the model. */
+  @ParameterizedTest
+  @CsvSource({
+    "1, 0, 0, 800, 800",
+    "1, 300, 300, 800, 500",
+    "1, 800, 800, 800, 0",
+    "-1, 0, 0, 800, 800",
+    "-1, 800, 100, 600, 500",
+    "-1, 800, 800, 800, 0"
+  })
+  void onlyWhatCameAfterATrialsSampleCallsForAnother(
+      int kind, long atSample, long meanwhile, long atEnd, long left) {
+    InMemoryModelStore models = new InMemoryModelStore();
+    CompletableFuture<Double> regret = new CompletableFuture<>();
+    RefitController refits =
+        new RefitController(
+            models,
+            InferenceSettings.STANDARD,
+            (old, sample) -> new RefitTrial(ModelFitter.fit(sample), regret.join()));
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
+      FusingWorkers pipeline = new FusingWorkers(workers);
+      MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
+      ResolutionState stored =
+          new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL)
+              .runEpoch(pipeline, ResolutionState.EMPTY, input, false)
+              .resolution();
+      pipeline.flush();
+      workers.endEpoch();
+      ModelRef old = new ModelRef(stored.model().version(), stored.model().address(), 500, 0, 500);
+      RefitProgress trying = new RefitProgress(RefitPhase.TRYING, null, null, 0);
+      LongFunction<ModelState> counting =
+          sum -> new ModelState(old.withArrived(Map.of(kind, sum)), 0, stored.score(), trying);
+
+      // An epoch that adds a mention does not wait for the fit.
+      refits.afterSearch(workers, stored, counting.apply(atSample), new CorpusSize(501, 0), false);
+      refits.afterSearch(workers, stored, counting.apply(meanwhile), new CorpusSize(501, 0), false);
+      regret.complete(0.0);
+      CorpusSize size = new CorpusSize(500, 0);
+      ModelState state = refits.afterSearch(workers, stored, counting.apply(atEnd), size, false);
+      if (kind == Model.UNFAMILIAR) {
+        state = RefitController.reviewed(state, refits.review(state, true));
+        state = refits.afterSearch(workers, stored, state, size, false);
+      }
+
+      assertThat(state.model().arrived().getOrDefault(kind, 0L)).isEqualTo(left);
+      assertThat(state.is(RefitPhase.DUE)).isEqualTo(left > 0);
+      assertThat(state.refit() == null).isEqualTo(left == 0);
+    }
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {2000, 280})
+  void aLesserSourceThatDoublesDuringARefitCallsForAnother(int arriving) {
+    InMemoryModelStore models = new InMemoryModelStore();
+    RefitController refits = new RefitController(models, InferenceSettings.STANDARD);
+    TestPopulation people = new TestPopulation(1);
+    List<Mention> corpus = new ArrayList<>(people.mentions("m", 1500, 300));
+    for (Mention m : people.mentions("n", 600, 150)) {
+      Map<String, String> attrs = Map.of("ward", m.name(), "roll", m.id(), "desk", "3");
+      corpus.add(new Mention(m.id(), null, m.type(), m.name() + "escu", attrs, null));
+    }
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
+      FusingWorkers pipeline = new FusingWorkers(workers);
+      ResolutionState stored =
+          new EpochResolver(models, InferenceSettings.STANDARD, null)
+              .runEpoch(pipeline, ResolutionState.EMPTY, TestPopulation.source(corpus), false)
+              .resolution();
+      pipeline.flush();
+      workers.endEpoch();
+      int kind = models.load(stored.model().address()).kindOf(corpus.get(2000));
+      assertThat(kind).isGreaterThan(Model.UNFAMILIAR);
+
+      RefitProgress rescoring =
+          new RefitProgress(RefitPhase.RESCORING, stored.model(), new Slice(0, 1), 0);
+      ModelRef old = stored.model().withArrived(Map.of(kind, (long) arriving));
+      CorpusSize size = new CorpusSize(corpus.size(), 0);
+      ModelState state = new ModelState(old, 0, stored.score(), rescoring);
+      state = refits.afterSearch(workers, stored, state, size, false);
+      state = RefitController.reviewed(state, refits.review(state, true));
+      state = refits.afterSearch(workers, stored, state, size, false);
+
+      assertThat(state.is(RefitPhase.DUE)).isEqualTo(arriving > 600);
     }
   }
 
