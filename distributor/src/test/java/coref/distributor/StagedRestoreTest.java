@@ -13,6 +13,7 @@ import coref.model.mentions.Mention;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Orders;
+import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
 import coref.store.log.Cut;
 import coref.store.log.LogEntry;
@@ -188,7 +189,7 @@ final class StagedRestoreTest {
 
   @Test
   void anExportThatWasNotSettledIsShownAsItWasAndThenRefitted() throws IOException {
-    String model = stageWithModel(/* unsettled= */ true);
+    String model = stageWithModel(/* unsettled= */ true, null);
 
     Manifest restored = firstEpoch();
 
@@ -198,7 +199,7 @@ final class StagedRestoreTest {
 
   @Test
   void theHoldersOfValuesAreCountedAlsoIfTheExportsModelIsKept() throws IOException {
-    stageWithModel(/* unsettled= */ false);
+    stageWithModel(/* unsettled= */ false, null);
 
     Manifest restored = firstEpoch();
 
@@ -212,8 +213,18 @@ final class StagedRestoreTest {
     assertThat(sketched).isNotEmpty();
   }
 
+  @Test
+  void figuresThatNoSettledSnapshotHasNeitherChangeTheRestoredEpochNorStopIt() throws IOException {
+    String model = stageWithModel(/* unsettled= */ false, new LastFit(3, 0, Map.of(9, 5000L)));
+
+    Manifest restored = firstEpoch();
+
+    assertThat(restored.resolution().model().version()).isEqualTo(model);
+    assertThat(restored.resolution().refit()).isNull();
+  }
+
   /** Stages 400 holders of one identifier instead, and returns the version of their model. */
-  private String stageWithModel(boolean unsettled) throws IOException {
+  private String stageWithModel(boolean unsettled, LastFit fit) throws IOException {
     BlobStore blobs = local.storage.blobs();
     ModelRef model = firstEpoch().resolution().model();
     byte[] bytes = BlobModelStore.bytesOf(blobs, model.address());
@@ -233,7 +244,7 @@ final class StagedRestoreTest {
             upload("assignments", assignments),
             staging.upload(StagedChunk.MODEL, new ByteArrayInputStream(bytes)));
     SnapshotClaim claim = new SnapshotClaim(9, 400, 1, 0, model.version());
-    staging.submit(new RestoreSubmission(claim, 0, 1, 0, chunks, false, unsettled));
+    staging.submit(new RestoreSubmission(claim, 0, 1, 0, chunks, false, unsettled, fit));
     return model.version();
   }
 

@@ -174,6 +174,11 @@ public final class Model {
     return source == 0 ? MAIN_SOURCE : 2 * source + mention.type().ordinal();
   }
 
+  /** Whether a kind above {@link #UNFAMILIAR} is that of one of its sources. */
+  public boolean hasKind(int kind) {
+    return kind / 2 < weights(Mention.Type.values()[kind % 2]).size();
+  }
+
   /**
    * About how many mentions of this kind the corpus had at the fit. The kind must be above {@link
    * #UNFAMILIAR}.

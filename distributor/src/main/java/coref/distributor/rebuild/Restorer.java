@@ -6,14 +6,18 @@ import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
+import coref.inference.stages.refit.RefitController.CorpusSize;
 import coref.model.Model;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.BadInputException;
 import coref.store.export.ExportFile;
+import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
@@ -30,7 +34,9 @@ import java.util.ArrayDeque;
 import java.util.ArrayList;
 import java.util.Deque;
 import java.util.List;
+import java.util.Map;
 import java.util.Optional;
+import java.util.TreeMap;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -118,6 +124,8 @@ final class Restorer {
     if (slices.get(0).unsettled() && restored.model() != null) {
       // An export lacks the work that was left, and a refit's review does all of that again.
       restored = restored.with(restored.model(), new RefitProgress(RefitPhase.OWED, null, null, 0));
+    } else if (slices.get(0).fit() != null && restored.model() != null) {
+      restored = restored.with(resume(restored, model, slices.get(0).fit()), restored.refit());
     }
     long revision = passes.run(workers -> new BodyImporter(workers, settings).highestRevision());
     Provenance.RestoreInfo restore =
@@ -126,6 +134,23 @@ final class Restorer {
     // The export's model may have been fitted to mentions that were erased since.
     ErasureState erasures = empty.erasures().afterEpoch(erased, 0, 0, System.currentTimeMillis());
     return passes.result(restored, new Provenance(FormatVersions.CURRENT, restore).with(erasures));
+  }
+
+  /** Goes on counting towards the next refit where the exported service had got to. */
+  private static ModelRef resume(ResolutionState restored, Model exported, LastFit fit) {
+    ModelRef model = restored.model();
+    if (exported == null) {
+      return NewSourceDetector.inherit(model, model.withArrived(fit.arrived()));
+    }
+    Map<Integer, Long> arrived = new TreeMap<>(fit.arrived());
+    arrived.keySet().removeIf(kind -> kind > Model.UNFAMILIAR && !exported.hasKind(kind));
+    ModelRef counted =
+        new ModelRef(
+            model.version(), model.address(), fit.mentions(), fit.companies(), model.madeFor());
+    // No settled snapshot has such figures, and they could change the restored epoch by a refit.
+    boolean outgrown =
+        new CorpusSize(restored.mentions(), restored.companies()).hasOutgrown(counted);
+    return (outgrown ? model : counted).withArrived(arrived);
   }
 
   /** Null if this build cannot read it, and has to fit one. */

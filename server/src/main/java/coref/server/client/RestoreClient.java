@@ -177,7 +177,8 @@ public final class RestoreClient {
             above,
             List.of(),
             renumber,
-            !header.settled())
+            !header.settled(),
+            header.lastFit())
         .export();
   }
 
@@ -294,7 +295,8 @@ public final class RestoreClient {
                   above,
                   some,
                   renumber,
-                  !header.settled()));
+                  !header.settled(),
+                  header.lastFit()));
     }
     return complete;
   }

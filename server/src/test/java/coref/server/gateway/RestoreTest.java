@@ -8,6 +8,8 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.ModelRef;
 import coref.model.mentions.Mention;
 import coref.server.client.AuditClient;
 import coref.server.client.CorefClient;
@@ -151,6 +153,27 @@ class RestoreTest {
         .endsWith(" slices")
         .doesNotEndWith(" 2 slices");
     assertRestored();
+  }
+
+  @Test
+  void whatCountedTowardsTheNextRefitGoesOnCounting() throws Exception {
+    Path export = folder.resolve("growing");
+    ModelRef before;
+    try (GatewayFixture old = new GatewayFixture(folder.resolve("old"), GatewayLimits.DEFAULT)) {
+      old.resolve(GatewayFixture.mentions(0, 600));
+      old.resolve(GatewayFixture.mentions(600, 100).replace("}\n", ",\"context\":\"new\"}\n"));
+      new ExportClient(old.client(), export).write("latest", 0, 1);
+      before = old.files.pointer().latest().resolution().model();
+    }
+    assertThat(before.arrived()).isNotEmpty();
+    assertThat(before.corpusSize()).isEqualTo(600);
+
+    client().restore(List.of(export), verifier, 0);
+
+    ResolutionState after = fixture.files.pointer().latest().resolution();
+    assertThat(after.settled()).isTrue();
+    assertThat(after.model().arrived()).isEqualTo(before.arrived());
+    assertThat(after.model().corpusSize()).isEqualTo(600);
   }
 
   @Test

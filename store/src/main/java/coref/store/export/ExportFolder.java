@@ -57,6 +57,7 @@ public record ExportFolder(Path folder) {
    *     gave none
    * @param digests of each further kind of file that was exported
    * @param settled false also if work was given up, and not yet made up for
+   * @param lastFit null in an export of an older version
    */
   public record Header(
       SnapshotClaim claim,
@@ -64,7 +65,8 @@ public record ExportFolder(Path folder) {
       int parts,
       String digest,
       Map<ExportFile, String> digests,
-      boolean settled) {
+      boolean settled,
+      LastFit lastFit) {
     public boolean has(ExportFile kind) {
       return ExportFile.FIRST.contains(kind) || digests.containsKey(kind);
     }
@@ -180,7 +182,8 @@ public record ExportFolder(Path folder) {
           json.path("parts").asInt(1),
           json.path("digest").textValue(),
           digests,
-          json.path("settled").asBoolean(true) && !json.hasNonNull("refit_given_up"));
+          json.path("settled").asBoolean(true) && !json.hasNonNull("refit_given_up"),
+          LastFit.of(json.path("fit")));
     } catch (JacksonException e) {
       throw new InvalidExportException(
           folder.resolve(SNAPSHOT) + " is not JSON: " + e.getOriginalMessage());

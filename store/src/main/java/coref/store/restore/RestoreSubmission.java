@@ -1,7 +1,9 @@
 package coref.store.restore;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
+import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
 import coref.store.snapshot.EpochNumbers;
 import java.util.List;
@@ -13,6 +15,7 @@ import java.util.List;
  * @param above the restored epoch is higher than this, and than the export's
  * @param renumber whether the export's epoch is disregarded: the way out when the numbers end
  * @param unsettled whether the exported snapshot had work left
+ * @param fit null if the export does not say
  */
 public record RestoreSubmission(
     SnapshotClaim snapshot,
@@ -21,7 +24,8 @@ public record RestoreSubmission(
     long above,
     List<StagedChunk> chunks,
     boolean renumber,
-    boolean unsettled) {
+    boolean unsettled,
+    @JsonInclude(JsonInclude.Include.NON_NULL) LastFit fit) {
   public RestoreSubmission {
     if (snapshot == null || chunks == null || chunks.stream().anyMatch(chunk -> chunk == null)) {
       throw new BadInputException("\"snapshot\" and \"chunks\" are required");
@@ -44,7 +48,7 @@ public record RestoreSubmission(
 
   public RestoreSubmission(
       SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
-    this(snapshot, part, parts, above, chunks, false, false);
+    this(snapshot, part, parts, above, chunks, false, false, null);
   }
 
   List<StagedChunk> chunksOf(String kind) {

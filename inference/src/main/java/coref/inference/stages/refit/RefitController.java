@@ -105,6 +105,11 @@ public final class RefitController {
     /** A type with less than this share is no reason to rescore all the rest. */
     private static final double MIN_TYPE_SHARE = 0.01;
 
+    /** Whether it has grown so much that a refit is due, load or no load. */
+    public boolean hasOutgrown(ModelRef model) {
+      return hasGrown(REFIT_GROWTH, model);
+    }
+
     /** Each type has weights of its own, and one may begin to come long after the other. */
     boolean hasGrown(double times, ModelRef model) {
       return mentions >= times * model.corpusSize()
@@ -195,8 +200,7 @@ public final class RefitController {
       return new ModelState(fit(workers, input, size, CommonValues.NONE, 0), 0, 0, null);
     }
     // A model that is made for a larger corpus waits for the end of its load.
-    boolean outgrown =
-        state.model.madeFor() <= size.mentions && size.hasGrown(REFIT_GROWTH, state.model);
+    boolean outgrown = state.model.madeFor() <= size.mentions && size.hasOutgrown(state.model);
     boolean due =
         input.beginsLoad() || (isCheap(previous, size.mentions) && (requested || outgrown));
     long epoch = previous.epoch() + 1;

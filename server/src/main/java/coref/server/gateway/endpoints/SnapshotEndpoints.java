@@ -19,6 +19,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.Route;
 import coref.store.export.ExportFile;
+import coref.store.export.LastFit;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
 import io.vertx.core.http.HttpVersion;
@@ -62,6 +63,9 @@ public final class SnapshotEndpoints {
                       long restored = snapshot.provenance().restoredRevision();
                       if (restored > Revisions.BASE_MAX) {
                         json.writeNumberField("restored_revision", restored);
+                      }
+                      if (snapshot.resolution().model() != null) {
+                        json.writeObjectField("fit", LastFit.of(snapshot.resolution().model()));
                       }
                       json.writeObjectField("report", snapshot.report());
                     })));
