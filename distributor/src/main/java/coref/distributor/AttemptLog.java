@@ -2,6 +2,7 @@ package coref.distributor;
 
 import coref.inference.dataflow.WorkerFailure;
 import coref.store.BlobStore;
+import coref.store.DiskReserve;
 import coref.store.segment.CorruptSegmentException;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
@@ -26,6 +27,7 @@ final class AttemptLog {
   private EpochAttempts attempts;
 
   private Throwable lastFailure;
+  private PassScope withoutRoom;
 
   AttemptLog(EpochPointer pointer) {
     this.pointer = pointer;
@@ -42,6 +44,7 @@ final class AttemptLog {
     }
     if (attempts.epoch() != epoch) {
       attempts = EpochAttempts.of(epoch);
+      withoutRoom = null;
     }
   }
 
@@ -75,13 +78,27 @@ final class AttemptLog {
   void failed(Throwable failure) {
     if (attempts != null && failure != lastFailure) {
       lastFailure = failure;
-      if (isOfStorage(failure)) {
+      withoutRoom =
+          DiskReserve.isLackOfSpace(failure) && isTryingTheCut() ? attempts.onTrial() : null;
+      if (isOfStorage(failure) || withoutRoom != null) {
         attempts = attempts.running(null);
       }
       String cause = rootCause(failure).getClass().getSimpleName();
       store(
           attempts.failed(cause, describe(failure), isOfCode(failure), System.currentTimeMillis()));
     }
+  }
+
+  /** Other work can be left out, and so can be blamed for a lack of room. */
+  private boolean isTryingTheCut() {
+    PassScope share = attempts.onTrial();
+    return share != null
+        && (share.kind() == PassScope.Kind.ORDINARY || share.kind() == PassScope.Kind.ISOLATED);
+  }
+
+  /** The share of the cut that was on trial if the last failure was for lack of room, or null. */
+  PassScope withoutRoom() {
+    return withoutRoom;
   }
 
   /** Whether it is a bug or a lack of memory, which no machine's fault looks like. */

@@ -2,6 +2,7 @@ package coref.distributor;
 
 import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.KeyRange;
+import coref.store.DiskReserve;
 import coref.store.snapshot.EpochAttempts.BlamedScope;
 import coref.store.snapshot.PassScope;
 import coref.store.snapshot.PassScope.Kind;
@@ -22,6 +23,10 @@ import org.slf4j.LoggerFactory;
  * blamed only for a failure that follows a successful <i>control</i>: a pass that reads the log and
  * writes to the storage, but resolves no mention. An outage fails the control, and shrinks nothing.
  * Nor does a stored blob that cannot be read: that ends the attempt.
+ *
+ * <p>A share on trial that finds no room ends the attempt too, since only that frees the files of
+ * failed passes. No mention is blamed for it. Parts need less room for their messages and leave out
+ * the optional work, but together they write more. So attempts take turns, whole and in parts.
  *
  * <p>The blame is in the {@link AttemptLog}, so the next attempt, or the next distributor, goes
  * straight to the shares that are still in question. After {@value #MAX_BLAMES} failures the shares
@@ -49,6 +54,9 @@ final class PassPlanner {
    * controls.
    */
   private static final int BLAMES_IN_DOUBT = 10;
+
+  /** For lack of room, a pass is halved up to so often. */
+  private static final int MAX_HALVINGS_FOR_ROOM = 3;
 
   /** Runs passes, each on what the successful ones before it have built. */
   interface PassRunner {
@@ -109,9 +117,34 @@ final class PassPlanner {
         runner.runControlPass();
         failuresAtControl = log.current().failures();
       }
-      closed = blamesOn(scope).isEmpty() ? attempt(scope, examining) : narrow(scope);
+      if (!blamesOn(scope).isEmpty()) {
+        closed = narrow(scope);
+      } else if (examining && isTurnOfParts(scope)) {
+        queue.addAll(partsForRoom(scope));
+      } else {
+        closed = attempt(scope, examining);
+      }
     }
     return closed;
+  }
+
+  /** Whether this pass or an earlier one has found no room as a whole, in the last attempt. */
+  private boolean isTurnOfParts(PassScope scope) {
+    PassScope failed = log.withoutRoom();
+    return failed != null
+        && failed.kind() == Kind.ORDINARY
+        && scope.kind() == Kind.ORDINARY
+        && scope.index() % passes >= failed.index() % passes;
+  }
+
+  /** Their number differs from turn to turn, since it is not known how many would fit. */
+  private List<PassScope> partsForRoom(PassScope scope) {
+    int halvings = log.current().failures() / 2 % (MAX_HALVINGS_FOR_ROOM + 1);
+    List<PassScope> parts = List.of(scope.as(Kind.ISOLATED));
+    for (int i = 0; i < halvings; i++) {
+      parts = parts.stream().flatMap(part -> part.halves().stream()).toList();
+    }
+    return parts;
   }
 
   /** Returns whether this was the epoch's last pass, and succeeded. */
@@ -130,6 +163,7 @@ final class PassPlanner {
       return last;
     } catch (IOException | RuntimeException | VirtualMachineError e) {
       if ((!onTrial && completed < PASSES_WORTH_KEEPING)
+          || (onTrial && DiskReserve.isLackOfSpace(e))
           || e instanceof CancellationException
           || AttemptLog.isOfStorage(e)
           || Thread.currentThread().isInterrupted()) {

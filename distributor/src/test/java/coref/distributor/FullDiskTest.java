@@ -50,6 +50,8 @@ import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A refit that is under way when the disk fills. Disk and clock are simulated. */
 @Tag("slow")
@@ -158,27 +160,9 @@ final class FullDiskTest {
   }
 
   /** Each epoch keeps what has been rescored up to date, and so writes much of its day twice. */
-  @Test
-  void aRefitIsNotWaitedForWhereADayFitsOnlyWithoutIt() throws Exception {
-    publishADayThatFitsOnlyWithoutTheRefit(/* inRecovery= */ false);
-  }
-
-  /** A known issue, which is expected to fail. It is a race, so it may also pass. */
-  @Test
-  void inRecoverySuchADayCanStillBeSplitUntilItNoLongerFits() throws Exception {
-    try {
-      publishADayThatFitsOnlyWithoutTheRefit(/* inRecovery= */ true);
-    } catch (AssertionError known) {
-      assertThat(known).hasMessageContainingAll("attempts that failed with", "No space left");
-      collector.discardAttempts();
-      disk.leave(AMPLE);
-      publish();
-      assertThat(resolution().quarantine().mentions()).isZero();
-      requireWholeAndExact();
-    }
-  }
-
-  private void publishADayThatFitsOnlyWithoutTheRefit(boolean inRecovery) throws Exception {
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aRefitIsNotWaitedForWhereADayFitsOnlyWithoutIt(boolean inRecovery) throws Exception {
     while (resolution().refit().slice().next() != null) {
       publish();
     }
