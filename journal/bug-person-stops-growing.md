@@ -27,6 +27,18 @@ That is part of one pass, so it needs no recovery of its own. Treating their men
 
 An entity whose mentions share neither an identifier nor a name could not be listed; we could not make the model form one.
 
+## While a refit rescores
+
+**How it showed.** Reading the code suggested that an entity can reach its limit while a refit that has begun to rescore waits for room. A test showed more: with or without room, it was still two entities when the snapshot settled.
+
+**Cause.** A row calls for a refit as it grows, and one that is rescoring counted as the answer. But its model was fitted while the entity was small. At its limit the row grows no more, and so never called again.
+
+**Fix.** When a rescoring ends and some row has the size that calls for a refit, the new model lists the prolific entities in place, as above. Beginning the refit again lost, on paper: entities that keep growing could hold off a purge.
+
+**Test.** `EntityLimitTest.oneThatOutgrowsItsRowWhileARefitRescoresIsWholeInTheEnd`.
+
+**Cost.** A refit's last slice reads all rows of entities, and all mentions if one is that large. Until then the further mentions are apart, as [before any refit](../docs/quarantine.md#memory), in snapshots that are not `settled`.
+
 ## Under a given model: no bug
 
 It was listed as a known issue, from reading the code, that the entity still stops under `resolve --model`, which never amends its model. But `BatchJob` lifts the limit, in one process and on Spark, and no service runs under a given model.

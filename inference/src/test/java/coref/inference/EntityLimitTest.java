@@ -15,6 +15,7 @@ import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.stages.admission.MentionInput;
 import coref.model.Model;
 import coref.model.mentions.Mention;
@@ -95,12 +96,41 @@ final class EntityLimitTest {
     }
   }
 
+  /** That refit's model was fitted while the entity was small, and no growth calls for another. */
+  @ParameterizedTest
+  @EnumSource(names = {"ENOUGH", "NOT_YET"})
+  void oneThatOutgrowsItsRowWhileARefitRescoresIsWholeInTheEnd(RefitDiskSpace meanwhile) {
+    RefitDiskSpace[] room = {RefitDiskSpace.ENOUGH};
+    InferenceSettings settings = InferenceSettings.STANDARD.withSliceMentions(200);
+    try (InMemoryResolver resolver = withOneFiler(() -> room[0], settings, 6000)) {
+      Set<Long> id = entitiesOf("-", resolver);
+      resolver.advance(send(List.of()), true);
+      assertThat(resolver.resolution().refit().phase()).isEqualTo(RefitPhase.RESCORING);
+
+      room[0] = meanwhile;
+      for (int day = 1; day < 7; day++) {
+        MentionInput filings = send(filings(day + "-", 400, "Quorra Zyxwell", NUMBER));
+        resolver.advance(filings, false, (home, entity) -> Integer.MAX_VALUE);
+      }
+      assertThat(entitiesOf("-", resolver)).hasSizeGreaterThan(1);
+
+      room[0] = RefitDiskSpace.ENOUGH;
+      resolver.resolve(send(List.of()));
+
+      assertThat(entitiesOf("-", resolver)).isEqualTo(id);
+    }
+  }
+
   private InMemoryResolver withOneFiler(Supplier<RefitDiskSpace> room) {
+    return withOneFiler(room, InferenceSettings.STANDARD, 3000);
+  }
+
+  private InMemoryResolver withOneFiler(Supplier<RefitDiskSpace> room, InferenceSettings settings, int others) {
     ModelStore models = new FullDisks(new InMemoryModelStore(), room);
     InMemoryResolver resolver =
-        new InMemoryResolver(new InMemoryWorkers(2, 2), models, InferenceSettings.STANDARD, null);
+        new InMemoryResolver(new InMemoryWorkers(2, 2), models, settings, null);
     resolver.limitTaskBytes(2 << 20);
-    List<Mention> base = new ArrayList<>(new TestPopulation(1).mentions("m", 3000, 700));
+    List<Mention> base = new ArrayList<>(new TestPopulation(1).mentions("m", others, others * 7 / 30));
     base.addAll(filings("0-", 100, "Quorra Zyxwell", NUMBER));
     resolver.advance(send(base), false);
     assertThat(resolver.model().hasProlificEntities()).isFalse();

@@ -56,6 +56,25 @@ final class InPlaceRescoring {
     return gain;
   }
 
+  /** Whether an entity's row has the size that calls for a refit. */
+  static boolean anyOutgrown(Workers workers, RoundContext context) {
+    return workers.run(new CountOutgrownStage(context)).get(CounterNames.OUTGROWN) > 0;
+  }
+
+  private record CountOutgrownStage(RoundContext context) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.scan(
+          context.tables().entities(),
+          (id, row) -> {
+            if (row.length >= context.settings().prolificBytes()) {
+              counters.add(CounterNames.OUTGROWN, 1);
+            }
+            return true;
+          });
+    }
+  }
+
   private static void forEachMember(
       long[] entities, RoundContext context, Shard shard, BiConsumer<Long, Assignment> consumer) {
     shard.scan(
