@@ -40,9 +40,10 @@ The new worker took the call and gave up registering, and its watchdog allowed i
 | --- | --- | --- | --- |
 | `serve` (`NODES=1`), at `7a740e8c` | 600,000 | 686 s | nothing |
 | three nodes, before the fix below | 900,000 | 410 s | the first distributor resigned 21 s after its election. Then nothing, through a cold start and both epochs |
+| three nodes with `LONG=1`, at `38ab2221` | 1,400,000 | 670 s | nothing |
 
 While the executors took 85 s to start, the status said `stalled` for 75 s, which was true, and is too short for the alert. Executors missed single heartbeats, and the distributor's short sessions with ZooKeeper expired and were renewed.
-**Not shown:** an epoch of a full ten minutes on a cluster, which would take about 1.4 million mentions here. The case has not run on a cluster since the fix.
+In the last run the loops began once all was sent, and ran through all but the last 40 s of that epoch, beside other jobs on the machine. The status never said `stalled`.
 
 **The resignation.** A new distributor reads the epoch pointer, which has a query's deadline of 1.8 s, and it gave up at the first failure. A process that starts on a busy core can miss that, and so can each successor.
 Now it tries for the 20 s that failing epochs get. The test is `ResignationPolicyTest.aTermThatBeginsWithFailedReadsIsGivenUpOnlyIfTheyLast`. A candidate that cannot read the pointer at all holds the post 20 s longer.

@@ -40,7 +40,8 @@ final class PassPlannerTest {
   @ValueSource(ints = {3, 4, 50})
   void aCutThatHasLackedRoomIsTakenWholeOnceOnlyThatFits(int failures) throws IOException {
     for (int i = 0; i < failures; i++) {
-      assertThat(attempt(pass -> pass.kind() == Kind.ORDINARY || pass.kind() == Kind.ISOLATED)).isFalse();
+      assertThat(attempt(pass -> pass.kind() == Kind.ORDINARY || pass.kind() == Kind.ISOLATED))
+          .isFalse();
       assertThat(passes).as("the passes that have left files").hasSize(1);
     }
 

@@ -125,12 +125,14 @@ final class EntityLimitTest {
     return withOneFiler(room, InferenceSettings.STANDARD, 3000);
   }
 
-  private InMemoryResolver withOneFiler(Supplier<RefitDiskSpace> room, InferenceSettings settings, int others) {
+  private InMemoryResolver withOneFiler(
+      Supplier<RefitDiskSpace> room, InferenceSettings settings, int others) {
     ModelStore models = new FullDisks(new InMemoryModelStore(), room);
     InMemoryResolver resolver =
         new InMemoryResolver(new InMemoryWorkers(2, 2), models, settings, null);
     resolver.limitTaskBytes(2 << 20);
-    List<Mention> base = new ArrayList<>(new TestPopulation(1).mentions("m", others, others * 7 / 30));
+    List<Mention> base =
+        new ArrayList<>(new TestPopulation(1).mentions("m", others, others * 7 / 30));
     base.addAll(filings("0-", 100, "Quorra Zyxwell", NUMBER));
     resolver.advance(send(base), false);
     assertThat(resolver.model().hasProlificEntities()).isFalse();

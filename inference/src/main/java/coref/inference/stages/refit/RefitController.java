@@ -343,9 +343,9 @@ public final class RefitController {
 
   /**
    * Runs after {@link #afterSearch}. If a refit cannot help an entity that nears its limit, the
-   * model in use lists the prolific entities itself, and only those are rescored. So does a model that
-   * has just taken over, for an entity that has outgrown its row since the fit: once at its limit,
-   * that would never call for another refit.
+   * model in use lists the prolific entities itself, and only those are rescored. So does a model
+   * that has just taken over, for an entity that has outgrown its row since the fit: once at its
+   * limit, that would never call for another refit.
    *
    * @param before the state that {@code afterSearch} was given
    * @param last whether this is the epoch's last pass. An earlier one never has room
