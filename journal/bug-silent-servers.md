@@ -10,3 +10,16 @@ If no server has answered 60 pings, the supervisor reports that in ZooKeeper. Th
 **Test.** `ServerCheckTest`.
 
 **Cost.** A ping a second on each node. A server that is paused alone for 30 s is restarted.
+
+## A server that started slowly never started
+
+**How it showed.** In a search for why [a restart on an overloaded machine is slow](../docs/faults.md#the-check-at-52deb5c9). Three nodes were restarted on three cores, with three busy loops on each core and unit tests beside them.
+Each supervisor killed its server after 90 s, and then the next one, and none had served after five minutes.
+
+**Cause.** The 90 pings took no account of progress. Each successor was as slow, and took the core from the node's other processes.
+
+**Fix.** Until a server's first answer, up to 600 more pings are forgiven if it has used any CPU time since the last.
+
+**Test.** `ServerCheckTest.aServerThatComputesIsGivenLongerToStartAndOnlyForThat`.
+
+**Cost.** A server that hangs before its first answer, but is not stopped, can last eleven minutes. It is reported after 60 pings as before, so its shards move.

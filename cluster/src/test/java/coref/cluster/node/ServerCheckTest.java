@@ -2,6 +2,7 @@ package coref.cluster.node;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import java.time.Duration;
 import java.util.OptionalLong;
 import org.junit.jupiter.api.Test;
 
@@ -9,8 +10,12 @@ class ServerCheckTest {
   private final ServerCheck check = new ServerCheck();
 
   private int pingsUntilKilled(long pid) {
+    return pingsUntilKilled(pid, Duration.ZERO);
+  }
+
+  private int pingsUntilKilled(long pid, Duration cpuForEach) {
     int pings = 1;
-    while (!check.hasHung(OptionalLong.of(pid), false)) {
+    while (!check.hasHung(OptionalLong.of(pid), false, cpuForEach.multipliedBy(pings))) {
       pings++;
     }
     return pings;
@@ -21,6 +26,16 @@ class ServerCheckTest {
     assertThat(check.hasHung(OptionalLong.of(1), true)).isFalse();
     assertThat(pingsUntilKilled(1)).isEqualTo(ServerCheck.MAX_UNANSWERED);
     assertThat(pingsUntilKilled(2)).isEqualTo(ServerCheck.MAX_UNANSWERED_AT_START);
+  }
+
+  @Test
+  void aServerThatComputesIsGivenLongerToStartAndOnlyForThat() {
+    Duration little = Duration.ofMillis(10);
+    assertThat(pingsUntilKilled(1, little))
+        .isEqualTo(ServerCheck.MAX_UNANSWERED_AT_START + ServerCheck.MAX_FORGIVEN_AT_START);
+
+    assertThat(check.hasHung(OptionalLong.of(2), true)).isFalse();
+    assertThat(pingsUntilKilled(2, little)).isEqualTo(ServerCheck.MAX_UNANSWERED);
   }
 
   @Test
