@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import java.util.concurrent.CancellationException;
 import coref.inference.dataflow.WorkerFailure;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
@@ -109,6 +110,8 @@ final class AttemptLog {
   private static boolean mayBeOfMachine(Throwable failure) {
     return failure instanceof IOException
         || failure instanceof TimeoutException
+        || failure instanceof CancellationException
+        || failure instanceof InterruptedException
         || (failure instanceof WorkerFailure remote && !remote.isBug())
         || (failure.getCause() != null && mayBeOfMachine(failure.getCause()));
   }
