@@ -72,6 +72,33 @@ def test_rare_values_are_the_same_text_as_from_a_frame(service: Service, client:
     assert mention.attrs == {"huge": "2" + "0" * 23, "tiny": "0.0000000001", "k": "v; w"}
 
 
+def test_nested_times_and_half_floats_are_the_same_text_as_from_a_frame(
+    service: Service, client: Client, tmp_path: Path
+) -> None:
+    born, filed = pd.Timestamp("1971-04-09"), pd.Timestamp("2026-01-05T14:30")
+    plain, zoned = pa.timestamp("us"), pa.timestamp("us", "America/New_York")
+    life = pa.struct([("birth", pa.struct([("date", plain)])), ("filing", pa.struct([("date", zoned)]))])
+    columns = {
+        "life": pa.array([{"birth": {"date": born}, "filing": {"date": filed}}], life),
+        "seen": pa.array([[born, filed]], pa.list_(plain)),
+        "year": pd.Series([1971], dtype="float16"),
+        "missing": pa.array(pd.Series([float("nan")], dtype="float16").to_numpy()),
+        "scores": pa.ListArray.from_arrays([0, 1], pa.array(pd.Series([0.1], dtype="float16"))),
+    }
+    row = {"id": ["neighbours"], "type": ["person"], "name": ["Isaura Pell"]}
+    pq.write_table(pa.table(row | columns), tmp_path / "nested.parquet")
+    service.run("ingest", tmp_path / "nested.parquet", "--wait")
+    [mention] = frames.mentions(pd.read_parquet(tmp_path / "nested.parquet"))
+    assert client.mention("neighbours").mention.attrs == mention.attrs
+    assert mention.attrs == {
+        "life_birth": "1971-04-09",
+        "life_filing": "2026-01-05T09:30:00-05:00",
+        "seen": "1971-04-09; 2026-01-05T14:30:00Z",
+        "year": "1971",
+        "scores": "0.0999755859375",
+    }
+
+
 def test_an_earlier_file_is_found_though_it_began_with_a_gap(service: Service, tmp_path: Path) -> None:
     table, options = tmp_path / "gap.csv", ("--type", "person", "--number-rows")
     table.write_text("name\n" + "\n" * 100 + "Ottoline Farraday\n" * 20)

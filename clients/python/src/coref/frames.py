@@ -8,6 +8,7 @@ from datetime import UTC, datetime, time, timedelta
 from decimal import Decimal
 from typing import Any, cast
 
+import numpy as np
 import pandas as pd
 
 from .client import Client
@@ -179,6 +180,11 @@ def _text(value: Any, in_id: bool = False) -> str:
         return "; ".join(filter(None, sorted(items) if isinstance(value, set | frozenset) else items))
     if pd.isna(value):
         return ""
+    # The items of a list come as NumPy's own types.
+    if isinstance(value, np.datetime64):
+        value = pd.Timestamp(value)
+    elif isinstance(value, np.float16):
+        value = float(value)
     if pd.api.types.is_bool(value):
         return str(value).lower()
     if pd.api.types.is_float(value) and math.isfinite(value):

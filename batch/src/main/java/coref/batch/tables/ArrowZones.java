@@ -1,5 +1,11 @@
 package coref.batch.tables;
 
+import org.apache.parquet.schema.Type;
+import org.apache.parquet.schema.MessageType;
+import java.util.stream.Stream;
+import java.util.IdentityHashMap;
+import java.util.ArrayList;
+import java.time.ZoneOffset;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -34,7 +40,10 @@ final class ArrowZones {
   private static final int MAX_DEPTH = 64;
 
   private final ByteBuffer bytes;
-  private final Map<List<String>, ZoneId> zones = new HashMap<>();
+
+  /** For each column, the zones of its leaves in their order. Most have UTC, which is none. */
+  private final Map<String, List<ZoneId>> zones = new HashMap<>();
+
   private final Set<String> durations = new HashSet<>();
   private int fields;
 
@@ -42,9 +51,31 @@ final class ArrowZones {
     bytes = ByteBuffer.wrap(message).order(LITTLE_ENDIAN);
   }
 
-  /** By the names of a column and of the timestamp, which are the same unless it is nested. */
-  Map<List<String>, ZoneId> zones() {
-    return zones;
+  /**
+   * By the identity of this schema's leaves. Arrow has other names for some, but the same order.
+   */
+  @SuppressWarnings("IdentityHashMapUsage")
+  Map<Type, ZoneId> zones(MessageType schema) {
+    Map<Type, ZoneId> byLeaf = new IdentityHashMap<>();
+    for (Type column : schema.getFields()) {
+      List<ZoneId> ofColumn = zones.getOrDefault(column.getName(), List.of());
+      if (ofColumn.stream().anyMatch(zone -> !zone.equals(ZoneOffset.UTC))) {
+        List<Type> leaves = leavesOf(column).toList();
+        if (leaves.size() != ofColumn.size()) {
+          throw new IllegalArgumentException("the Arrow schema does not fit " + column.getName());
+        }
+        for (int i = 0; i < leaves.size(); i++) {
+          byLeaf.put(leaves.get(i), ofColumn.get(i));
+        }
+      }
+    }
+    return byLeaf;
+  }
+
+  private static Stream<Type> leavesOf(Type type) {
+    return type.isPrimitive()
+        ? Stream.of(type)
+        : type.asGroupType().getFields().stream().flatMap(ArrowZones::leavesOf);
   }
 
   /** The columns that hold durations, which Parquet has as bare numbers. */
@@ -74,11 +105,12 @@ final class ArrowZones {
     if (tag != 0 && bytes.get(tag) == DURATION_TAG) {
       durations.add(column);
     }
-    if (tag != 0 && bytes.get(tag) == TIMESTAMP_TAG) {
-      String zone = text(follow(slot(field, FIELD_TYPE)), TIMESTAMP_ZONE);
-      if (!zone.isEmpty()) {
-        zones.put(List.of(column, text(field, FIELD_NAME)), ZoneId.of(zone));
-      }
+    if (tables(field, FIELD_CHILDREN).findAny().isEmpty()) {
+      boolean isTime = tag != 0 && bytes.get(tag) == TIMESTAMP_TAG;
+      String zone = isTime ? text(follow(slot(field, FIELD_TYPE)), TIMESTAMP_ZONE) : "";
+      zones
+          .computeIfAbsent(column, name -> new ArrayList<>())
+          .add(zone.isEmpty() ? ZoneOffset.UTC : ZoneId.of(zone));
     }
     tables(field, FIELD_CHILDREN).forEach(child -> visit(column, child, depth + 1));
   }

@@ -32,7 +32,7 @@ final class ParquetTable implements InputTable {
 
   private final ParquetFileReader file;
   private final MessageType schema;
-  private final Map<List<String>, ZoneId> zones;
+  private final Map<Type, ZoneId> zones;
   private final Set<String> coded = new HashSet<>();
   private RecordReader<Group> rows;
   private long left;
@@ -57,7 +57,7 @@ final class ParquetTable implements InputTable {
     }
     try {
       ArrowZones arrow = ArrowZones.of(file.getFileMetaData().getKeyValueMetaData());
-      zones = arrow.zones();
+      zones = arrow.zones(schema);
       coded.addAll(arrow.durations());
     } catch (RuntimeException e) {
       file.close();
@@ -161,7 +161,7 @@ final class ParquetTable implements InputTable {
         throw new BadInputException("it is stored as bare numbers");
       }
       return conversion.apply(
-          new ParquetText(name, reading == Reading.EARLIER ? Map.of() : zones, reading));
+          new ParquetText(reading == Reading.EARLIER ? Map.of() : zones, reading));
     } catch (RuntimeException e) {
       throw new BadInputException(
           "the column \"%s\" cannot be read as text (%s); convert it, or --ignore it"

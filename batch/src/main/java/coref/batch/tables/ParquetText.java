@@ -21,7 +21,6 @@ import java.time.ZonedDateTime;
 import java.time.format.DateTimeFormatter;
 import java.time.temporal.ChronoUnit;
 import java.util.LinkedHashMap;
-import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.StringJoiner;
@@ -43,7 +42,7 @@ import org.joda.time.DateTimeZone;
  *
  * @param zones see {@link ArrowZones}
  */
-record ParquetText(String column, Map<List<String>, ZoneId> zones, Reading reading) {
+record ParquetText(Map<Type, ZoneId> zones, Reading reading) {
   private static final long JULIAN_DAY_OF_1970 = 2_440_588;
   private static final MathContext ONE_DIGIT = new MathContext(1);
   private static final Set<LogicalTypeAnnotation> TEXTS =
@@ -190,10 +189,7 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, Reading readi
   }
 
   private ZoneId zone(PrimitiveType type) {
-    // Arrow and Parquet have different names for the items of a list.
-    return zones.getOrDefault(
-        List.of(column, type.getName()),
-        zones.getOrDefault(List.of(column, "item"), ZoneOffset.UTC));
+    return zones.getOrDefault(type, ZoneOffset.UTC);
   }
 
   /** Pandas keeps a date as its midnight, in the column's zone. */
@@ -220,10 +216,13 @@ record ParquetText(String column, Map<List<String>, ZoneId> zones, Reading readi
     return reading == Reading.ID && !ofUtc ? instant.toString() : date.toString();
   }
 
-  private static String binary(Binary value, PrimitiveType type) {
+  private String binary(Binary value, PrimitiveType type) {
     LogicalTypeAnnotation meaning = type.getLogicalTypeAnnotation();
     if (meaning instanceof DecimalLogicalTypeAnnotation decimal) {
       return new BigDecimal(new BigInteger(value.getBytes()), decimal.getScale()).toPlainString();
+    }
+    if (LogicalTypeAnnotation.float16Type().equals(meaning) && !asEarlier()) {
+      return real(digits((double) Float.parseFloat(type.stringifier().stringify(value))));
     }
     // Older writers do not mark their strings. The library has a text for UUIDs and the like.
     if (meaning != null && !TEXTS.contains(meaning)) {
