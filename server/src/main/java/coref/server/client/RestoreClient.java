@@ -1,5 +1,7 @@
 package coref.server.client;
 
+import java.util.stream.Stream;
+import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -42,6 +44,12 @@ public final class RestoreClient {
 
   /** A guess. A request has room for mentions that take eight times as much. */
   private static final long BYTES_PER_MENTION = 2_000;
+
+  /** What these hold depends on the exporter's rights. */
+  private static final Predicate<StagedChunk> BY_RIGHTS =
+      chunk ->
+          chunk.kind().equals(ExportFile.CONFLICTS.label())
+              || chunk.kind().equals(ExportFile.SUPERSEDED.label());
 
   private final long maxSubmittedBytes;
   private final boolean keepSharedTokens;
@@ -107,6 +115,7 @@ public final class RestoreClient {
     }
     JsonNode restored = await(first, export, above);
     checkAccess(folders, joins);
+    checkRevisions(joins ? folders : List.of());
     return restored;
   }
 
@@ -129,9 +138,9 @@ public final class RestoreClient {
     }
     boolean joins = isUnderWay(export, above);
     boolean complete = joins;
-    // Or else another slice could complete an earlier upload of the one that has the trail.
-    List<Path> inOrder = new ArrayList<>(folders);
-    sliceZeroOf(folders).ifPresent(zero -> Collections.swap(inOrder, 0, inOrder.indexOf(zero)));
+    // These go first, or else another slice could complete their earlier upload.
+    List<Path> again = joins ? folders : alreadySent(folders, state);
+    List<Path> inOrder = Stream.concat(again.stream(), folders.stream()).distinct().toList();
     for (int i = 0; i < inOrder.size() && !complete; i++) {
       progress.accept("Checking " + inOrder.get(i));
       verifier.verifySlice(inOrder.get(i));
@@ -141,8 +150,45 @@ public final class RestoreClient {
       return Optional.empty();
     }
     JsonNode restored = await(first, export, above);
-    checkAccess(folders, joins);
+    checkAccess(folders, !again.isEmpty());
+    checkRevisions(again);
     return Optional.of(restored);
+  }
+
+  private List<Path> alreadySent(List<Path> folders, JsonNode state) throws IOException {
+    List<Path> sent = new ArrayList<>();
+    for (Path folder : folders) {
+      ExportFolder slice = new ExportFolder(folder);
+      int first = slice.header().part() * submissionsOf(slice);
+      if (state.path("slices").valueStream().anyMatch(part -> part.asInt() == first)) {
+        sent.add(folder);
+      }
+    }
+    return sent;
+  }
+
+  /** Of these slices, an earlier upload from a reader's export may have been restored. */
+  private void checkRevisions(List<Path> folders) throws IOException, InterruptedException {
+    for (Path folder : folders) {
+      ExportFolder slice = new ExportFolder(folder);
+      if (sizeOf(slice, ExportFile.SUPERSEDED) == 0) {
+        continue;
+      }
+      Path restored = Files.createTempFile("coref-restore", ".ndjson");
+      try {
+        client.download(
+            "/v1/snapshots/latest/superseded?part=%d&parts=%d"
+                .formatted(slice.header().part(), slice.header().parts()),
+            restored);
+        if (Files.size(restored) == 0) {
+          throw new IOException(
+              "An earlier command restored this epoch, but without the replaced revisions of %s. Restore into a new service."
+                  .formatted(folder));
+        }
+      } finally {
+        Files.delete(restored);
+      }
+    }
   }
 
   private static Optional<Path> sliceZeroOf(List<Path> folders) throws IOException {
@@ -187,14 +233,14 @@ public final class RestoreClient {
     ExportFolder.Header header = slice.header();
     long bytes =
         header.parts() == 1
-            ? sizeOf(slice)
+            ? sizeOf(slice, ExportFile.values())
             : header.claim().mentions() / header.parts() * BYTES_PER_MENTION;
     return Math.toIntExact(1 + bytes / maxSubmittedBytes);
   }
 
-  private static long sizeOf(ExportFolder slice) throws IOException {
+  private static long sizeOf(ExportFolder slice, ExportFile... kinds) throws IOException {
     long bytes = 0;
-    for (ExportFile kind : ExportFile.values()) {
+    for (ExportFile kind : kinds) {
       for (Path file : slice.files(kind)) {
         bytes += Files.size(file);
       }
@@ -268,8 +314,9 @@ public final class RestoreClient {
       uploads.awaitAll();
     }
     // These can differ from run to run, so they take no part in the division.
-    List<StagedChunk> access = new ArrayList<>();
-    Uploader inTurn = (kind, body) -> access.add(upload(kind, body));
+    List<StagedChunk> undivided = new ArrayList<>(chunks.stream().filter(BY_RIGHTS).toList());
+    chunks.removeIf(BY_RIGHTS);
+    Uploader inTurn = (kind, body) -> undivided.add(upload(kind, body));
     new AuditClient(client).upload(slice.folder().resolve(ExportFolder.AUDIT_TRAIL), inTurn);
     if (header.part() == 0) {
       new RestrictionsClient(client).upload(slice.folder(), keepSharedTokens, inTurn, progress);
@@ -284,7 +331,7 @@ public final class RestoreClient {
                   (int) ((long) chunks.size() * i / count),
                   (int) ((long) chunks.size() * (i + 1) / count)));
       if (i == 0) {
-        some.addAll(access);
+        some.addAll(undivided);
       }
       complete =
           submit(

@@ -96,6 +96,9 @@ class RestoreTest {
           new CorefClient(
               List.of(old.url), GatewayFixture.TOKENS.of(TokenRole.READ), Duration.ZERO);
       new ExportClient(analyst, byAnalyst).write("latest", 0, 1);
+      for (int part = 0; part < slices.size(); part++) {
+        new ExportClient(analyst, byReader(part)).write("latest", part, slices.size());
+      }
       assertThat(byAnalyst.resolve("audit.ndjson")).doesNotExist();
       assertThat(new ExportFolder(byAnalyst).files(ExportFile.SUPERSEDED)).isEmpty();
     }
@@ -276,13 +279,17 @@ class RestoreTest {
   }
 
   private Path sliceZeroWithoutItsTrail() throws IOException {
-    Path copy = folder.resolve("no-audit");
-    try (Stream<Path> files = Files.walk(slices.get(0))) {
-      for (Path file : files.filter(it -> !it.endsWith("audit.ndjson")).toList()) {
-        Files.copy(file, copy.resolve(slices.get(0).relativize(file)));
+    return sliceWithout(0, "audit.ndjson");
+  }
+
+  private Path sliceWithout(int part, String name) throws IOException {
+    Path copy = folder.resolve("lacking");
+    try (Stream<Path> files = Files.walk(slices.get(part))) {
+      for (Path file : files.filter(it -> !it.endsWith(name)).toList()) {
+        Files.copy(file, copy.resolve(slices.get(part).relativize(file)));
       }
     }
-    new ExportFolder(copy).complete(snapshot.toString().getBytes(UTF_8), 0, 2);
+    new ExportFolder(copy).complete(snapshot.toString().getBytes(UTF_8), part, 2);
     return copy;
   }
 
@@ -292,6 +299,45 @@ class RestoreTest {
     client().restoreSome(List.of(slices.get(1), slices.get(0)), verifier, 0);
 
     assertThat(actions()).hasSize(3 + 14);
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {true, false})
+  void aReadersSliceDoesNotDisplaceAnAdministrators(boolean readersFirst) throws Exception {
+    int part = sliceWithReplacedRevisions();
+    Path first = readersFirst ? byReader(part) : slices.get(part);
+    Path again = readersFirst ? slices.get(part) : byReader(part);
+    client().restoreSome(List.of(first), verifier, 0);
+    client().restoreSome(List.of(slices.get(1 - part), again), verifier, 0);
+
+    assertRestored();
+  }
+
+  @Test
+  void aSliceThatIsSentAgainKeepsTheHigherEpochToGoOnFrom() throws Exception {
+    client().restoreSome(List.of(slices.get(0)), verifier, 900);
+    client().restoreSome(List.of(slices.get(0)), verifier, 0);
+    client().restoreSome(List.of(slices.get(1)), verifier, 0);
+
+    assertThat(fixture.client().latest().path("epoch").asLong()).isGreaterThan(900);
+  }
+
+  @Test
+  void aCommandThatJoinsARestoreWithoutItsReplacedRevisionsFails() throws Exception {
+    int part = sliceWithReplacedRevisions();
+    Path lacking = sliceWithout(part, ExportFile.SUPERSEDED.fileName(part));
+    buildWithoutPublishing(client(), List.of(slices.get(1 - part), lacking));
+
+    assertThatThrownBy(() -> joining().restore(slices, verifier, 0))
+        .hasMessageContaining("replaced revisions");
+  }
+
+  private static int sliceWithReplacedRevisions() throws IOException {
+    return Files.size(slices.get(0).resolve(ExportFile.SUPERSEDED.fileName(0))) > 0 ? 0 : 1;
+  }
+
+  private static Path byReader(int part) {
+    return source.resolve("reader" + part);
   }
 
   /** It lets the restore that is under way be published once it waits for that. */

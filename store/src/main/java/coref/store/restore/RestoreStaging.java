@@ -40,7 +40,7 @@ public final class RestoreStaging {
       List<RestoreSubmission> slices, List<RestoreSubmission> submissions, String refusal) {
     private static StagingState of(List<RestoreSubmission> submissions) {
       Map<Integer, RestoreSubmission> slices = new TreeMap<>();
-      submissions.forEach(slice -> slices.put(slice.part(), slice));
+      submissions.forEach(slice -> slices.merge(slice.part(), slice, RestoreSubmission::and));
       return new StagingState(List.copyOf(slices.values()), submissions, null);
     }
 

@@ -1,6 +1,7 @@
 package coref.store.restore;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
+import coref.store.export.ExportFile;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.store.export.LastFit;
@@ -53,6 +54,16 @@ public record RestoreSubmission(
 
   List<StagedChunk> chunksOf(String kind) {
     return chunks.stream().filter(chunk -> chunk.kind().equals(kind)).toList();
+  }
+
+  /**
+   * What counts of a slice that was sent twice, in either order. A reader's export lacks the
+   * replaced revisions and their conflicts, and is otherwise the same.
+   */
+  RestoreSubmission and(RestoreSubmission other) {
+    RestoreSubmission fuller = other.chunksOf(ExportFile.SUPERSEDED.label()).isEmpty() ? this : other;
+    return new RestoreSubmission(
+        snapshot, part, parts, Math.max(above, other.above), fuller.chunks, renumber, unsettled);
   }
 
   /** The restored epoch is higher than this. */
