@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import java.util.concurrent.CancellationException;
 import coref.inference.dataflow.WorkerFailure;
 import coref.store.BlobStore;
 import coref.store.DiskReserve;
@@ -10,6 +9,7 @@ import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.PassScope;
 import java.io.IOException;
+import java.util.concurrent.CancellationException;
 import java.util.concurrent.TimeoutException;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;

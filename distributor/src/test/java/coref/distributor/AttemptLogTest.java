@@ -1,8 +1,8 @@
 package coref.distributor;
 
-import coref.inference.dataflow.KeyRange;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.dataflow.KeyRange;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
 import coref.store.snapshot.EpochAttempts.BlamedScope;

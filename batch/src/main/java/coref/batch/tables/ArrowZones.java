@@ -1,23 +1,23 @@
 package coref.batch.tables;
 
-import org.apache.parquet.schema.Type;
-import org.apache.parquet.schema.MessageType;
-import java.util.stream.Stream;
-import java.util.IdentityHashMap;
-import java.util.ArrayList;
-import java.time.ZoneOffset;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
+import java.time.ZoneOffset;
+import java.util.ArrayList;
 import java.util.Base64;
 import java.util.HashMap;
 import java.util.HashSet;
+import java.util.IdentityHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.parquet.schema.MessageType;
+import org.apache.parquet.schema.Type;
 
 /**
  * The time zones of a Parquet file's columns. Parquet itself has none; pandas, Polars and all that

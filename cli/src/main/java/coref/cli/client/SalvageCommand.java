@@ -140,7 +140,9 @@ public final class SalvageCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     try {
       String nodes = URLEncoder.encode(String.join(",", gone), UTF_8);
-      client.request("/v1/salvage?nodes_are_gone=" + nodesAreGone + "&gone=" + nodes);
+      // An older service takes an empty list for none at all, and so for every node that is down.
+      boolean any = nodesAreGone && !gone.isEmpty();
+      client.request("/v1/salvage?nodes_are_gone=" + any + "&gone=" + nodes);
     } catch (ErrorResponseException e) {
       if (e.status() != 409) {
         throw e;

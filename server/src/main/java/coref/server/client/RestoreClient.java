@@ -1,7 +1,5 @@
 package coref.server.client;
 
-import java.util.stream.Stream;
-import java.util.function.Predicate;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -24,6 +22,8 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Optional;
 import java.util.function.Consumer;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Checks and uploads the slices of an export, and waits for their epoch. Every step is safe to

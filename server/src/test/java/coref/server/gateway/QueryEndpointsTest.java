@@ -253,6 +253,7 @@ class QueryEndpointsTest {
   void aBadRequestIsToldWhatToMend() throws Exception {
     assertDetail("/v1/search", "\"name\" is missing");
     assertDetail("/v1/search?name=a&type=vessel", "expected \"person\" or \"company\"");
+    assertDetail("/v1/search?name=a&type=&attr.birth_date=", "is empty");
     assertDetail("/v1/search?name=a&name=b", "given twice");
     assertDetail("/v1/search?name=a&limit=ten", "expected a whole number");
     assertDetail("/v1/entities/e1?limit=0", "expected 1 to");

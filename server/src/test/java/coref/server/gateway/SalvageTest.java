@@ -33,6 +33,7 @@ import coref.store.lsm.LayerStack;
 import coref.store.lsm.SegmentCache;
 import coref.store.lsm.ShardView;
 import coref.store.segment.RowCursor;
+import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.RecentOrders;
@@ -132,6 +133,16 @@ class SalvageTest {
     assertThat(lost().path("ledgers")).isEmpty();
     assertThat(lost().path("last_salvage").isNull()).isTrue();
     assertThatThrownBy(() -> fixture.client().post("/v1/salvage", "")).hasMessageContaining("409");
+  }
+
+  @Test
+  void anEmptyListOfNodesThatAreGoneGivesUpNone() throws Exception {
+    lose(0, segment -> false);
+    var awaited = new DataLoss.LostLedger(1, DataLoss.Kind.RECORD, 0, null, List.of("n3"));
+    fixture.files.pointer().record(new DataLoss(newest.epoch(), List.of(awaited)));
+
+    assertThatThrownBy(() -> fixture.client().post("/v1/salvage?nodes_are_gone=true&gone=", ""))
+        .hasMessageContaining("409");
   }
 
   @Test

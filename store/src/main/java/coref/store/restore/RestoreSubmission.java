@@ -61,9 +61,10 @@ public record RestoreSubmission(
    * replaced revisions and their conflicts, and is otherwise the same.
    */
   RestoreSubmission and(RestoreSubmission other) {
-    RestoreSubmission fuller = other.chunksOf(ExportFile.SUPERSEDED.label()).isEmpty() ? this : other;
+    RestoreSubmission fuller =
+        other.chunksOf(ExportFile.SUPERSEDED.label()).isEmpty() ? this : other;
     return new RestoreSubmission(
-        snapshot, part, parts, Math.max(above, other.above), fuller.chunks, renumber, unsettled);
+        snapshot, part, parts, Math.max(above, other.above), fuller.chunks, renumber, unsettled, fit);
   }
 
   /** The restored epoch is higher than this. */

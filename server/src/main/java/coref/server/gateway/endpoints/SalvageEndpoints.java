@@ -96,8 +96,9 @@ public final class SalvageEndpoints {
     EpochPointer pointer = deployment.storage().pointer();
     DataLoss dataLoss = pointer.dataLoss().ifCurrentAt(newest);
     List<String> gone = new ArrayList<>(nodesAreGone ? dataLoss.awaitedNodes() : List.of());
-    if (request.parameter("gone") != null) {
-      gone.retainAll(List.of(request.parameter("gone").split(",", -1)));
+    String named = request.parameters().get("gone"); // An empty list names nobody.
+    if (named != null) {
+      gone.retainAll(List.of(named.split(",", -1)));
     }
     DataLoss.SalvageConsent consent = new DataLoss.SalvageConsent(dataLoss.fingerprint(), gone);
     if (!dataLoss.needsSalvage()) {

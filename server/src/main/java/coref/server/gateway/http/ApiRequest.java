@@ -1,16 +1,18 @@
 package coref.server.gateway.http;
 
+import com.google.common.base.Strings;
 import coref.model.mentions.BadInputException;
 import io.vertx.core.Future;
 import io.vertx.core.http.HttpServerRequest;
 import java.util.Map;
+import java.util.Objects;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * A request as an endpoint sees it.
  *
  * @param argument the segment of the path that stands where the route has braces
- * @param parameters those of the query that have a value
+ * @param parameters those of the query, with the empty ones
  * @param finished completes once the reply is sent, or given up
  * @param caller null if the route needs no token
  */
@@ -33,9 +35,9 @@ public record ApiRequest(
     CompletableFuture<?> stillWanted();
   }
 
-  /** The parameter, or null. */
+  /** The parameter, or null if it is missing or empty. */
   public String parameter(String name) {
-    return parameters.get(name);
+    return Strings.emptyToNull(parameters.get(name));
   }
 
   public int integer(String name, int otherwise) {
@@ -49,7 +51,7 @@ public record ApiRequest(
   }
 
   public boolean flag(String name) {
-    String text = parameters.getOrDefault(name, "false");
+    String text = Objects.requireNonNullElse(parameter(name), "false");
     if (!text.equals("true") && !text.equals("false")) {
       throw new BadInputException("\"%s\" is \"%s\"; expected true or false".formatted(name, text));
     }

@@ -27,9 +27,11 @@ public record RequestTarget(List<String> segments, Map<String, String> parameter
       int equals = pair.indexOf('=');
       String name = decode(equals < 0 ? pair : pair.substring(0, equals));
       String value = equals < 0 ? "" : decode(pair.substring(equals + 1));
-      if (!value.isEmpty() && parameters.put(name, value) != null) {
+      String earlier = parameters.getOrDefault(name, "");
+      if (!value.isEmpty() && !earlier.isEmpty()) {
         throw new BadInputException('"' + name + "\" is given twice; give it once");
       }
+      parameters.put(name, earlier + value);
     }
     return new RequestTarget(segments, parameters);
   }
