@@ -99,12 +99,27 @@ record StoredLayer(LocalSegment copy, long firstKey, long lastKey) implements La
 
       @Override
       public byte[] row() {
-        return rows.row();
+        return current(RowCursor::row);
       }
 
       @Override
       public boolean isPatch() {
-        return rows.isPatch();
+        return current(RowCursor::isPatch);
+      }
+
+      /** A large row is read only now. */
+      private <T> T current(Function<RowCursor, T> part) {
+        try {
+          return part.apply(rows);
+        } catch (CorruptSegmentException e) {
+          return copy.read(
+              reader -> {
+                RowCursor again = reader.cursor(table, key, last);
+                again.next();
+                rows = again;
+                return part.apply(again);
+              });
+        }
       }
     };
   }

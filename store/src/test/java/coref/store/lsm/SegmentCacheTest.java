@@ -1,5 +1,7 @@
 package coref.store.lsm;
 
+import java.util.Map;
+import java.util.Random;
 import static coref.store.segment.SegmentTest.PACKED;
 import static java.nio.file.StandardOpenOption.WRITE;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -246,6 +248,32 @@ final class SegmentCacheTest {
       view.scan(PACKED, (key, row) -> keys.add(key));
     }
     assertThat(keys).isEqualTo(LongStream.range(0, ROWS).boxed().toList());
+    assertThat(blobs.fetches).hasValue(1);
+  }
+
+  @Test
+  void soDoesOneThatMeetsItInALargeRow() throws IOException {
+    byte[] large = new byte[2 << 20];
+    new Random(1).nextBytes(large);
+    NavigableMap<Long, byte[]> rows =
+        new TreeMap<>(Map.of(1L, new byte[] {1}, 2L, large, 3L, new byte[] {3}));
+    Segment segment =
+        folder
+            .write(
+                1,
+                0,
+                TableFamily.DIRECTORY,
+                0,
+                Long.MAX_VALUE,
+                writer -> writer.write(PACKED, SegmentTest.cursor(rows)))
+            .orElseThrow();
+    file = folder.fileOf(segment);
+    List<Integer> lengths = new ArrayList<>();
+    try (ShardView view = folder.open(List.of(segment))) {
+      overwriteTheMiddle();
+      view.scan(PACKED, (key, row) -> lengths.add(row.length));
+    }
+    assertThat(lengths).containsExactly(1, large.length, 1);
     assertThat(blobs.fetches).hasValue(1);
   }
 
