@@ -22,6 +22,7 @@ import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.decisions.DecisionState;
 import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.updates.SubEntityExpander;
 import coref.model.Decision;
 import coref.model.Model;
 import coref.model.Summary;
@@ -190,6 +191,29 @@ final class SnapshotRebuilderTest {
     Manifest upgraded = builder.rebuilder().jobFor(old, false).orElseThrow().run();
 
     assertThat(upgraded.resolution().settled()).isTrue();
+  }
+
+  @Test
+  void norDoesItTakeAnEntityApart() throws IOException {
+    var planting = new RebuildPassExecutor(local.environment, local.workers, SEARCH, original);
+    Stage mark =
+        (shard, exchange, counters) -> {
+          List<Long> handles = new ArrayList<>();
+          shard.scan(InferenceTables.MENTIONS, (handle, row) -> handles.add(handle));
+          shard.put(InferenceTables.MENTIONS_TO_EXPAND, handles.get(0), new byte[1]);
+        };
+    var unused = planting.run(workers -> workers.run(mark));
+    Manifest old =
+        planting.result(
+            original.resolution(), new Provenance(new FormatVersions(4, 4, 1, 0), null));
+
+    Manifest upgraded = builder.rebuilder().jobFor(old, false).orElseThrow().run();
+
+    Stage count =
+        (shard, exchange, counters) ->
+            counters.add("marks", SubEntityExpander.marked(shard).size());
+    var counting = new RebuildPassExecutor(local.environment, local.workers, SEARCH, upgraded);
+    assertThat(counting.run(workers -> workers.run(count)).get("marks")).isZero();
   }
 
   @Test

@@ -1,14 +1,10 @@
 package coref.distributor.rebuild;
 
 import coref.inference.context.InferenceSettings;
-import coref.inference.dataflow.Counters;
-import coref.inference.dataflow.Exchange;
-import coref.inference.dataflow.Shard;
-import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.WorkerFailure;
-import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
+import coref.inference.stages.admission.DropCarriedSearchStage;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
 import coref.query.index.QueryIndex;
@@ -203,7 +199,7 @@ public final class SnapshotRebuilder {
     passes.reset();
     if (owesNoSearch && base.needsUpgrade()) {
       // Version 0.1 left entities for the next epoch's search, which would move mentions.
-      passes.run(pipeline -> pipeline.run(new DropUnsettledStage()));
+      passes.run(pipeline -> pipeline.run(new DropCarriedSearchStage()));
     }
     ResolutionState rebuilt =
         new DerivedTableRebuild(passes.models(), settings, passes).run(base.resolution(), model);
@@ -212,12 +208,5 @@ public final class SnapshotRebuilder {
           .rewriteRecord(); // An older segment has no landmarks, and so is lost with its last byte.
     }
     return passes.result(rebuilt, base.provenance().upgraded());
-  }
-
-  private record DropUnsettledStage() implements Stage {
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      shard.clear(InferenceTables.UNSETTLED);
-    }
   }
 }

@@ -1,9 +1,9 @@
 package coref.store.restore;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
-import coref.store.export.ExportFile;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
+import coref.store.export.ExportFile;
 import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
 import coref.store.snapshot.EpochNumbers;
@@ -64,7 +64,14 @@ public record RestoreSubmission(
     RestoreSubmission fuller =
         other.chunksOf(ExportFile.SUPERSEDED.label()).isEmpty() ? this : other;
     return new RestoreSubmission(
-        snapshot, part, parts, Math.max(above, other.above), fuller.chunks, renumber, unsettled, fit);
+        snapshot,
+        part,
+        parts,
+        Math.max(above, other.above),
+        fuller.chunks,
+        renumber,
+        unsettled,
+        fit);
   }
 
   /** The restored epoch is higher than this. */

@@ -7,7 +7,7 @@ import coref.inference.dataflow.Stage;
 import coref.inference.schema.InferenceTables;
 import coref.inference.updates.SubEntityExpander;
 
-/** Gives up the search that earlier passes have left, since it fails with no other work. */
+/** Gives up the search that earlier passes have left, as when it fails with no other work. */
 public record DropCarriedSearchStage() implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
