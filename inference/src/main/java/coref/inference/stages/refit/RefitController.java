@@ -41,7 +41,8 @@ import java.util.function.BiFunction;
  * <p>A refit has three phases. The model is fitted on a sample, beside the epochs. Each epoch then
  * rescores one slice of the corpus into the other generation's tables, and the last one switches to
  * them. Finally each epoch reviews one slice of the entities under the new model. A corpus that is
- * tiny, or that this epoch has more than doubled, goes through all of it at once.
+ * tiny, or that this epoch has more than doubled, goes through all of it at once, unless its
+ * mentions are too long for that.
  *
  * <p>A bulk load's model is fitted to all of its mentions while they are in the log. Any other load
  * ends in a refit, and until then has a model that is made for a larger corpus than it has seen.
@@ -206,6 +207,7 @@ public final class RefitController {
     long epoch = previous.epoch() + 1;
     if (!due
         || !models.mayRefitImmediately()
+        || hasTooMuchText(previous, workers.sharding().shards())
         || (previous.decisions() > 0 && !waitingChains(workers, state, epoch, null).isEmpty())) {
       return state;
     }
@@ -214,6 +216,11 @@ public final class RefitController {
     ModelRef model = fit(workers, input, size, common, state.generation);
     RefitProgress refit = new RefitProgress(RefitPhase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(workers, state.with(refit), epoch, false, true);
+  }
+
+  /** For a single slice, however few the mentions are. */
+  private boolean hasTooMuchText(ResolutionState corpus, int shards) {
+    return corpus.longMentions().bytesOfLongest(corpus.mentions()) / shards > settings.textBytes();
   }
 
   /**

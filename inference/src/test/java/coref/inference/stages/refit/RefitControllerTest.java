@@ -186,6 +186,35 @@ class RefitControllerTest {
     }
   }
 
+  /** A slice may take 64 KiB on each shard. */
+  @ParameterizedTest
+  @ValueSource(ints = {10, 200})
+  void aTinyCorpusIsRefittedAtOnceOnlyIfItsTextFitsOneSlice(int longMentions) {
+    List<Mention> corpus = new ArrayList<>(new TestPopulation(1).mentions("m", 200, 50));
+    for (int i = 0; i < longMentions; i++) {
+      Mention m = corpus.get(i);
+      corpus.set(i, new Mention(m.id(), null, m.type(), m.name(), m.attrs(), "word ".repeat(400)));
+    }
+    EpochResolver resolver =
+        new EpochResolver(
+            new InMemoryModelStore(), InferenceSettings.STANDARD.withTaskBytes(1 << 20), null);
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
+      ResolutionState state = ResolutionState.EMPTY;
+      int epochsOnTheOldTables = 0;
+      for (int epoch = 0; epoch < 20 && state.generation() == 0; epoch++) {
+        FusingWorkers pipeline = new FusingWorkers(workers);
+        MentionInput input = TestPopulation.source(corpus.subList(0, epoch == 0 ? 199 : 200));
+        state = resolver.runEpoch(pipeline, state, input, epoch == 1).resolution();
+        pipeline.flush();
+        workers.endEpoch();
+        epochsOnTheOldTables += 1 - state.generation();
+      }
+
+      assertThat(state.generation()).isOne();
+      assertThat(epochsOnTheOldTables > 1).as("in slices").isEqualTo(longMentions == 200);
+    }
+  }
+
   @Test
   void aFitThatOutgrowsTheHeapIsGivenUpAndNotBegunAgain() {
     RefitController refits =
