@@ -349,6 +349,21 @@ final class SnapshotRebuilderTest {
   }
 
   @Test
+  void soDoesOneThatWasGivenUp() throws IOException {
+    ResolutionState was = original.resolution();
+    ResolutionState givenUp = was.with(was.model().withRefitGivenUp("killed"), null);
+    Manifest base =
+        new Manifest(
+            original.epoch(), 0, original.cut(), givenUp, original.segments(), original.report());
+    long model = Manifest.blobOfModel(was.model().address());
+
+    ModelRef rebuilt = builder.rebuilder().rebuild(base, blob -> blob == model).resolution().model();
+
+    assertThat(rebuilt.refitGivenUp()).isEqualTo("killed");
+    assertThat(rebuilt.timesGivenUp()).isOne();
+  }
+
+  @Test
   void aPassThatNeedsTooMuchMemoryIsHalved() throws IOException {
     List<Object> answers = answers(original);
     EpochWorkers.Factory small =
