@@ -357,7 +357,8 @@ final class SnapshotRebuilderTest {
             original.epoch(), 0, original.cut(), givenUp, original.segments(), original.report());
     long model = Manifest.blobOfModel(was.model().address());
 
-    ModelRef rebuilt = builder.rebuilder().rebuild(base, blob -> blob == model).resolution().model();
+    ModelRef rebuilt =
+        builder.rebuilder().rebuild(base, blob -> blob == model).resolution().model();
 
     assertThat(rebuilt.refitGivenUp()).isEqualTo("killed");
     assertThat(rebuilt.timesGivenUp()).isOne();

@@ -6,8 +6,12 @@ import coref.inference.EpochResolver;
 import coref.inference.TestPopulation;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
+import coref.inference.context.ModelStore;
+import coref.inference.context.RecoveryPass;
+import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
@@ -212,6 +216,40 @@ class RefitControllerTest {
 
       assertThat(state.generation()).isOne();
       assertThat(epochsOnTheOldTables > 1).as("in slices").isEqualTo(longMentions == 200);
+    }
+  }
+
+  @Test
+  void aRecoveryPassGivesUpARescoringThatHasNoRoom() {
+    record FullDisks(ModelStore models) implements ModelStore {
+      @Override
+      public String save(Model model) {
+        return models.save(model);
+      }
+
+      @Override
+      public Model load(String address) {
+        return models.load(address);
+      }
+
+      @Override
+      public RefitDiskSpace diskSpaceForRefit() {
+        return RefitDiskSpace.NONE;
+      }
+    }
+    RefitController refits =
+        new RefitController(new FullDisks(new InMemoryModelStore()), InferenceSettings.STANDARD);
+    CorpusSize size = new CorpusSize(100, 0);
+    ModelRef model = refits.save(TestPopulation.MODEL, size);
+    RefitProgress rescoring = new RefitProgress(RefitPhase.RESCORING, model, new Slice(1, 2), 0);
+    RecoveryPass pass = new RecoveryPass(RecoveryPass.RecoveryAction.RESOLVE, KeyRange.ALL, null);
+
+    try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+      ModelState state =
+          refits.duringRecovery(workers, new ModelState(model, 0, 0, rescoring), size, 2, pass);
+
+      assertThat(state.refit()).isNull();
+      assertThat(state.model().refitGivenUp()).contains("no room");
     }
   }
 
