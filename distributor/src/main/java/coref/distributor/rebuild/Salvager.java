@@ -6,6 +6,8 @@ import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ResolutionState.RefitPhase;
+import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.inference.stages.decisions.DecisionStore;
 import coref.inference.stages.rebuild.ErasureRepair;
@@ -114,6 +116,13 @@ public final class Salvager {
       base = rebuilder.rebuildMakingRoom(base, lostBlobs::contains);
     }
     ResolutionState resolution = base.resolution();
+    if (dataLoss.count(Kind.RECORD) > 0
+        && published.resolution().restless() > 0
+        && resolution.model() != null) {
+      // The damaged shards have dropped the search that was left, and a refit's review does it all.
+      resolution =
+          resolution.with(resolution.model(), new RefitProgress(RefitPhase.OWED, null, null, 0));
+    }
 
     LossList ledgers = new LossList();
     SortedMap<Long, Cut.StreamPosition> taken = new TreeMap<>(published.cut().streams());

@@ -13,6 +13,7 @@ import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
@@ -171,6 +172,43 @@ class SalvageTest {
         .hasSize(lost().at("/last_salvage/decisions").asInt())
         .noneMatch(line -> after.keySet().containsAll(line.subList(2, 4)));
     assertItCanBeRestored();
+    assertThatSendingAgainMendsIt();
+  }
+
+  @Test
+  void aSearchThatWasLeftToALostShardIsMadeUpForByARefit() throws Exception {
+    ResolutionState was = newest.resolution();
+    ResolutionState unsettled =
+        new ResolutionState(
+            was.epoch() + 1,
+            was.mentions(),
+            was.entities(),
+            was.score(),
+            was.conflicts(),
+            was.model(),
+            was.generation(),
+            /* restless= */ 1,
+            /* refit= */ null,
+            was.mentionsWhenSettled(),
+            was.companies(),
+            was.decisions(),
+            was.contradicted(),
+            was.quarantine(),
+            was.expansions(),
+            was.longMentions());
+    newest =
+        new Manifest(
+            newest.epoch() + 1, 0, newest.cut(), unsettled, newest.segments(), newest.report());
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      files.pointer().publish(newest);
+    }
+    lose(1, segment -> segment.family() == TableFamily.RECORD);
+
+    salvage();
+
+    Manifest salvaged = fixture.files.pointer().at(newest.epoch() + 1).orElseThrow();
+    assertThat(salvaged.resolution().refit()).isNotNull();
+    assertThat(salvaged.resolution().refit().phase()).isEqualTo(ResolutionState.RefitPhase.FITTING);
     assertThatSendingAgainMendsIt();
   }
 
