@@ -82,7 +82,7 @@ function signature({ author, time }) {
 }
 
 function standing({ id, status, in_force: inForce, contradicts, revoked }) {
-  const rivals = contradicts.length ? `against ${count(contradicts.length, "other")}` : "a person and a company";
+  const rivals = contradicts.length ? `against ${count(contradicts.length, "other")}` : "a person and a company, or a mention in quarantine";
   return [
     badge(TONES[status], status),
     revoked &&

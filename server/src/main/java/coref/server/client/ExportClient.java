@@ -47,6 +47,7 @@ public final class ExportClient {
     JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch), "epoch");
     try (ExportReplacement replacement = ExportReplacement.begin(folder)) {
       requireNoStepBack(epoch.equals("latest") ? snapshot : client.latest());
+      requireNoOtherSlice(part, parts);
       download(snapshot, part, parts, replacement.staging());
       new ExportFolder(replacement.staging())
           .complete(snapshot.toString().getBytes(UTF_8), part, parts);
@@ -69,6 +70,22 @@ public final class ExportClient {
       throw new BadInputException(
           ("%s holds epoch %d with %d mentions, and this service is only at epoch %d with %d. Name a new folder. Nothing was changed.")
               .formatted(folder, earlier.epoch(), earlier.mentions(), epoch, mentions));
+    }
+  }
+
+  /** The new slice would not make up for the mentions that it destroys. */
+  private void requireNoOtherSlice(int part, int parts) throws IOException {
+    ExportFolder.Header earlier;
+    try {
+      earlier = new ExportFolder(folder).header();
+    } catch (InvalidExportException none) {
+      return;
+    }
+    if (earlier.parts() == parts ? earlier.part() != part : earlier.parts() == 1) {
+      throw new BadInputException(
+          "%s holds %s. Give each slice a folder of its own. Nothing was changed."
+              .formatted(
+                  folder, earlier.parts() == 1 ? "a whole export" : "slice " + earlier.part()));
     }
   }
 

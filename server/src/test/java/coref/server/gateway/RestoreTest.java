@@ -340,6 +340,18 @@ class RestoreTest {
     return source.resolve("reader" + part);
   }
 
+  @ParameterizedTest
+  @CsvSource({"0,1", "1,2"})
+  void aSliceReplacesNeitherAWholeExportNorItsNeighbour(int part, int parts) throws Exception {
+    ExportClient export = new ExportClient(fixture.client(), folder.resolve("backup"));
+    export.write("0", part, parts);
+    export.write("0", part, parts);
+
+    assertThatThrownBy(() -> export.write("0", 0, 2)).hasMessageContaining("Nothing was changed");
+    assertThat(new ExportFolder(folder.resolve("backup")).header().part()).isEqualTo(part);
+    export.write("0", 0, 1);
+  }
+
   /** It lets the restore that is under way be published once it waits for that. */
   private RestoreClient joining() {
     return new RestoreClient(fixture.client(), line -> fixture.epochsHeld = false);
