@@ -4,4 +4,4 @@
 - **Cause:** any earlier export counted as replaceable.
 - **Fix:** both are refused.
 - **Test:** `RestoreTest.aSliceReplacesNeitherAWholeExportNorItsNeighbour`.
-- **Cost:** none.
+- **Cost:** whoever goes over from whole exports to slices needs new folders.

@@ -12,6 +12,7 @@ import coref.store.export.ExportReplacement;
 import coref.store.export.InvalidExportException;
 import coref.store.export.SnapshotClaim;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 
@@ -118,10 +119,12 @@ public final class ExportClient {
   private void download(String snapshot, ExportFile kind, int part, int parts, Path into)
       throws IOException, InterruptedException {
     String path = snapshot + "/" + kind.label() + "?part=" + part + "&parts=" + parts;
+    Path file = into.resolve(kind.fileName(part));
     try {
-      client.download(path, into.resolve(kind.fileName(part)));
+      client.download(path, file);
     } catch (ErrorResponseException e) {
-      if (kind != ExportFile.SUPERSEDED || !e.is(403)) {
+      // If the right has ended meanwhile, the file is cut short.
+      if (kind != ExportFile.SUPERSEDED || !e.is(403) || Files.exists(file)) {
         throw e;
       }
     }

@@ -1,6 +1,7 @@
 package coref.server.gateway;
 
 import static coref.server.gateway.GatewayFixture.TOKENS;
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -8,6 +9,7 @@ import static org.assertj.core.api.Assertions.assertThatIOException;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.base.Strings;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpServer;
 import coref.model.mentions.BadInputException;
@@ -23,6 +25,7 @@ import coref.store.export.ExportVerifier;
 import coref.store.export.SnapshotClaim;
 import java.io.IOException;
 import java.io.OutputStream;
+import java.net.HttpURLConnection;
 import java.net.InetSocketAddress;
 import java.net.URI;
 import java.nio.file.Files;
@@ -31,6 +34,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.FutureTask;
+import java.util.concurrent.atomic.AtomicBoolean;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Tag;
@@ -237,6 +241,47 @@ class ClientTest {
           .hasMessageContaining("with 20 mentions");
     }
     assertThat(Files.readAllLines(out.resolve("mentions-00000.ndjson"))).hasSize(20);
+  }
+
+  @Test
+  void anExportFailsIfItsRightEndsWithinTheReplacedRevisions() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 20));
+    AtomicBoolean first = new AtomicBoolean(true);
+    HttpServer relay = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    relay.createContext(
+        "/",
+        exchange -> {
+          String target = exchange.getRequestURI().toString();
+          if (target.contains("/superseded") && first.getAndSet(false)) {
+            exchange.sendResponseHeaders(200, 1000);
+            exchange.getResponseBody().write("{\"id\":".getBytes(UTF_8));
+            exchange.getResponseBody().flush();
+          } else {
+            HttpURLConnection asReader =
+                (HttpURLConnection) fixture.url.resolve(target).toURL().openConnection();
+            asReader.setRequestProperty(
+                "Authorization", "Bearer " + GatewayFixture.TOKENS.of(TokenRole.READ));
+            int status = asReader.getResponseCode();
+            for (String header : List.of("Content-Type", "Coref-Epoch")) {
+              String value = Strings.nullToEmpty(asReader.getHeaderField(header));
+              exchange.getResponseHeaders().set(header, value);
+            }
+            exchange.sendResponseHeaders(status, 0);
+            (status == 200 ? asReader.getInputStream() : asReader.getErrorStream())
+                .transferTo(exchange.getResponseBody());
+          }
+          exchange.close();
+        });
+    relay.start();
+    try {
+      URI url = URI.create("http://127.0.0.1:" + relay.getAddress().getPort());
+      CorefClient client = new CorefClient(List.of(url), "any", Duration.ofMinutes(1));
+      assertThatThrownBy(
+              () -> new ExportClient(client, folder.resolve("cut")).write("latest", 0, 1))
+          .hasMessageContaining("403");
+    } finally {
+      relay.stop(0);
+    }
   }
 
   @Test
