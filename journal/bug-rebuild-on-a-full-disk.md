@@ -23,3 +23,4 @@ What is left cannot be freed without risking data or answers, so it stops the ep
 - **A salvage of the record** (`FullDiskTest.aSalvageWaitsForRoomForItsTablesBesideTheOldOnes`). The old entities are all that still knows the lost assignments, and which bodies were erased. Deleting them before the repaired record is published
   would turn a kill into lost ids. And that record cannot be published alone, since a snapshot has an exact score and answers queries, and both come from the new tables.
 - **A rebuild or an upgrade in a cluster.** One full node is enough for the error, so deleting every node's tables could end all queries without making the room. The missing files may also come back with their nodes, and a cluster can be given another.
+- **An upgrade from the first format,** also in `serve`. Its query index has the only copy of the history of changes, which the upgrade moves into the record.
