@@ -18,7 +18,10 @@
   A block must also end with the key that the index gives, and none is used without the index if a landmark contradicts the list.
 - **Test:** the four tests of `SegmentCopiesTest` that speak of another segment, and two in `BookieFaultsTest`.
 - **Cost:** a copy that is too long and has also lost its list of tables is not used.
-- **Limits:** another segment's file that has *itself* been damaged or cut short cannot always be told from a damaged copy, nor can one of exactly the same length, which ordinary readers take too. That would take a format in which each block names its segment.
+
+## Given up
+
+The checks above were the attempt, and `SegmentCopiesTest.norDoesOneThatWasCutShort` shows what they miss. Another segment's file that has *itself* been damaged or cut short cannot always be told from a damaged copy, nor can one of exactly the same length, which ordinary readers take too. That would take a format in which each block names its segment.
 
 ## A disk that gives other noise at each read
 

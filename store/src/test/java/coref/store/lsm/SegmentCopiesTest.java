@@ -2,6 +2,7 @@ package coref.store.lsm;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.dataflow.Table;
 import coref.store.BlobStore;
@@ -96,6 +97,14 @@ final class SegmentCopiesTest {
     }
   }
 
+  /** A known issue, which is expected to fail: no block names its segment. */
+  @Test
+  void norDoesOneThatWasCutShort() throws IOException {
+    byte[] other = another(ROWS / 2);
+    byte[] cut = Arrays.copyOf(other, other.length - 1);
+    assertThatThrownBy(() -> lost(null, cut)).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void anotherSegmentOverTheStartOfACopyCostsWhatItCovers() throws IOException {
     byte[] other = another(ROWS / 4);
@@ -179,6 +188,7 @@ final class SegmentCopiesTest {
           if (left.isHole(TABLE.id(), key)) {
             lost++;
           } else {
+            assertThat(left.get(TABLE.id(), key)).isNotNull();
             assertThat(left.get(TABLE.id(), key).row()).isEqualTo(row("row", key));
           }
         }
