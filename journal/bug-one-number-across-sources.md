@@ -22,3 +22,13 @@ And that is the likelier reading. In the ordinary and the mixed generated corpus
 All 28 are one company, and all are joined today. That says what our generator assumes; fec_committees and ofac_sanctions have no identifiers to check it with.
 
 So the rule stays. A source whose numbers are another register's can give them under a key of their own, and the case's control shows that the pairs then stay apart.
+
+## A single filing: given up too
+
+A developer noticed that one filing of a stranger is enough. Beside 10,000 generated mentions, companies with 3, 8 or 40 filings each got one more, with their identifier under an unrelated name.
+It joined 34 of 72 in `resolve` and in a service without the idle search. The model favoured each join that we looked at, by 13 to 71 nats; the search does not try names with no initial in common.
+
+No fix is possible, since that is byte for byte a company's first filing under a new name. And again that is the likelier reading. In the ordinary generated million, 84 filings have a company's identifier under a name that
+begins unlike all others with that number, and have none of their addresses, postcodes, phones, emails or lists of associates. All 84 are that company's, and all are joined. This too says only what our generator assumes.
+
+Its test, `ModelTest.aStrangersOneFilingStillJoinsTheOwnerOfItsIdentifier`, is expected to fail.
