@@ -27,3 +27,4 @@ Each supervisor killed its server after 90 s, and then the next one, and none ha
 **What is left is a lack of CPU.** After the fix and without the unit tests, the servers took 140 s to start, and no process ended or resigned. The first epoch came after 469 s.
 The nodes' children had used 283 s of CPU by then, which at their quarter of three cores takes 377 s. The one fixed wait in the logs was the Spark master's recovery, of 6 s.
 In the heavier run before the fix, one master of three also ended, since its start outlasted Spark's 30 s for an answer. It was restarted, and we have left that limit.
+That stays a known issue, which `cold-start-under-overload` shows: only faster starts would mend it.
