@@ -13,15 +13,15 @@
 ## Another segment's file in a copy's place
 
 - **Showed:** found by reading the code. A block's check does not name its segment, so such a file's rows passed for the lost ones: the node's own file before this fix, and any bookie's with it.
-- **Fix:** unless it has a list of tables where the segment ends, a copy is left out if it is longer, or has such a list at its own end. One of the right length is left out if every byte passes a check, and yet the file's checksum is wrong.
+- **Fix:** unless it has a list of tables where the segment ends, a copy is left out if it has such a list at its own end, or if its landmarks add up to another length. One of the right length is left out if every byte passes a check, and yet the file's checksum is wrong.
   For that a bookie adds a byte to a damaged last entry if its file goes on, and a copy that was offered once is read to its end.
   A block must also end with the key that the index gives, and none is used without the index if a landmark contradicts the list.
 - **Test:** the four tests of `SegmentCopiesTest` that speak of another segment, and two in `BookieFaultsTest`.
-- **Cost:** a copy that is too long and has also lost its list of tables is not used.
+- **Cost:** see [a copy that is too long](bug-longer-copy-is-given-up.md).
 
 ## Given up
 
-The checks above were the attempt, and `SegmentCopiesTest.norDoesOneThatWasCutShort` shows what they miss. Another segment's file that has *itself* been damaged or cut short cannot always be told from a damaged copy, nor can one of exactly the same length, which ordinary readers take too. That would take a format in which each block names its segment.
+The checks above were the attempt, and `SegmentCopiesTest.norDoesADamagedOneOfTheSameLength` shows what they miss. Another segment's file that has *itself* been damaged or cut short cannot always be told from a damaged copy, nor can one of exactly the same length, which ordinary readers take too. That would take a format in which each block names its segment.
 
 ## A disk that gives other noise at each read
 

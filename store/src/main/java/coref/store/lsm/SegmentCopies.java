@@ -18,6 +18,7 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.OptionalLong;
 import java.util.zip.CRC32C;
 
 /**
@@ -32,6 +33,9 @@ import java.util.zip.CRC32C;
  */
 final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   private static final int COPY_BYTES = 64 << 10;
+
+  /** More than most blocks, and less than most lists of tables. */
+  private static final int SECTOR_BYTES = 4 << 10;
 
   private final Segment segment;
   private final Path path;
@@ -73,7 +77,10 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
 
   @Override
   public void accept(long offset, byte[] bytes) throws IOException {
-    sound.add(offset, offset + write(pieced, offset, bytes));
+    int count = (int) Math.max(0, Math.min(bytes.length, segment.bytes() - offset));
+    pieced.seek(offset);
+    pieced.write(bytes, 0, count);
+    sound.add(offset, offset + count);
   }
 
   @Override
@@ -90,7 +97,8 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
       }
     }
     ReceivedCopy target = received.get(copy);
-    write(target.out, offset, bytes);
+    target.out.seek(offset);
+    target.out.write(bytes);
     target.copy.end = Math.max(target.copy.end, offset + bytes.length);
   }
 
@@ -120,12 +128,27 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   /** For a copy that fails the segment's checksum. */
   private boolean isAnotherSegment(Copy copy) {
     SegmentBytes own = copy.ownBytes(segment.bytes());
-    if (!DamagedSegment.hasListOfTables(own)) {
-      return copy.end > segment.bytes() || DamagedSegment.hasListOfTables(copy.ownBytes(copy.end));
+    if (DamagedSegment.hasListOfTables(own)) {
+      ByteRanges found = new ByteRanges();
+      DamagedSegment.findAllSoundBytes(own, found::add);
+      return found.size() == segment.bytes();
     }
+    OptionalLong written = DamagedSegment.lengthByLandmarks(own);
+    if (written.isPresent()) {
+      return written.getAsLong() != segment.bytes();
+    }
+    // Of a longer file, a bookie shows one more byte, and so never its own list of tables.
+    return DamagedSegment.hasListOfTables(copy.ownBytes(copy.end))
+        || (copy.end == segment.bytes() + 1 && seemsSoundToItsEnd(own));
+  }
+
+  /** As the start of a longer segment does, and not a file whose list of tables was destroyed. */
+  private static boolean seemsSoundToItsEnd(SegmentBytes file) {
     ByteRanges found = new ByteRanges();
-    DamagedSegment.findAllSoundBytes(own, found::add);
-    return found.size() == segment.bytes();
+    DamagedSegment.findSoundBytes(file, found::add);
+    long end = file.length();
+    return !found.within(Math.max(0, end - SECTOR_BYTES), end).isEmpty()
+        && !Arrays.equals(file.copy(end - Long.BYTES, Long.BYTES), new byte[Long.BYTES]);
   }
 
   /**
@@ -173,14 +196,6 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
       out.close();
       throw e;
     }
-  }
-
-  /** Leaves out what lies past the segment's end, and returns how much it wrote. */
-  private int write(RandomAccessFile file, long offset, byte[] bytes) throws IOException {
-    int count = (int) Math.max(0, Math.min(bytes.length, segment.bytes() - offset));
-    file.seek(offset);
-    file.write(bytes, 0, count);
-    return count;
   }
 
   @Override

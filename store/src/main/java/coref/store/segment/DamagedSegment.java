@@ -7,6 +7,7 @@ import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
+import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
 
@@ -87,6 +88,11 @@ public final class DamagedSegment implements Layer, AutoCloseable {
       listed.close();
     }
     return listed != null;
+  }
+
+  /** The length that the file was written with, if its landmarks tell. */
+  public static OptionalLong lengthByLandmarks(SegmentBytes file) {
+    return Landmarks.find(file, IGNORED).fileLength();
   }
 
   /**

@@ -8,6 +8,7 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.function.BiConsumer;
 
 /**
@@ -24,14 +25,19 @@ import java.util.function.BiConsumer;
  * @param headers a table that was opened and not closed has no index, and reaches to the next
  *     landmark
  * @param unknown one bit for each table that the segment may have had besides
+ * @param fileLength that of the file as it was written, if no landmark is lost that tells of it
  */
-record Landmarks(long cleared, List<TableHeader> headers, long unknown) {
+record Landmarks(long cleared, List<TableHeader> headers, long unknown, OptionalLong fileLength) {
   /** "landmar", and a byte that no UTF-8 has. So no id or note in a row can pass for one. */
   private static final long MAGIC = 0xFF72_616D_646E_616CL;
 
   private static final int FRAME_BYTES = 16;
   private static final int MAX_BYTES = 1 << 20;
   private static final int SCAN_BYTES = 64 << 10;
+
+  Landmarks(long cleared, List<TableHeader> headers, long unknown) {
+    this(cleared, headers, unknown, OptionalLong.empty());
+  }
 
   static void write(
       ChecksummedOutput out, long cleared, List<TableHeader> finished, Optional<TableHeader> header)
@@ -49,6 +55,8 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown) {
     Map<Integer, TableHeader> headers = new LinkedHashMap<>();
     long cleared = 0;
     long possible = -1;
+    long closed = 0;
+    OptionalLong fileLength = OptionalLong.empty();
     for (long at = next(file, 0); at < file.length(); at = next(file, at + 1)) {
       ByteReader in = bodyAt(file, at);
       if (in == null) {
@@ -61,6 +69,10 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown) {
       sound.accept(at, end);
       if (header == null) {
         possible = finished;
+        if (closed == finished) {
+          byte[] contents = SegmentWriter.contents(cleared, List.copyOf(headers.values()));
+          fileLength = OptionalLong.of(end + contents.length + SegmentReader.FOOTER_BYTES);
+        }
         break;
       }
       TableHeader opened = headers.get(header.table().id());
@@ -68,12 +80,14 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown) {
         headers.put(header.table().id(), header.withoutIndex(end, next(file, end)));
       } else if (opened != null) {
         headers.put(header.table().id(), header.withDictionary(opened.dictionary()));
+        closed |= opened.beginsLike(header) ? 1L << header.table().id() : 0;
       } else if (!header.table().kind().isText()) {
         headers.put(header.table().id(), header);
+        closed |= 1L << header.table().id();
       }
     }
     List<TableHeader> found = List.copyOf(headers.values());
-    return new Landmarks(cleared, found, possible & ~bitsOf(found));
+    return new Landmarks(cleared, found, possible & ~bitsOf(found), fileLength);
   }
 
   /** Where the next magic number begins, or else the end of the file. */

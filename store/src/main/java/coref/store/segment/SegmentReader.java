@@ -19,7 +19,7 @@ public final class SegmentReader implements Layer {
   /** Its filters are all hashed, and its headers do not say so. */
   static final int OLDEST_VERSION = 6;
 
-  private static final int FOOTER_BYTES = 8;
+  static final int FOOTER_BYTES = 8;
   static final int HEADER_BYTES = 12;
 
   private final long cleared;

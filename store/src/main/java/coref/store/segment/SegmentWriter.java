@@ -92,11 +92,15 @@ public final class SegmentWriter {
   /** Ends the segment, and returns the checksum of all its bytes. The stream stays open. */
   public int finish() throws IOException {
     mark(Optional.empty());
-    ByteWriter contents = new ByteWriter().fixed64(cleared).varint(headers.size());
-    headers.forEach(header -> header.writeTo(contents));
-    byte[] bytes = contents.toBytes();
+    byte[] bytes = contents(cleared, headers);
     out.write(bytes);
     out.next().fixed32(bytes.length).fixed32(SegmentReader.checksum(bytes, VERSION));
     return out.finish();
+  }
+
+  static byte[] contents(long cleared, List<TableHeader> headers) {
+    ByteWriter contents = new ByteWriter().fixed64(cleared).varint(headers.size());
+    headers.forEach(header -> header.writeTo(contents));
+    return contents.toBytes();
   }
 }

@@ -27,6 +27,10 @@ record TableHeader(
     return index - start + indexBytes + dictionary.length;
   }
 
+  boolean beginsLike(TableHeader other) {
+    return other.start == start && other.firstKey == firstKey;
+  }
+
   /** As much as is known before the first block is written. */
   static TableHeader opening(Table table, long firstKey, byte[] dictionary) {
     return new TableHeader(table, firstKey, Long.MAX_VALUE, 0, 0, 0, 0, 0, 0, dictionary);

@@ -186,7 +186,7 @@ final class TableReader {
   }
 
   boolean beginsLike(TableHeader other) {
-    return other.start() == header.start() && other.firstKey() == header.firstKey();
+    return header.beginsLike(other);
   }
 
   Optional<byte[]> trainedDictionary() {

@@ -97,12 +97,21 @@ final class SegmentCopiesTest {
     }
   }
 
-  /** A known issue, which is expected to fail: no block names its segment. */
   @Test
   void norDoesOneThatWasCutShort() throws IOException {
     byte[] other = another(ROWS / 2);
-    byte[] cut = Arrays.copyOf(other, other.length - 1);
-    assertThatThrownBy(() -> lost(null, cut)).isInstanceOf(AssertionError.class);
+    assertThat(lost(null, Arrays.copyOf(other, other.length - 1))).isEqualTo(ROWS);
+  }
+
+  /** A known issue, which is expected to fail: no block names its segment. */
+  @Test
+  void norDoesADamagedOneOfTheSameLength() throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    write(out, ROWS, "foe");
+    byte[] other = out.toByteArray();
+    assertThat(other).hasSameSizeAs(whole);
+    other[5_000] ^= 1;
+    assertThatThrownBy(() -> lost(null, other)).isInstanceOf(AssertionError.class);
   }
 
   @Test
@@ -120,6 +129,22 @@ final class SegmentCopiesTest {
     assertThat(lost(null, Arrays.copyOf(flipped(5_000), whole.length + 9)))
         .isBetween(1, ROWS_IN_A_BLOCK);
     assertThat(lost(null, Arrays.copyOf(whole, whole.length - 9))).isZero();
+  }
+
+  @Test
+  void aCopyThatHasGrownAndLostItsEndKeepsItsBlocks() throws IOException {
+    for (int damaged : new int[] {9, 80, 150, 500, 5_000}) {
+      for (int filler : new int[] {0, 0x55}) {
+        byte[] copy = Arrays.copyOf(whole, whole.length + 700);
+        Arrays.fill(copy, whole.length - damaged, copy.length, (byte) filler);
+        int expected = lost(Arrays.copyOf(copy, whole.length));
+        assertThat(expected).isLessThan(ROWS / 10);
+        assertThat(lost(copy)).as("%d bytes in the cache", damaged).isEqualTo(expected);
+        if (filler == 0 || damaged == 9 || damaged == 5_000) {
+          assertThat(lost(null, copy)).as("%d bytes on a bookie", damaged).isEqualTo(expected);
+        }
+      }
+    }
   }
 
   @Test
