@@ -21,7 +21,7 @@
 
 ## Given up
 
-The checks above were the attempt, and `SegmentCopiesTest.norDoesADamagedOneOfTheSameLength` shows what they miss. Another segment's file that has *itself* been damaged or cut short cannot always be told from a damaged copy, nor can one of exactly the same length, which ordinary readers take too. That would take a format in which each block names its segment.
+The checks above were the attempt, and `SegmentCopiesTest.norDoesADamagedOneOfTheSameLength` shows what they miss. Another segment's file that has been cut short cannot always be told from a damaged copy, [so all its keys are listed](bug-part-of-another-segment.md). One of exactly the same length, which ordinary readers take too, passes unlisted, and so does a block with the place, the length and the last key of the right one. That would take a format in which each block names its segment.
 
 ## A disk that gives other noise at each read
 

@@ -20,6 +20,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /**
  * All that can be read of a shard's record. A lost segment gives the blocks that are left of it. In
@@ -49,6 +51,15 @@ public final class SurvivingRows implements AutoCloseable {
       for (Segment segment : record) {
         stored.add(open(segment, lost.get(segment.blob())));
       }
+      for (int i = 0; i < record.size(); i++) {
+        Segment segment = record.get(i);
+        if (stored.get(i) instanceof DamagedSegment damaged
+            && !damaged.isIdentified()
+            && seemsMisplaced(damaged, before(damaged, lost.get(segment.blob())))) {
+          stored.set(i, DamagedSegment.allHoles(segment.firstKey(), segment.lastKey()));
+          opened.put(segment, stored.get(i));
+        }
+      }
       List<Layer> layers = new ArrayList<>();
       for (int i = 0; i < record.size(); i++) {
         layers.add(withoutOrphanPatches(stored, i));
@@ -71,7 +82,7 @@ public final class SurvivingRows implements AutoCloseable {
   public boolean hasHoles(Table table) {
     return stored.stream()
         .anyMatch(
-            it -> it instanceof DamagedSegment damaged && !damaged.holes(table.id()).isEmpty());
+            it -> it instanceof DamagedSegment damaged && !damaged.inDoubt(table.id()).isEmpty());
   }
 
   /** Visits each row that a lost one may have replaced, in the order of keys for each segment. */
@@ -81,15 +92,46 @@ public final class SurvivingRows implements AutoCloseable {
         List<Layer> above = stored.subList(i + 1, stored.size());
         RowReader.Visitor unlessSettled =
             (key, row) ->
-                above.stream()
-                        .anyMatch(
-                            it -> isHole(it, table.id(), key) || rowOf(it, table.id(), key) != null)
+                above.stream().anyMatch(it -> decides(it, table.id(), key))
                     || visitor.visit(key, row);
         damaged
-            .holes(table.id())
+            .inDoubt(table.id())
             .forEach((first, last) -> rows.scan(table, first, last, unlessSettled));
       }
     }
+  }
+
+  /** Whether it has the key's row, or has the key listed itself. */
+  private static boolean decides(Layer layer, int table, long key) {
+    return layer instanceof DamagedSegment damaged && !damaged.isIdentified()
+        ? damaged.firstKey() <= key && key <= damaged.lastKey()
+        : isHole(layer, table, key) || rowOf(layer, table, key) != null;
+  }
+
+  /**
+   * A file that has no row for its keys, or just those of another segment, adds nothing. If it is a
+   * misplaced copy, it would hide rows that can be read.
+   */
+  private boolean seemsMisplaced(DamagedSegment file, List<Layer> before) {
+    return file.tables().stream().noneMatch(it -> file.cursor(it.id(), 0, Long.MAX_VALUE).next())
+        || Stream.concat(stored.stream(), before.stream())
+            .filter(it -> !(it instanceof DamagedSegment damaged) || damaged.isIdentified())
+            .anyMatch(file::repeats);
+  }
+
+  /** The segments of the last snapshot without the lost one that have any of its keys. */
+  private List<Layer> before(DamagedSegment damaged, LostSegment loss) throws IOException {
+    List<Layer> before = new ArrayList<>();
+    for (Segment segment : loss.before()) {
+      if (segment.firstKey() <= damaged.lastKey() && segment.lastKey() >= damaged.firstKey()) {
+        // No status lists the loss of one that only that snapshot needs, so none waits for a node.
+        if (!opened.containsKey(segment)) {
+          openSurvivors(segment, node -> true);
+        }
+        before.add(opened.get(segment));
+      }
+    }
+    return before;
   }
 
   private Layer open(Segment segment, LostSegment loss) throws IOException {
@@ -151,19 +193,10 @@ public final class SurvivingRows implements AutoCloseable {
    */
   private Layer olderRows(DamagedSegment damaged, List<Segment> beneath, LostSegment loss)
       throws IOException {
-    List<Layer> before = new ArrayList<>();
-    List<Layer> layers = new ArrayList<>();
+    List<Layer> before = before(damaged, loss);
+    List<Layer> layers =
+        IntStream.range(0, before.size()).mapToObj(i -> withoutOrphanPatches(before, i)).toList();
     List<Long> blobs = loss.before().stream().map(Segment::blob).toList();
-    for (Segment segment : loss.before()) {
-      if (segment.firstKey() <= damaged.lastKey() && segment.lastKey() >= damaged.firstKey()) {
-        // No status lists the loss of one that only that snapshot needs, so none waits for a node.
-        if (!opened.containsKey(segment)) {
-          openSurvivors(segment, node -> true);
-        }
-        before.add(opened.get(segment));
-        layers.add(withoutOrphanPatches(before, before.size() - 1));
-      }
-    }
     LayerStack then = new LayerStack(layers);
     List<Layer> since =
         beneath.stream().filter(it -> !blobs.contains(it.blob())).map(opened::get).toList();

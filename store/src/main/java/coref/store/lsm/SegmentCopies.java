@@ -156,8 +156,10 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
    * 0.1, where a part of the list of tables may serve although it has no check.
    */
   private Copy mendEachOther(List<Copy> usable) throws IOException {
-    // Landmarks do not depend on the file's length, so those of another segment would pass.
-    usable.sort(Comparator.comparing(copy -> !DamagedSegment.hasListOfTables(copy)));
+    // Those that are identified come first, since the others may be another segment's.
+    Map<Copy, Integer> ranks = new HashMap<>();
+    usable.forEach(copy -> ranks.put(copy, rankOf(copy)));
+    usable.sort(Comparator.comparing(ranks::get));
     while (true) {
       long before = sound.size();
       Copy best = null;
@@ -177,6 +179,13 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
         return best;
       }
     }
+  }
+
+  private static int rankOf(Copy copy) {
+    if (DamagedSegment.hasListOfTables(copy)) {
+      return 0;
+    }
+    return DamagedSegment.lengthByLandmarks(copy).isPresent() ? 1 : 2;
   }
 
   private void keep(Copy copy, long from, long end) throws IOException {

@@ -2,19 +2,23 @@ package coref.store.segment;
 
 import coref.inference.dataflow.Table;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.HashMap;
-import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
 import java.util.NavigableMap;
 import java.util.OptionalLong;
 import java.util.TreeMap;
 import java.util.function.BiConsumer;
+import java.util.stream.Stream;
 
 /**
  * The blocks of a segment that pass their checks. The others are <em>holes</em>: keys of which it
  * is not known what the segment said. Without its list of tables, its {@link Landmarks} stand in,
  * or its {@link CutContents}, and a table of which they do not tell is one hole.
+ *
+ * <p>No block names its segment. Only the list of tables at its end, or landmarks that add up to
+ * its length, <em>identify</em> the file. Otherwise its rows may be another segment's.
  */
 public final class DamagedSegment implements Layer, AutoCloseable {
   private static final BiConsumer<Long, Long> IGNORED = (from, end) -> {};
@@ -27,6 +31,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
   private final long lastKey;
 
   private final SegmentReader reader;
+  private final boolean isIdentified;
 
   /** Reads the whole file, which it closes in the end. Only these keys count. */
   public DamagedSegment(FileBytes file, long firstKey, long lastKey) {
@@ -46,11 +51,13 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     boolean hasForeignParts = listed != null && !listed.agreesWith(Landmarks.find(file, IGNORED));
     if (listed != null) {
       reader = listed;
+      isIdentified = true;
       sound.accept(SegmentReader.startOfContents(file), file.length());
     } else {
       Landmarks marks = Landmarks.find(file, sound);
       Landmarks found = marks.headers().isEmpty() ? CutContents.find(file).orElse(marks) : marks;
       reader = new SegmentReader(file, found);
+      isIdentified = marks.fileLength().equals(OptionalLong.of(file.length()));
       for (int table = 0; table < Table.MAX_TABLES; table++) {
         if ((found.unknown() & 1L << table) != 0) {
           holes.put(table, new TreeMap<>(Map.of(firstKey, lastKey)));
@@ -60,6 +67,11 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     tables()
         .forEach(
             table -> holes.put(table.id(), reader.damagedKeys(table.id(), sound, hasForeignParts)));
+  }
+
+  /** One of which nothing is left. */
+  public static DamagedSegment allHoles(long firstKey, long lastKey) {
+    return new DamagedSegment(SegmentBytes.wrap(new byte[0]), () -> {}, firstKey, lastKey, IGNORED);
   }
 
   /**
@@ -124,6 +136,40 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     return within;
   }
 
+  public boolean isIdentified() {
+    return isIdentified;
+  }
+
+  /** The keys whose rows may be lost: the holes, or all keys unless the file is identified. */
+  public NavigableMap<Long, Long> inDoubt(int table) {
+    return isIdentified ? holes(table) : new TreeMap<>(Map.of(firstKey, lastKey));
+  }
+
+  /** Whether the layer has exactly the same rows, outside of the holes. */
+  public boolean repeats(Layer other) {
+    for (Table table : tables()) {
+      int id = table.id();
+      RowCursor mine = cursor(id, firstKey, lastKey);
+      RowCursor theirs =
+          new FilteredCursor(
+              stretches(id, other.firstKey(), other.lastKey())
+                  .map(it -> other.cursor(id, it[0], it[1]))
+                  .iterator(),
+              row -> true);
+      while (mine.next()) {
+        if (!theirs.next()
+            || mine.key() != theirs.key()
+            || !Arrays.equals(mine.row(), theirs.row())) {
+          return false;
+        }
+      }
+      if (theirs.next()) {
+        return false;
+      }
+    }
+    return true;
+  }
+
   public boolean isHole(int table, long key) {
     if (key < firstKey || key > lastKey) {
       return false;
@@ -159,6 +205,13 @@ public final class DamagedSegment implements Layer, AutoCloseable {
 
   @Override
   public RowCursor cursor(int table, long first, long last) {
+    return new FilteredCursor(
+        stretches(table, first, last).map(it -> reader.cursor(table, it[0], it[1])).iterator(),
+        row -> true);
+  }
+
+  /** The first and the last key of each stretch between the holes, among these keys. */
+  private Stream<long[]> stretches(int table, long first, long last) {
     List<long[]> stretches = new ArrayList<>();
     long from = firstKey;
     for (Map.Entry<Long, Long> hole : holes(table).entrySet()) {
@@ -167,12 +220,10 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     }
     stretches.add(new long[] {from, lastKey});
     // The key after the highest is negative.
-    Iterator<RowCursor> cursors =
-        stretches.stream()
-            .filter(it -> it[0] >= 0 && Math.max(first, it[0]) <= Math.min(last, it[1]))
-            .map(it -> reader.cursor(table, Math.max(first, it[0]), Math.min(last, it[1])))
-            .iterator();
-    return new FilteredCursor(cursors, row -> true);
+    return stretches.stream()
+        .filter(it -> it[0] >= 0)
+        .map(it -> new long[] {Math.max(first, it[0]), Math.min(last, it[1])})
+        .filter(it -> it[0] <= it[1]);
   }
 
   @Override

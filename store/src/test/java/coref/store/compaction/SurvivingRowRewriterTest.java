@@ -192,6 +192,53 @@ class SurvivingRowRewriterTest {
     }
   }
 
+  @Test
+  void theStartOfAnotherSegmentHidesNoRowAndLeavesAllInDoubt(@TempDir Path dir) throws IOException {
+    try (LocalStorage storage = LocalStorage.open(dir, 1);
+        SegmentCache segments = new SegmentCache(dir.resolve("segments"), storage.blobs())) {
+      folder = segments;
+      Segment unknown = segment(writer -> writer.write(TABLE, cursor(rows(2_000, "unknown"))));
+      write(rows(2_000, "first"));
+      write(rows(10, "second"));
+      write(rows(1_000, "lost"));
+      write(rows(1, "last"));
+      Segment lost = stack.get(2);
+      Path file = cachedCopyOf(lost, dir);
+      byte[] own = Files.readAllBytes(file);
+
+      Files.write(file, Arrays.copyOf(own, own.length - 1));
+      assertThat(inDoubt(lost)).as("its landmarks identify it").isEmpty();
+
+      byte[] other = Files.readAllBytes(cachedCopyOf(unknown, dir));
+      Files.write(file, Arrays.copyOf(other, own.length));
+      assertThat(inDoubt(lost)).hasSize(1_999).doesNotContain(0L);
+
+      other = Files.readAllBytes(cachedCopyOf(stack.get(0), dir));
+      Files.write(file, Arrays.copyOf(other, own.length));
+      assertThat(inDoubt(lost)).hasSize(1_999).doesNotContain(0L);
+      assertThat(salvage(lost, List.of())).containsEntry(5L, "second 5");
+
+      List<Segment> before = List.copyOf(stack.subList(0, 2));
+      stack.removeAll(before); // As if the lost one had been merged with them.
+      assertThat(salvage(lost, before)).hasSize(2_000).containsEntry(5L, "second 5");
+    }
+  }
+
+  private static Map<Long, String> rows(int count, String text) {
+    Map<Long, String> rows = new TreeMap<>();
+    LongStream.range(0, count).forEach(key -> rows.put(key, text + " " + key));
+    return rows;
+  }
+
+  private List<Long> inDoubt(Segment lost) throws IOException {
+    Map<Long, LostSegment> loss = Map.of(lost.blob(), new LostSegment(List.of(), List.of()));
+    List<Long> keys = new ArrayList<>();
+    try (SurvivingRows left = new SurvivingRows(stack, loss, Set.of(), folder)) {
+      left.scanInDoubt(TABLE, (key, row) -> keys.add(key));
+    }
+    return keys;
+  }
+
   private static Path cachedCopyOf(Segment segment, Path dir) {
     return dir.resolve("segments/%d-%x.segment".formatted(segment.blob(), segment.checksum()));
   }

@@ -103,6 +103,12 @@ final class SegmentCopiesTest {
     assertThat(lost(null, Arrays.copyOf(other, other.length - 1))).isEqualTo(ROWS);
   }
 
+  @Test
+  void aCopyThatItsLandmarksIdentifyGoesBeforeTheStartOfAnotherSegment() throws IOException {
+    assertThat(lost(Arrays.copyOf(another(ROWS), whole.length / 2), flipped(5_000, -1)))
+        .isBetween(1, ROWS_IN_A_BLOCK);
+  }
+
   /** A known issue, which is expected to fail: no block names its segment. */
   @Test
   void norDoesADamagedOneOfTheSameLength() throws IOException {
