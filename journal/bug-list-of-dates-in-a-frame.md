@@ -5,3 +5,5 @@
 - **Fix:** both are read as other dates and floats are.
 - **Test:** `test_nested_times_and_half_floats_are_the_same_text_as_from_a_frame` in `acceptance/test_commands.py`.
 - **Cost:** as in [the bug of the zones](bug-zone-of-a-neighbour.md).
+
+What pandas drops as it reads a file cannot be had back from the frame: the zone of a list's times, and the type of nanoseconds or short floats in a struct (`zoned-list-in-a-frame`, by a tester of the fix). The client's README says so.

@@ -15,6 +15,7 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
+import java.util.Optional;
 
 /** Copies a snapshot, or a slice of one, into a folder, in place of any earlier export. */
 public final class ExportClient {
@@ -47,47 +48,55 @@ public final class ExportClient {
     HandleRange.of(part, parts);
     JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch), "epoch");
     try (ExportReplacement replacement = ExportReplacement.begin(folder)) {
-      requireNoStepBack(epoch.equals("latest") ? snapshot : client.latest());
-      requireNoOtherSlice(part, parts);
+      Optional<ExportFolder.Header> earlier = earlier();
+      if (earlier.isPresent()) {
+        requireNoStepBack(
+            earlier.get().claim(), epoch.equals("latest") ? snapshot : client.latest());
+        requireNoOtherSlice(earlier.get(), snapshot.path("epoch").asLong(), part, parts);
+      }
       download(snapshot, part, parts, replacement.staging());
-      new ExportFolder(replacement.staging())
-          .complete(snapshot.toString().getBytes(UTF_8), part, parts);
+      ExportFolder staged = new ExportFolder(replacement.staging());
+      if (earlier.filter(it -> it.has(ExportFile.SUPERSEDED)).isPresent()
+          && staged.files(ExportFile.SUPERSEDED).isEmpty()) {
+        throw refusal("an administrator's export, with more than this token may read");
+      }
+      staged.complete(snapshot.toString().getBytes(UTF_8), part, parts);
       replacement.commit();
     }
     return snapshot;
   }
 
-  /** A timer may run this while a new service waits to be restored from that very folder. */
-  private void requireNoStepBack(JsonNode snapshot) throws IOException {
-    SnapshotClaim earlier;
+  private Optional<ExportFolder.Header> earlier() throws IOException {
     try {
-      earlier = new ExportFolder(folder).header().claim();
+      return Optional.of(new ExportFolder(folder).header());
     } catch (InvalidExportException none) {
-      return;
-    }
-    long epoch = snapshot.path("epoch").asLong();
-    long mentions = snapshot.path("mentions").asLong();
-    if (epoch < earlier.epoch() && mentions < earlier.mentions()) {
-      throw new BadInputException(
-          ("%s holds epoch %d with %d mentions, and this service is only at epoch %d with %d. Name a new folder. Nothing was changed.")
-              .formatted(folder, earlier.epoch(), earlier.mentions(), epoch, mentions));
+      return Optional.empty();
     }
   }
 
-  /** The new slice would not make up for the mentions that it destroys. */
-  private void requireNoOtherSlice(int part, int parts) throws IOException {
-    ExportFolder.Header earlier;
-    try {
-      earlier = new ExportFolder(folder).header();
-    } catch (InvalidExportException none) {
-      return;
+  /** A timer may run this while a new service waits to be restored from that very folder. */
+  private void requireNoStepBack(SnapshotClaim earlier, JsonNode snapshot) {
+    long epoch = snapshot.path("epoch").asLong();
+    long mentions = snapshot.path("mentions").asLong();
+    if (epoch < earlier.epoch() && mentions < earlier.mentions()) {
+      throw refusal(
+          "epoch %d with %d mentions, and this service is only at epoch %d with %d"
+              .formatted(earlier.epoch(), earlier.mentions(), epoch, mentions));
     }
-    if (earlier.parts() == parts ? earlier.part() != part : earlier.parts() == 1) {
-      throw new BadInputException(
-          "%s holds %s. Give each slice a folder of its own. Nothing was changed."
-              .formatted(
-                  folder, earlier.parts() == 1 ? "a whole export" : "slice " + earlier.part()));
+  }
+
+  /** A slice is no backup without the others of its epoch, and those may never be written. */
+  private void requireNoOtherSlice(ExportFolder.Header earlier, long epoch, int part, int parts) {
+    long before = earlier.claim().epoch();
+    if (parts > 1 && (before != epoch || earlier.part() != part || earlier.parts() != parts)) {
+      String held = earlier.parts() == 1 ? "the whole" : "slice " + earlier.part();
+      throw refusal("%s of epoch %d, and a slice replaces only itself".formatted(held, before));
     }
+  }
+
+  private BadInputException refusal(String held) {
+    return new BadInputException(
+        "%s holds %s. Name a new folder. Nothing was changed.".formatted(folder, held));
   }
 
   private void download(JsonNode snapshot, int part, int parts, Path into)

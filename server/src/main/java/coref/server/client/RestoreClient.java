@@ -185,6 +185,13 @@ public final class RestoreClient {
               "An earlier command restored this epoch, but without the replaced revisions of %s. Restore into a new service."
                   .formatted(folder));
         }
+      } catch (ErrorResponseException e) {
+        if (!e.is(403)) {
+          throw e;
+        }
+        progress.accept(
+            "Without the right \"read\", this cannot check that the earlier upload of %s had its replaced revisions."
+                .formatted(folder));
       } finally {
         Files.delete(restored);
       }

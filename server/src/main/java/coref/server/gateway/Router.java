@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.stream.Collectors.joining;
 
+import com.google.common.base.Strings;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.access.Authenticator;
 import coref.server.gateway.backend.GatewayMetrics;
@@ -75,7 +76,7 @@ final class Router {
       path = route.path();
       String inUrl =
           path.equals(ReconciliationEndpoint.PATH)
-              ? target.parameters().get(ReconciliationEndpoint.TOKEN)
+              ? Strings.emptyToNull(target.parameters().get(ReconciliationEndpoint.TOKEN))
               : null;
       String argument = route.argument(target.segments());
       Standing standing = new Standing(http, inUrl, route);

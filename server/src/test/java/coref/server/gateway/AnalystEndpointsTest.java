@@ -135,7 +135,7 @@ class AnalystEndpointsTest {
   private List<Path> export(int parts) throws IOException, InterruptedException {
     List<Path> slices = new ArrayList<>();
     for (int part = 0; part < parts; part++) {
-      slices.add(folder.resolve("export-" + part + "-of-" + parts));
+      slices.add(Files.createTempDirectory(folder, "export"));
       new ExportClient(fixture.client(), slices.get(part)).write("latest", part, parts);
     }
     return slices;

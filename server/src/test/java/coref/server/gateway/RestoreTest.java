@@ -341,7 +341,7 @@ class RestoreTest {
   }
 
   @ParameterizedTest
-  @CsvSource({"0,1", "1,2"})
+  @CsvSource({"0,1", "1,2", "0,4"})
   void aSliceReplacesNeitherAWholeExportNorItsNeighbour(int part, int parts) throws Exception {
     ExportClient export = new ExportClient(fixture.client(), folder.resolve("backup"));
     export.write("0", part, parts);
@@ -350,6 +350,42 @@ class RestoreTest {
     assertThatThrownBy(() -> export.write("0", 0, 2)).hasMessageContaining("Nothing was changed");
     assertThat(new ExportFolder(folder.resolve("backup")).header().part()).isEqualTo(part);
     export.write("0", 0, 1);
+  }
+
+  @Test
+  void norOneOfAnEarlierEpoch() throws Exception {
+    ExportClient export = new ExportClient(fixture.client(), folder.resolve("backup"));
+    export.write("0", 0, 2);
+    long epoch = fixture.resolve(GatewayFixture.mentions(0, 2));
+
+    assertThatThrownBy(() -> export.write("" + epoch, 0, 2)).hasMessageContaining("of epoch 0");
+  }
+
+  @Test
+  void aReadersExportDoesNotReplaceAnAdministrators() throws Exception {
+    Path out = folder.resolve("backup");
+    CorefClient reader =
+        new CorefClient(
+            List.of(fixture.url), GatewayFixture.TOKENS.of(TokenRole.READ), Duration.ZERO);
+    new ExportClient(reader, out).write("0", 0, 1);
+    new ExportClient(reader, out).write("0", 0, 1);
+    new ExportClient(fixture.client(), out).write("0", 0, 1);
+
+    assertThatThrownBy(() -> new ExportClient(reader, out).write("0", 0, 1))
+        .hasMessageContaining("Nothing was changed");
+    assertThat(new ExportFolder(out).files(ExportFile.SUPERSEDED)).isNotEmpty();
+  }
+
+  @Test
+  void aSliceIsSentAgainWithoutTheRightToRead() throws Exception {
+    fixture.client().put("/v1/users/ana", Map.of("rights", List.of("admin")));
+    String token = fixture.client().post("/v1/tokens", "{\"user\":\"ana\"}").path("token").asText();
+    RestoreClient ana =
+        new RestoreClient(new CorefClient(List.of(fixture.url), token, Duration.ZERO), line -> {});
+    ana.restoreSome(List.of(slices.get(sliceWithReplacedRevisions())), verifier, 0);
+    ana.restoreSome(slices, verifier, 0);
+
+    assertRestored();
   }
 
   /** It lets the restore that is under way be published once it waits for that. */

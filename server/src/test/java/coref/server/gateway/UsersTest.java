@@ -245,6 +245,7 @@ class UsersTest {
             .asText();
     assertThat(send(null, "GET", "/v1/reconcile?token=" + readOnly, "").status()).isEqualTo(200);
     problem(send(null, "GET", "/v1/reconcile?token=" + full, ""), 403);
+    assertThat(send(full, "GET", "/v1/reconcile?token=", "").status()).isEqualTo(200);
     problem(send(readOnly, "POST", "/v1/mentions", GatewayFixture.mentions(0, 1)), 403);
 
     fixture.client().delete("/v1/tokens/write");

@@ -66,7 +66,8 @@ public record ReconciliationEndpoint(
     return uploads
         .receiveSmall(request, MAX_BYTES)
         .thenApply(form -> RequestTarget.parse("", new String(form, ISO_8859_1)).parameters())
-        .thenCompose(form -> answer(form.getOrDefault("queries", request.parameter("queries"))))
+        .thenApply(form -> form.getOrDefault("queries", ""))
+        .thenCompose(batch -> answer(batch.isEmpty() ? request.parameter("queries") : batch))
         .thenApply(ReconciliationEndpoint::forAnyOrigin);
   }
 
