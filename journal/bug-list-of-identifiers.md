@@ -6,35 +6,38 @@
   - Up to 32 identifiers are one value, and eight are blocking keys. It agrees with any part of itself. Lists that merely overlap conflict, as before.
     At first they did not, and the fix's tester showed that namesakes then merge by a label beside their numbers (`lists-that-share-a-label`).
     To read them as any other list would have let namesakes with different lists merge.
-  - Several birth dates are [a set of alternatives](#birth-dates). They are also a list like any other.
+  - Of several birth dates, the year or month that they share is the date. They are also a list like any other.
   - Both genders are none.
 - **Test:** `ListsInSingleValuedFieldsTest`.
 - **Cost:** `Model.FORMAT` is 30, so an upgrade fits a new model and rebuilds the derived tables. It moves no mention: a refit joins what was kept apart.
   The generated sets have no such lists, nor have fec_committees, ofac_sanctions, historical_50k, febrl3, patstat_companies and aminer_authors. The other sets were not looked at.
 
-## Birth dates
+## Given up
 
-At first the year or month that several dates share was the date, and of different years the first. That contradicted a filing with another of them, which stayed a known issue.
-Reading such a list as no date was tried. Its tester showed that 85 and 91 of 100 such people then merge with a namesake who is 30 years younger, against 8 (`two-birth-dates-merge-strangers`).
+Of birth dates in different years, the first counts, as before, and contradicts a filing that has another of them (`datesOfDifferentYearsStillContradictAllButTheFirst`).
+Every other reading that was tried merged strangers, which is worse.
 
-Now up to 32 dates are one value, which says that one of them is true (`CodeComparison.compareAlternatives`). The closest counts, less the log of their number, and four have blocking keys.
-The list is vaguer than each of its dates, as a year is. So the rule for vague values keeps it from joining two namesakes who each have one of them. Where the fit counts people, the first date stands for all.
+**As no date.** Its tester showed that 85 and 91 of 100 such people then merge with a namesake who is 30 years younger, against 8 (`two-birth-dates-merge-strangers`).
 
-Beside 10,000 generated mentions, a mention with only a generated person's name and these dates was joined to that person, of 60 each:
+**As a set of alternatives** (`30a1e7ec`, undone before any release). The closest of up to 32 dates counted, less the log of their number.
+A filing with the second date then joined its person in 60 of 60 trials, against 3. But its tester found three new bugs:
 
-| its dates | before | now |
+- A list with one namesake's date and a typo of another's joined the two, born 30 years apart: 40 of 40 pairs, against at most 4 (`list-of-dates-bridges-namesakes`).
+- A placeholder that never stood first was taken for a rare date: 100 of 100 pairs, against none (`placeholder-in-a-list-of-dates`).
+- 3,000 filings with 32 dates each held up an epoch for 205 s, against 1 s (`long-lists-of-dates-stall`).
+
+**As a stricter set** (never committed). A later date counted only without a typo, and between two lists only if one was part of the other. The fit counted every date, and so found the placeholder.
+A list explained no value that had a rival in the entity, and a single date beside it gave the signature. The three cases held, and in 100,000 random entities no lists hid the conflict of two dates.
+Yet namesakes still merged. Of 200 pairs, born 30 years apart and with three filings and an address each, over two seeds:
+
+| further filings of that name | the first date counts | the stricter set |
 | --- | --- | --- |
-| the person's, and then another | 60 | 60 |
-| another year's, and then the person's | 3 | 60 |
-| five of other years, and then the person's | 1 | 58 |
-| another year, and then the person's year | 0 | 57 |
-| another day of that year, and then the person's | 56 | 59 |
-| wrong: one date, 30 years off | 3 | 3 |
-| wrong: two such | 4 | 4 |
-| wrong: eight such | 1 | 2 |
-| wrong: two other days of that year, which may pass for typos | 52 | 24 |
+| none | 0 | 0 |
+| one with both dates | 0 | 14 |
+| ten with both dates | 0 | 15 |
+| one with a typo of the one date, and then the other | 0 | 6 |
 
-Of 60 pairs of namesakes with a date each, a list of both joined none, before or now.
+The cause was not established. The score sees the conflict, so probably the search joins both people to the list and does not find the split.
+Also, 3,000 filings with the same 32 dates in different orders still held up an epoch for over a minute.
 
-- **Test:** `ListsInSingleValuedFieldsTest`.
-- **Cost:** `Model.FORMAT` is 31, with a rebuild as above. A mention with at most one date is read as before.
+So the model's format stays 30. `aListContradictsOnlyWhatItDoesNotHave` has four rows that fail at `30a1e7ec`, and the three cases remain for the next attempt.

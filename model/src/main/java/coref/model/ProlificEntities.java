@@ -187,7 +187,7 @@ public final class ProlificEntities {
     return new Features(
         !byIdentifier || keeps.test(NAME) ? all.name() : shortened(all.name(), key),
         keeps.test(OTHER_NAMES) ? all.otherNames() : List.of(),
-        all.birthDates(),
+        all.birthDate(),
         byIdentifier || keeps.test(IDENTIFIER) ? all.identifier() : null,
         all.gender(),
         all.fields().stream()

@@ -41,8 +41,7 @@ class SummaryTest {
       Map<String, String> attrs =
           Map.of(
               "birth_date",
-              ("1971-04-1" + who / 2).substring(0, 4 + 3 * register.random.nextInt(3))
-                  + (who % 3 == 1 ? "; 198" + who % 2 + "-11-23" : ""),
+              ("1971-04-1" + who / 2).substring(0, 4 + 3 * register.random.nextInt(3)),
               "identifier",
               (register.random.nextInt(4) == 0 ? register.number() : "1234567" + who / 3)
                   + (who % 3 == 2 ? "; 1234567" + who / 2 : ""),

@@ -88,7 +88,7 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   private static Set<Map<String, String>> readings(Map<String, List<String>> attrs) {
     Map<String, String> asLists = new TreeMap<>();
     attrs.forEach((key, values) -> asLists.put(key, String.join(";", values)));
-    // Dates go first, since a list tells less than the right one of them.
+    // Dates of different years would speak against nobody as a list.
     List<Map<String, String>> dated = expand(List.of(asLists), "birth_date", attrs);
     List<Map<String, String>> combinations = dated;
     for (String key : asLists.keySet()) {

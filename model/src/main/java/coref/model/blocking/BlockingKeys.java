@@ -34,7 +34,6 @@ public record BlockingKeys(
 
   private static final int MAX_KEYS = 24;
   private static final int TOKENS = 4;
-  private static final int DATES = 4;
 
   /** A common name does not identify the entity, so this many of the mention's values get keys. */
   private static final int TOKENS_FOR_COMMON_NAME = 10;
@@ -142,11 +141,10 @@ public record BlockingKeys(
         keys.add(Kind.IDENTIFIER.key(Hashes.of(codes[i]), 0, weights));
       }
     }
-    for (int i = 0; birthDate != null && i < Math.min(birthDate.items(), DATES); i++) {
-      WeightedValue date = birthDate.item(i);
-      long with = FrequencyClass.isRare(date.nats(), weights) ? 0 : named.other;
-      keys.add(Kind.DATE.key(date.month(), named.shortest(), weights));
-      keys.add(Kind.DATE.key(date.code(), with, weights));
+    if (birthDate != null) {
+      long with = FrequencyClass.isRare(birthDate.nats(), weights) ? 0 : named.other;
+      keys.add(Kind.DATE.key(birthDate.month(), named.shortest(), weights));
+      keys.add(Kind.DATE.key(birthDate.code(), with, weights));
     }
     if (topics != null && !topics.isEmpty()) {
       for (long word : topics.keys(TOKENS)) {

@@ -2,7 +2,6 @@ package coref.model.comparison;
 
 import coref.model.features.EditDistance;
 import java.util.Arrays;
-import java.util.Comparator;
 import java.util.stream.Stream;
 
 /** Compares dates and identifiers. */
@@ -10,49 +9,12 @@ final class CodeComparison {
   /** A code is one typo away from some forty others, any of which another entity may have. */
   private static final int EDIT_PENALTY = WeightedValue.units(3.5);
 
-  /** Of links. A part is as close as a refinement, so that it does not matter which side leads. */
-  private static final Comparator<Integer> CLOSEST_FIRST =
-      Comparator.comparing(
-              (Integer link) -> ValueComparison.level(link).worse(ComparisonLevel.REFINEMENT))
-          .thenComparingInt(link -> -ValueComparison.evidence(link));
-
   private CodeComparison() {}
 
   static int compareDates(ValueWords value, ValueWords leader) {
-    return value.words.length > 1 || leader.words.length > 1
-        ? compareAlternatives(value, leader)
-        : compareDates(value.first(), leader.first(), Math.min(value.weight, leader.weight));
-  }
-
-  /**
-   * A list of dates says that one of them is true. So its closest counts, less the odds of choosing
-   * it. It is vaguer than each of its dates, as a year is, and so bridges no two of them.
-   */
-  private static int compareAlternatives(ValueWords value, ValueWords leader) {
-    int choice = WeightedValue.units(StrictMath.log(value.words.length * leader.words.length));
-    int best = ValueComparison.CONFLICT;
-    for (int i = 0; i < value.words.length; i++) {
-      for (int j = 0; j < leader.words.length; j++) {
-        int evidence = Math.min(dateWeight(value, i), dateWeight(leader, j)) - choice;
-        int link = compareDates(value.words[i], leader.words[j], evidence);
-        best = CLOSEST_FIRST.compare(link, best) < 0 ? link : best;
-      }
-    }
-    if (ValueComparison.level(best).isNoise()) {
-      return best;
-    }
-    boolean saysNoMore =
-        Stream.of(leader.words).allMatch(date -> Stream.of(value.words).anyMatch(date::startsWith));
-    return ValueComparison.of(
-        saysNoMore ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT,
-        ValueComparison.evidence(best));
-  }
-
-  private static int dateWeight(ValueWords dates, int index) {
-    return dates.words.length == 1 ? dates.weight : dates.weights[index];
-  }
-
-  private static int compareDates(String a, String b, int evidence) {
+    String a = value.first();
+    String b = leader.first();
+    int evidence = Math.min(value.weight, leader.weight);
     if (b.startsWith(a) || a.startsWith(b)) {
       return ValueComparison.of(
           a.length() <= b.length() ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT, evidence);

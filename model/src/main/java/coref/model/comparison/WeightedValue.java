@@ -102,18 +102,6 @@ public final class WeightedValue implements Comparable<WeightedValue> {
     return words;
   }
 
-  /** Of dates: how many it lists. */
-  public int items() {
-    return completeness >> 16;
-  }
-
-  /** Of dates: one of them, as if it stood alone. */
-  public WeightedValue item(int index) {
-    return items() == 1
-        ? this
-        : of(new ValueWords(words().words[index], words().weights[index], 0));
-  }
-
   /** Of a date or an identifier: a hash that is the same whatever weight its source gives it. */
   public long code() {
     return Hashes.of(words().first());

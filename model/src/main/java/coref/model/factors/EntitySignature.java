@@ -52,7 +52,7 @@ public final class EntitySignature {
   public static int of(
       SingleValuedFactor name, SingleValuedFactor birthDate, SingleValuedFactor identifier) {
     int signature = name == null || name.isEmpty() ? UNKNOWN : initials(name);
-    if (isDecisive(birthDate) && !hasList(birthDate)) {
+    if (isDecisive(birthDate)) {
       String digits = birthDate.topValue().words().first();
       signature |= field(Integer.parseInt(digits, 0, 4, 10)) << YEAR;
       signature |= digits.length() < 6 ? 0 : field(Integer.parseInt(digits, 4, 6, 10)) << MONTH;
@@ -97,9 +97,9 @@ public final class EntitySignature {
             >= MIN_CONFLICT_COST;
   }
 
-  private static boolean hasList(SingleValuedFactor factor) {
-    for (int rank = 0; rank < factor.topValues(); rank++) {
-      if (factor.value(rank).words().words.length > 1) {
+  private static boolean hasList(SingleValuedFactor identifier) {
+    for (int rank = 0; rank < identifier.topValues(); rank++) {
+      if (identifier.value(rank).words().words.length > 1) {
         return true;
       }
     }

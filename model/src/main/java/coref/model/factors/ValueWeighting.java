@@ -9,8 +9,6 @@ import coref.model.features.Features;
 import coref.model.features.ParsedName;
 import coref.model.features.ParsedName.NameForm;
 import coref.model.features.TokenizedField;
-import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
 
 /** Weighs a mention's name, birth date and identifier. All weights here are in nats. */
@@ -39,7 +37,7 @@ public final class ValueWeighting {
     ParsedName name = features.name();
     return switch (field) {
       case NAME -> name(features, weights);
-      case BIRTH_DATE -> dates(features.birthDates(), weights.idfTable());
+      case BIRTH_DATE -> features.birthDate() == null ? null : date(features.birthDate(), weights);
       case IDENTIFIER ->
           features.identifier() == null ? null : identifier(features.identifier(), weights);
       // Their agreement follows from the name's, so only a conflict counts.
@@ -153,23 +151,15 @@ public final class ValueWeighting {
         alias);
   }
 
-  /** Null if none is more than a placeholder. Several weigh what the rarest does. */
-  private static WeightedValue dates(List<String> given, IdfTable idfTable) {
-    List<String> dates = new ArrayList<>(given);
-    dates.removeIf(digits -> idfTable.has(IdfKeys.placeholder(digits)));
-    if (dates.size() < 2) {
-      return dates.isEmpty() ? null : code(dates.get(0), date(dates.get(0), idfTable), 0);
+  /** Null for a placeholder. The year and the day of the year are independent. */
+  private static WeightedValue date(String digits, Weights weights) {
+    IdfTable idfTable = weights.idfTable();
+    if (idfTable.has(IdfKeys.placeholder(digits))) {
+      return null;
     }
-    int[] units = dates.stream().mapToInt(it -> WeightedValue.units(date(it, idfTable))).toArray();
-    int most = Arrays.stream(units).max().orElseThrow();
-    return WeightedValue.of(
-        new ValueWords(dates.toArray(new String[0]), units, most, NameForm.PLAIN, null));
-  }
-
-  /** The year and the day of the year are independent. */
-  private static double date(String digits, IdfTable idfTable) {
-    return datePart(digits, 4, idfTable)
-        + (digits.length() == 4 ? 0 : datePart(digits, digits.length(), idfTable));
+    double nats = datePart(digits, 4, idfTable);
+    return code(
+        digits, nats + (digits.length() == 4 ? 0 : datePart(digits, digits.length(), idfTable)), 0);
   }
 
   private static double datePart(String digits, int length, IdfTable idfTable) {

@@ -2,7 +2,6 @@ package coref.model.features;
 
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.List;
 import java.util.Locale;
 import java.util.Map;
@@ -16,7 +15,7 @@ import java.util.stream.Stream;
  * All that the model sees of a mention. What a mention does not give is null.
  *
  * @param otherNames the former names and aliases that it declares
- * @param birthDates those that it leaves open, mostly one or none: as yyyy, yyyymm or yyyymmdd
+ * @param birthDate as yyyy, yyyymm or yyyymmdd
  * @param identifier one code, or several in order with ";" between them
  * @param gender "m" or "f"
  * @param fields the other attributes, and the context
@@ -25,13 +24,13 @@ import java.util.stream.Stream;
 public record Features(
     ParsedName name,
     List<ParsedName> otherNames,
-    List<String> birthDates,
+    String birthDate,
     String identifier,
     String gender,
     List<TokenizedField> fields,
     String document) {
   static final int MAX_FIELDS = 48;
-  private static final int MAX_ITEMS = 32;
+  private static final int MAX_IDENTIFIERS = 32;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
@@ -67,7 +66,8 @@ public record Features(
         dates = items(value, DateParser::digits);
         isField = dates.size() > 1;
       } else if (key.equals("identifier")) {
-        codes = items(value, Features::identifier).stream().sorted().limit(MAX_ITEMS).toList();
+        codes =
+            items(value, Features::identifier).stream().sorted().limit(MAX_IDENTIFIERS).toList();
         isField = false;
       } else if (person && key.equals("gender")) {
         List<String> genders = items(value, item -> GENDERS.get(WordNormalizer.joined(item)));
@@ -78,16 +78,16 @@ public record Features(
         addIfAny(reader.attribute(key, value), fields);
       }
     }
+    String birthDate = sharedDate(dates);
     String identifier = codes.isEmpty() ? null : String.join(";", codes);
     if (mention.context() != null) {
       if (withFields) {
         addIfAny(reader.context(mention.context(), name), fields);
       }
-      String born =
+      birthDate =
           person && dates.isEmpty()
               ? ContextFactExtractor.birthDate(mention.context(), name)
-              : null;
-      dates = born == null ? dates : List.of(born);
+              : birthDate;
       String stated =
           codes.isEmpty() ? ContextFactExtractor.identifier(mention.context(), name, person) : null;
       identifier = stated == null ? identifier : identifier(stated);
@@ -95,7 +95,7 @@ public record Features(
     return new Features(
         name,
         DeclaredNames.others(mention, attrs, name),
-        known(dates),
+        birthDate == null || NO_DATES.contains(birthDate) ? null : birthDate,
         identifier,
         gender,
         fields,
@@ -117,10 +117,24 @@ public record Features(
         .toList();
   }
 
-  private static List<String> known(List<String> dates) {
-    return dates.size() <= MAX_ITEMS && Collections.disjoint(NO_DATES, dates)
-        ? dates
-        : dates.stream().filter(date -> !NO_DATES.contains(date)).limit(MAX_ITEMS).toList();
+  /**
+   * As much as all the known dates agree on, so that it contradicts none of them. Of different
+   * years the first, since with none it would join any namesake.
+   */
+  private static String sharedDate(List<String> dates) {
+    String shared = null;
+    for (String date : dates) {
+      if (!NO_DATES.contains(date)) {
+        shared = shared == null ? date : shared;
+        while (!date.startsWith(shared)) {
+          if (shared.length() <= 4) {
+            return dates.stream().filter(it -> !NO_DATES.contains(it)).findFirst().orElseThrow();
+          }
+          shared = shared.substring(0, shared.length() - 2);
+        }
+      }
+    }
+    return shared;
   }
 
   static boolean isBlank(String value) {
@@ -136,11 +150,6 @@ public record Features(
     }
   }
 
-  /** The first of its birth dates, which stands for all where the fit counts people. */
-  public String birthDate() {
-    return birthDates.isEmpty() ? null : birthDates.get(0);
-  }
-
   /** How many tokens its fields have. */
   public int tokens() {
     int tokens = 0;
@@ -151,13 +160,13 @@ public record Features(
   }
 
   public Features withName(ParsedName other) {
-    return new Features(other, otherNames, birthDates, identifier, gender, fields, document);
+    return new Features(other, otherNames, birthDate, identifier, gender, fields, document);
   }
 
   /** The same with only some of its fields. */
   public Features withFields(Predicate<TokenizedField> wanted) {
     List<TokenizedField> kept = fields.stream().filter(wanted).toList();
-    return new Features(name, otherNames, birthDates, identifier, gender, kept, document);
+    return new Features(name, otherNames, birthDate, identifier, gender, kept, document);
   }
 
   /** How many distinct words its running texts have. */
@@ -171,7 +180,7 @@ public record Features(
 
   /** Whether it has a birth date or an identifier, which can tell two of one name apart. */
   public boolean hasDateOrIdentifier() {
-    return !birthDates.isEmpty() || identifier != null;
+    return birthDate != null || identifier != null;
   }
 
   /**
