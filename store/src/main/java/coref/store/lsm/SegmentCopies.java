@@ -156,10 +156,10 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
    * 0.1, where a part of the list of tables may serve although it has no check.
    */
   private Copy mendEachOther(List<Copy> usable) throws IOException {
-    // Those that are identified come first, since the others may be another segment's.
-    Map<Copy, Integer> ranks = new HashMap<>();
+    // What one copy lays down stays, so those that may be another segment's come last.
+    Map<Copy, Long> ranks = new HashMap<>();
     usable.forEach(copy -> ranks.put(copy, rankOf(copy)));
-    usable.sort(Comparator.comparing(ranks::get));
+    usable.sort(Comparator.comparing(ranks::get, Comparator.reverseOrder()));
     while (true) {
       long before = sound.size();
       Copy best = null;
@@ -181,11 +181,17 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
     }
   }
 
-  private static int rankOf(Copy copy) {
+  /** Highest if it is identified. Otherwise, how much of it is sound. */
+  private static long rankOf(Copy copy) {
     if (DamagedSegment.hasListOfTables(copy)) {
-      return 0;
+      return Long.MAX_VALUE;
     }
-    return DamagedSegment.lengthByLandmarks(copy).isPresent() ? 1 : 2;
+    if (DamagedSegment.lengthByLandmarks(copy).isPresent()) {
+      return Long.MAX_VALUE - 1;
+    }
+    ByteRanges found = new ByteRanges();
+    DamagedSegment.findSoundBytes(copy, found::add);
+    return found.size();
   }
 
   private void keep(Copy copy, long from, long end) throws IOException {

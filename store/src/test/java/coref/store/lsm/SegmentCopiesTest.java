@@ -109,6 +109,12 @@ final class SegmentCopiesTest {
         .isBetween(1, ROWS_IN_A_BLOCK);
   }
 
+  @Test
+  void otherwiseTheCopyGoesFirstOfWhichMostIsSound() throws IOException {
+    byte[] other = Arrays.copyOf(another(ROWS), whole.length / 2);
+    assertThat(lost(other, Arrays.copyOf(flipped(0), whole.length - 200))).isZero();
+  }
+
   /** A known issue, which is expected to fail: no block names its segment. */
   @Test
   void norDoesADamagedOneOfTheSameLength() throws IOException {
