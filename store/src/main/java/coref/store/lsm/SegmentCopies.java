@@ -138,7 +138,7 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
       return written.getAsLong() != segment.bytes();
     }
     // Of a longer file, a bookie shows one more byte, and so never its own list of tables.
-    return DamagedSegment.hasListOfTables(copy.ownBytes(copy.end))
+    return DamagedSegment.endsAsListed(copy.ownBytes(copy.end))
         || (copy.end == segment.bytes() + 1 && seemsSoundToItsEnd(own));
   }
 

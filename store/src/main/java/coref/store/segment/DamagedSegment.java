@@ -102,6 +102,19 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     return listed != null;
   }
 
+  /** Whether it has a list of tables, and no byte before that has been added or taken out. */
+  public static boolean endsAsListed(SegmentBytes file) {
+    SegmentReader listed = open(file);
+    if (listed == null) {
+      return false;
+    }
+    try {
+      return listed.hasLastIndex();
+    } finally {
+      listed.close();
+    }
+  }
+
   /** The length that the file was written with, if its landmarks tell. */
   public static OptionalLong lengthByLandmarks(SegmentBytes file) {
     return Landmarks.find(file, IGNORED).fileLength();

@@ -141,6 +141,10 @@ public final class SegmentReader implements Layer {
     return readers[table].damagedKeys(sound, needsIndex);
   }
 
+  boolean hasLastIndex() {
+    return tables.isEmpty() || readers[tables.get(tables.size() - 1).id()].hasIndex();
+  }
+
   boolean agreesWith(Landmarks marks) {
     return marks.headers().stream()
         .allMatch(

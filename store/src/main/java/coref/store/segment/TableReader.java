@@ -185,6 +185,14 @@ final class TableReader {
     }
   }
 
+  boolean hasIndex() {
+    try {
+      return index() != null;
+    } catch (CorruptSegmentException e) {
+      return false;
+    }
+  }
+
   boolean beginsLike(TableHeader other) {
     return header.beginsLike(other);
   }

@@ -160,6 +160,17 @@ final class SegmentCopiesTest {
   }
 
   @Test
+  void aByteMoreOrLessCostsOnlyTheBlocksFromThereOn() throws IOException {
+    int at = whole.length * 2 / 3;
+    for (int shift : new int[] {-1, 1, 9}) {
+      byte[] copy = Arrays.copyOf(whole, whole.length + shift);
+      System.arraycopy(whole, at, copy, at + shift, whole.length - at);
+      assertThat(lost(copy)).as("%d in the cache", shift).isBetween(ROWS / 4, ROWS / 2);
+      assertThat(lost(null, copy)).as("%d on a bookie", shift).isBetween(ROWS / 4, ROWS / 2);
+    }
+  }
+
+  @Test
   void noBitOutsideTheBlocksMakesACopyPassForAnotherSegment() throws IOException {
     for (int offset = -120; offset < 40; offset++) {
       assertThat(lost(flipped(offset))).as("at %d", offset).isZero();
