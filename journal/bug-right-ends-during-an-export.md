@@ -5,3 +5,5 @@
 - **Fix:** it fails the export once a download has begun.
 - **Test:** `ClientTest.anExportFailsIfItsRightEndsWithinTheReplacedRevisions`.
 - **Cost:** none.
+
+A tester of that fix found that the right can also end between two files (`right-ends-between-two-files`), which left 464 of 1,000 revisions. An export now has all of those files or none (`ClientTest.soItDoesIfTheRightEndsBetweenTwoFiles`).

@@ -122,6 +122,10 @@ public final class ExportClient {
       }
       streams.awaitAll();
     }
+    int readable = new ExportFolder(into).files(ExportFile.SUPERSEDED).size();
+    if (readable != 0 && readable != pieces) {
+      throw new IOException("The right \"admin\" changed during the export. Nothing was changed.");
+    }
   }
 
   /** Only an admin may read superseded revisions. Any other token gets an export without them. */

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import com.sun.net.httpserver.HttpExchange;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -257,28 +258,57 @@ class ClientTest {
             exchange.getResponseBody().write("{\"id\":".getBytes(UTF_8));
             exchange.getResponseBody().flush();
           } else {
-            HttpURLConnection asReader =
-                (HttpURLConnection) fixture.url.resolve(target).toURL().openConnection();
-            asReader.setRequestProperty(
-                "Authorization", "Bearer " + GatewayFixture.TOKENS.of(TokenRole.READ));
-            int status = asReader.getResponseCode();
-            for (String header : List.of("Content-Type", "Coref-Epoch")) {
-              String value = Strings.nullToEmpty(asReader.getHeaderField(header));
-              exchange.getResponseHeaders().set(header, value);
-            }
-            exchange.sendResponseHeaders(status, 0);
-            (status == 200 ? asReader.getInputStream() : asReader.getErrorStream())
-                .transferTo(exchange.getResponseBody());
+            forward(exchange, TokenRole.READ);
           }
           exchange.close();
         });
+    assertThatThrownBy(() -> exportThrough(relay)).hasMessageContaining("403");
+  }
+
+  @Test
+  void soItDoesIfTheRightEndsBetweenTwoFiles() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 20));
+    AtomicBoolean first = new AtomicBoolean(true);
+    HttpServer relay = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
+    relay.createContext(
+        "/",
+        exchange -> {
+          String target = exchange.getRequestURI().toString();
+          if (target.equals("/v1/snapshots/latest")) {
+            long epoch = fixture.files.pointer().latest().epoch();
+            exchange.getResponseHeaders().set("Content-Type", "application/json");
+            exchange.sendResponseHeaders(200, 0);
+            exchange
+                .getResponseBody()
+                .write("{\"epoch\":%d,\"mentions\":300000}".formatted(epoch).getBytes(UTF_8));
+          } else {
+            boolean isAdmin = target.contains("/superseded") && first.getAndSet(false);
+            forward(exchange, isAdmin ? TokenRole.ADMIN : TokenRole.READ);
+          }
+          exchange.close();
+        });
+    assertThatThrownBy(() -> exportThrough(relay)).hasMessageContaining("admin");
+  }
+
+  private void forward(HttpExchange exchange, TokenRole role) throws IOException {
+    HttpURLConnection real =
+        (HttpURLConnection) fixture.url.resolve(exchange.getRequestURI()).toURL().openConnection();
+    real.setRequestProperty("Authorization", "Bearer " + GatewayFixture.TOKENS.of(role));
+    int status = real.getResponseCode();
+    for (String header : List.of("Content-Type", "Coref-Epoch")) {
+      exchange.getResponseHeaders().set(header, Strings.nullToEmpty(real.getHeaderField(header)));
+    }
+    exchange.sendResponseHeaders(status, 0);
+    (status == 200 ? real.getInputStream() : real.getErrorStream())
+        .transferTo(exchange.getResponseBody());
+  }
+
+  private void exportThrough(HttpServer relay) throws Exception {
     relay.start();
     try {
       URI url = URI.create("http://127.0.0.1:" + relay.getAddress().getPort());
       CorefClient client = new CorefClient(List.of(url), "any", Duration.ofMinutes(1));
-      assertThatThrownBy(
-              () -> new ExportClient(client, folder.resolve("cut")).write("latest", 0, 1))
-          .hasMessageContaining("403");
+      new ExportClient(client, folder.resolve("cut")).write("latest", 0, 1);
     } finally {
       relay.stop(0);
     }
