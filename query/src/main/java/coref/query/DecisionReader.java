@@ -15,6 +15,7 @@ import coref.query.shard.DecisionsQuery.DecisionFilter;
 import coref.query.shard.ShardClient;
 import coref.store.export.DecisionJson;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
@@ -71,6 +72,27 @@ public final class DecisionReader {
                     found.next() == EntityIds.NONE
                         ? null
                         : new PageCursor(client.epoch(), LISTING, found.next())));
+  }
+
+  /** The mentions with which this one has a "same" that stands, and is not in force. */
+  CompletableFuture<List<String>> overruledPartners(String mention) {
+    return overruledPartners(mention, null, new ArrayList<>());
+  }
+
+  private CompletableFuture<List<String>> overruledPartners(
+      String mention, PageCursor cursor, List<String> found) {
+    return page(mention, Status.CONTRADICTED, LINES, cursor)
+        .thenCompose(
+            page -> {
+              page.items().stream()
+                  .filter(it -> !it.inForce() && it.decision().kind() == Decision.Kind.SAME)
+                  .flatMap(it -> it.decision().mentions().stream())
+                  .filter(other -> !other.equals(mention))
+                  .forEach(found::add);
+              return page.next() == null
+                  ? CompletableFuture.completedFuture(found)
+                  : overruledPartners(mention, page.next(), found);
+            });
   }
 
   /**

@@ -5,13 +5,16 @@ import coref.inference.schema.EntityIds;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
 import coref.model.Summary;
+import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
 import coref.query.index.EntityPreview;
 import coref.query.results.ResolvedMention;
 import coref.query.shard.BlockMembersQuery;
+import coref.query.shard.MentionByIdQuery;
 import coref.query.shard.ShardClient;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
 import java.util.List;
@@ -69,7 +72,37 @@ public final class MentionScorer {
             executor)
         .thenCompose(
             lone -> entityScores(lone, resolved.mention().type(), List.of(), resolved.entity()))
+        .thenCompose(fits -> withOverruled(fits, resolved))
         .thenCompose(fits -> withMentions(fits, resolved.entity()));
+  }
+
+  /**
+   * No summary has an overruled "same", yet the score would count it if the mention moved there. It
+   * takes a decision in force to overrule one between two mentions that could share an entity.
+   */
+  private CompletableFuture<List<EntityScore>> withOverruled(
+      List<EntityScore> fits, ResolvedMention resolved) {
+    if (resolved.constraints().isEmpty()) {
+      return CompletableFuture.completedFuture(fits);
+    }
+    return new DecisionReader(client)
+        .overruledPartners(resolved.mention().id())
+        .thenCompose(ids -> client.queryAll(ids.stream().map(MentionByIdQuery::new).toList()))
+        .thenApply(
+            partners -> {
+              List<String> entities =
+                  partners.stream().flatMap(Optional::stream).map(ResolvedMention::entity).toList();
+              return fits.stream()
+                  .map(fit -> withSames(fit, Collections.frequency(entities, fit.entity().id())))
+                  .sorted(Comparator.comparingLong(EntityScore::gain).reversed())
+                  .toList();
+            });
+  }
+
+  private static EntityScore withSames(EntityScore fit, int sames) {
+    Map<String, Long> terms = new LinkedHashMap<>(fit.terms());
+    terms.merge("decisions", sames * ConstraintFactor.WEIGHT, Long::sum);
+    return new EntityScore(fit.entity(), terms, fit.estimated());
   }
 
   /**

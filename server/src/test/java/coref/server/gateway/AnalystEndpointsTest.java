@@ -132,6 +132,21 @@ class AnalystEndpointsTest {
     return items;
   }
 
+  @Test
+  void anAlternativeCountsAnOverruledSameAsVerifyWould() throws Exception {
+    decide(Kind.DIFFERENT, "m1", "m41");
+    decide(Kind.SAME, "m2", "m41");
+    decide(Kind.SAME, "m1", "m2");
+    settled();
+    JsonNode why = fixture.get("/v1/mentions/m1/explanation").json();
+    String rival = fixture.get("/v1/mentions/m2").json().path("entity").asText();
+
+    assertThat(why.path("alternatives"))
+        .filteredOn(it -> it.path("entity").asText().equals(rival))
+        .singleElement()
+        .satisfies(it -> assertThat(Math.abs(it.path("gain").asLong())).isLessThan(1_000_000));
+  }
+
   private List<Path> export(int parts) throws IOException, InterruptedException {
     List<Path> slices = new ArrayList<>();
     for (int part = 0; part < parts; part++) {

@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import com.sun.net.httpserver.HttpExchange;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MINUTES;
@@ -12,6 +11,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.base.Strings;
 import com.google.common.util.concurrent.Uninterruptibles;
+import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
 import coref.model.mentions.BadInputException;
 import coref.server.client.AuditClient;
