@@ -61,6 +61,14 @@ class ListsInSingleValuedFieldsTest {
     assertThatThrownBy(() -> assertThat(conflicting).isZero()).isInstanceOf(AssertionError.class);
   }
 
+  /** A known issue, which is expected to fail. */
+  @Test
+  void aPlaceholderStillHidesTheDateAfterIt() {
+    Summary both = sum("birth_date", "1970-01-01; 1950-06-17", "1970-01-01; 1985-11-23");
+    long conflicting = both.conflictingMentions();
+    assertThatThrownBy(() -> assertThat(conflicting).isOne()).isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void eachIdentifierOfAListIsABlockingKey() {
     assertThat(sum("identifier", "48151623; 90210774").keys())
