@@ -40,7 +40,4 @@ Yet namesakes still merged. Of 200 pairs, born 30 years apart and with three fil
 The cause was not established. The score sees the conflict, so probably the search joins both people to the list and does not find the split.
 Also, 3,000 filings with the same 32 dates in different orders still held up an epoch for over a minute.
 
-Reading only the first date has a second fault, as at `38ab2221`: where that is a placeholder which the fit finds, no date counts. Then 100 of 100 such pairs merge
-(`CONTROL=1 cases/placeholder-in-a-list-of-dates`, `aPlaceholderStillHidesTheDateAfterIt`). `30a1e7ec` merged none of them. Taking the first date that is no placeholder has not been tried alone.
-
-So the model's format stays 30. `aListContradictsOnlyWhatItDoesNotHave` has four rows that fail at `30a1e7ec`, and the three cases remain for the next attempt.
+`aListContradictsOnlyWhatItDoesNotHave` has four rows that fail at `30a1e7ec`, and the three cases remain for the next attempt.

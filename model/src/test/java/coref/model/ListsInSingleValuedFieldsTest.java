@@ -5,10 +5,13 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.model.factors.EntitySignature;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
+import org.junit.jupiter.params.provider.ValueSource;
 
 class ListsInSingleValuedFieldsTest {
   private static final Model MODEL = TestRegister.fit(new TestRegister(1).households(200));
@@ -61,12 +64,22 @@ class ListsInSingleValuedFieldsTest {
     assertThatThrownBy(() -> assertThat(conflicting).isZero()).isInstanceOf(AssertionError.class);
   }
 
-  /** A known issue, which is expected to fail. */
-  @Test
-  void aPlaceholderStillHidesTheDateAfterIt() {
-    Summary both = sum("birth_date", "1970-01-01; 1950-06-17", "1970-01-01; 1985-11-23");
-    long conflicting = both.conflictingMentions();
-    assertThatThrownBy(() -> assertThat(conflicting).isOne()).isInstanceOf(AssertionError.class);
+  @ParameterizedTest
+  @ValueSource(strings = {"1970-01-01; ", "1970-01-01; 1901-01-01; "})
+  void aPlaceholderDoesNotHideTheDateAfterIt(String placeholders) {
+    List<Mention> register = new ArrayList<>(new TestRegister(1).households(200));
+    for (Mention known : List.copyOf(register.subList(0, 200))) {
+      String born = (1930 + register.size() % 60) + "-03-" + (10 + register.size() % 17);
+      register.add(person(known.name(), "birth_date", placeholders + born));
+    }
+    Model model = TestRegister.fit(register);
+    Mention older = person("Kim Okafor", "birth_date", placeholders + "1950-06-17");
+    Mention younger = person("Kim Okafor", "birth_date", placeholders + "1985-11-23");
+    Mention plain = person("Kim Okafor", "birth_date", "1950-06-17");
+
+    assertThat(TestRegister.sum(model, List.of(older, younger)).conflictingMentions()).isOne();
+    assertThat(TestRegister.sum(model, List.of(older, plain)).terms().get("birth_date"))
+        .isPositive();
   }
 
   @Test

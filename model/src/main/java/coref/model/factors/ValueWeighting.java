@@ -37,7 +37,7 @@ public final class ValueWeighting {
     ParsedName name = features.name();
     return switch (field) {
       case NAME -> name(features, weights);
-      case BIRTH_DATE -> features.birthDate() == null ? null : date(features.birthDate(), weights);
+      case BIRTH_DATE -> date(features, weights);
       case IDENTIFIER ->
           features.identifier() == null ? null : identifier(features.identifier(), weights);
       // Their agreement follows from the name's, so only a conflict counts.
@@ -151,10 +151,11 @@ public final class ValueWeighting {
         alias);
   }
 
-  /** Null for a placeholder. The year and the day of the year are independent. */
-  private static WeightedValue date(String digits, Weights weights) {
+  /** Null if it has only placeholders. The year and the day of the year are independent. */
+  private static WeightedValue date(Features features, Weights weights) {
     IdfTable idfTable = weights.idfTable();
-    if (idfTable.has(IdfKeys.placeholder(digits))) {
+    String digits = features.birthDateUnless(date -> idfTable.has(IdfKeys.placeholder(date)));
+    if (digits == null) {
       return null;
     }
     double nats = datePart(digits, 4, idfTable);

@@ -16,6 +16,7 @@ import java.util.stream.Stream;
  *
  * @param otherNames the former names and aliases that it declares
  * @param birthDate as yyyy, yyyymm or yyyymmdd
+ * @param laterDates the next few of a list that begins with that, in case it is a placeholder
  * @param identifier one code, or several in order with ";" between them
  * @param gender "m" or "f"
  * @param fields the other attributes, and the context
@@ -25,12 +26,14 @@ public record Features(
     ParsedName name,
     List<ParsedName> otherNames,
     String birthDate,
+    List<String> laterDates,
     String identifier,
     String gender,
     List<TokenizedField> fields,
     String document) {
   static final int MAX_FIELDS = 48;
   private static final int MAX_IDENTIFIERS = 32;
+  private static final int MAX_LATER_DATES = 3;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
@@ -96,6 +99,7 @@ public record Features(
         name,
         DeclaredNames.others(mention, attrs, name),
         birthDate == null || NO_DATES.contains(birthDate) ? null : birthDate,
+        datesAfter(birthDate, dates),
         identifier,
         gender,
         fields,
@@ -137,6 +141,23 @@ public record Features(
     return shared;
   }
 
+  private static List<String> datesAfter(String first, List<String> dates) {
+    if (dates.size() < 2) {
+      return List.of();
+    }
+    List<String> known = dates.stream().filter(date -> !NO_DATES.contains(date)).toList();
+    return known.isEmpty() || !known.get(0).equals(first)
+        ? List.of()
+        : known.stream().skip(1).limit(MAX_LATER_DATES).toList();
+  }
+
+  /** The first of its birth dates that is not such, or null. */
+  public String birthDateUnless(Predicate<String> isPlaceholder) {
+    return birthDate == null || !isPlaceholder.test(birthDate)
+        ? birthDate
+        : laterDates.stream().filter(isPlaceholder.negate()).findFirst().orElse(null);
+  }
+
   static boolean isBlank(String value) {
     return value.isEmpty()
         || (value.length() < 8
@@ -160,13 +181,15 @@ public record Features(
   }
 
   public Features withName(ParsedName other) {
-    return new Features(other, otherNames, birthDate, identifier, gender, fields, document);
+    return new Features(
+        other, otherNames, birthDate, laterDates, identifier, gender, fields, document);
   }
 
   /** The same with only some of its fields. */
   public Features withFields(Predicate<TokenizedField> wanted) {
     List<TokenizedField> kept = fields.stream().filter(wanted).toList();
-    return new Features(name, otherNames, birthDate, identifier, gender, kept, document);
+    return new Features(
+        name, otherNames, birthDate, laterDates, identifier, gender, kept, document);
   }
 
   /** How many distinct words its running texts have. */

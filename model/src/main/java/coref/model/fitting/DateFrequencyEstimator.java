@@ -22,19 +22,22 @@ final class DateFrequencyEstimator {
 
   static void list(List<SampledMention> sample, IdfTable idfTable) {
     Map<String, Set<String>> families = new HashMap<>();
-    for (SampledMention observation : sample) {
-      Features features = observation.features();
-      if (observation.uniform() && features.birthDate() != null) {
-        families
-            .computeIfAbsent(features.birthDate(), date -> new HashSet<>())
-            .add(features.name().surname(true));
+    Set<String> placeholders = new HashSet<>();
+    // Behind a placeholder, the next date of a list counts, and may be one too.
+    do {
+      for (SampledMention observation : sample) {
+        Features features = observation.features();
+        String date = features.birthDateUnless(placeholders::contains);
+        if (observation.uniform() && date != null) {
+          families.computeIfAbsent(date, key -> new HashSet<>()).add(features.name().surname(true));
+        }
       }
-    }
+    } while (placeholders.addAll(placeholdersIn(families)));
     Map<String, Integer> parts = new HashMap<>();
     double[] totals = new double[3];
     families.forEach(
         (date, holders) -> {
-          if (holders.size() > PLACEHOLDER * mostBeside(date, families)) {
+          if (placeholders.contains(date)) {
             idfTable.put(IdfKeys.placeholder(date), 1);
             return;
           }
@@ -52,6 +55,12 @@ final class DateFrequencyEstimator {
         }
       }
     }
+  }
+
+  private static List<String> placeholdersIn(Map<String, Set<String>> families) {
+    return families.keySet().stream()
+        .filter(date -> families.get(date).size() > PLACEHOLDER * mostBeside(date, families))
+        .toList();
   }
 
   /** Of the same day a year off, and of the next and the last day. At least 1. */

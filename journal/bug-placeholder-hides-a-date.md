@@ -1,0 +1,7 @@
+# A placeholder at the head of a list hid the birth date after it
+
+- **Showed:** `CONTROL=1 cases/placeholder-in-a-list-of-dates`, which a developer ran after [undoing another fix](bug-list-of-identifiers.md#given-up). With "1970-01-01; the true date", 100 of 100 pairs of namesakes merged.
+- **Cause:** the first date counted, and then counted as none.
+- **Fix:** the first of up to four that is no placeholder counts. The fit counts that date too, and so finds a second placeholder. Nothing changes for any other mention.
+- **Test:** `ListsInSingleValuedFieldsTest.aPlaceholderDoesNotHideTheDateAfterIt`.
+- **Cost:** the model's format is 31, so data of the last release is rebuilt at the upgrade, and `verify` of its exports needs `--no-score`.
