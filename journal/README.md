@@ -157,6 +157,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [One import made the audit trail unreadable for good](bug-audit-import-blocks-trail.md)
 - [A reader could open an entity without `audit --about` showing it](bug-audit-misses-entity.md)
 - [The backlog could say 0 for an epoch that lacked the mentions](bug-backlog-of-an-older-epoch.md)
+- [A reader's slice displaced an administrator's in a restore](bug-better-slice-is-skipped.md)
 - [On Spark, a glob in the folder `run{1}` read the files of `run1`](bug-braces-in-the-working-folder.md)
 - [Parquet compressed with Brotli was refused](bug-brotli-parquet.md)
 - [No epoch was published during a bulk load](bug-bulk-load-holds-epochs.md)
@@ -217,12 +218,14 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [`export` deleted a user's own files](bug-export-deletes-files.md)
 - [Two overlapping exports destroyed the backup](bug-exports-at-once.md)
 - [A Spark master that was recovering was said to refuse a kill](bug-false-refusal-to-kill.md)
+- [A mention's field `result` got into the audit trail](bug-field-result-in-the-trail.md)
 - [A new file's numbered rows vanished under the ids of erased ones](bug-file-after-its-erasure.md)
 - [`serve` ignored a missing file that was put back while it ran](bug-file-put-back-is-ignored.md)
 - [A fit that outgrew the heap was repeated for ever](bug-fit-outgrows-heap.md)
 - [A load that was sent twice kept a model of twice the corpus](bug-fit-to-repeats.md)
 - [A machine that flapped got innocent mentions quarantined](bug-flapping-machine-quarantines.md)
 - [A stranger's flood of new connections shut the others out](bug-flood-of-connections.md)
+- [The start of another segment in one copy's place spoils the other copies](bug-foreign-copy-spoils-the-others.md)
 - [A copy that no reader could get counted as whole](bug-forgetful-bookie-index.md)
 - [Data was offered for salvage while a running node had all of it](bug-former-bookie.md)
 - [The table of users kept every name that it ever had](bug-former-names-pile-up.md)
@@ -249,12 +252,14 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A grant that was taken back before it arrived still took effect](bug-late-grant-never-repeated.md)
 - [A late try of `user remove` undoes a later grant](bug-late-removal.md)
 - [A request that its client gave up undid a later revocation](bug-late-request-undoes.md)
+- [A list of dates, or a half float, gave other text from a frame than from Parquet](bug-list-of-dates-in-a-frame.md)
 - [A list of identifiers contradicted its own items](bug-list-of-identifiers.md)
 - [Answered reads had no audit entry after a crash](bug-logged-reads-and-a-crash.md)
 - [Two long chains stayed apart after their "different" was revoked](bug-long-chains-stay-apart.md)
 - [A decision with very many notes stalled the epochs, and its export could not be restored](bug-long-decision-stops-a-restore.md)
 - [A key of over 50,000 bytes made its entity unreadable](bug-long-key-hides-entity.md)
 - [Rows of over 8 KB got a model that was fitted to nothing](bug-long-rows.md)
+- [A salvage gives up a copy that is too long and has lost its end](bug-longer-copy-is-given-up.md)
 - [A lost archive of the audit trail was never reported](bug-lost-audit-archive.md)
 - [A lost file put a day of sound mentions in quarantine](bug-lost-file-quarantines.md)
 - [`lost-voters` stayed in force, and could not help with two of four gone](bug-lost-voters.md)
@@ -274,6 +279,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [The fix of `names-with-other-marks` lost other pairings](bug-names-split-otherwise.md)
 - [A search missed names with other apostrophes, vowel points, or a space after a Chinese surname](bug-names-with-other-marks.md)
 - [A narrowed search returned an entity that lacks the value](bug-narrowing-by-a-strangers-value.md)
+- [`attr.birth_date=` narrowed nothing](bug-narrowing-by-nothing.md)
 - [A column of dicts or a struct lost its attributes](bug-nested-columns.md)
 - [New columns merged people with different names](bug-new-columns.md)
 - [Just after a grant, other nodes answered by the old rights](bug-new-right-not-yet-seen.md)
@@ -286,18 +292,22 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A token that was listed as revoked worked again when its secret returned](bug-old-secret-revives-tokens.md)
 - [A cluster's salvage gives up 256 KiB for one bad bit](bug-one-bit-costs-an-entry.md)
 - [Two companies that share only an identifier are merged](bug-one-number-across-sources.md)
+- [Orderly stops put a sound mention into quarantine](bug-orderly-stops-quarantine.md)
 - [`resolve --out` wrote over its input](bug-out-is-an-input.md)
 - [`--out X.parquet/` without Spark wrote TSV over the file X.parquet](bug-out-with-a-slash.md)
 - [A result that could not be written gave exit 0](bug-output-on-a-full-disk.md)
 - [Later evidence broke a decision](bug-outweighed-decision.md)
 - [On Spark a row was lost to an overlapping id](bug-overlapping-ids-on-spark.md)
 - [A column `revision` hid that the ids of two tables overlap](bug-overlapping-ids-with-revisions.md)
+- [An alternative's gain left out an overruled "same"](bug-overruled-same-in-no-gain.md)
 - [A proxy's maintenance page was saved as part of a backup](bug-page-in-a-backup.md)
+- [A salvage takes the start of another segment for the lost one, and does not say so](bug-part-of-another-segment.md)
 - [A paused gateway's late append left erased bytes](bug-paused-append.md)
 - [A ledger could name one bookie twice](bug-paused-rebuild.md)
 - [One hung supervisor stopped the epochs for good](bug-paused-supervisor.md)
 - [A person without an identifier stopped growing](bug-person-stops-growing.md)
 - [A restore or a purge hid a placeholder](bug-placeholder-across-a-restore.md)
+- [A placeholder at the head of a list hid the birth date after it](bug-placeholder-hides-a-date.md)
 - [A prolific entity lost its name](bug-prolific-loses-its-name.md)
 - [A person who files often fell apart](bug-prolific-person.md)
 - [Once an old salvage's list was lost, no purge could succeed](bug-purge-after-lost-list.md)
@@ -332,6 +342,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [`coref salvage` said that nothing was lost, if `serve` had just restarted](bug-restart-during-salvage.md)
 - [A restore revived shared tokens if the secret had changed after the export](bug-restore-after-a-new-secret.md)
 - [A command that joined a restore left the shared tokens valid](bug-restore-again-keeps-shared-tokens.md)
+- [A restore forgot what counted towards the next refit](bug-restore-forgets-the-counts.md)
 - [A restore that could not fit was repeated for ever](bug-restore-into-a-smaller-heap.md)
 - [A kill just after a restore lost the copy of its erasures](bug-restore-loses-its-orders.md)
 - [A restore dropped the work that its snapshot had left](bug-restore-of-an-unsettled-epoch.md)
@@ -344,11 +355,13 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Too high a revision passed the check of `ingest`](bug-revision-passes-the-check.md)
 - [Short revisions of long mentions needed more disk than was set aside](bug-revisions-outgrow-their-room.md)
 - [A confirmed revocation did not hold at one node, which then undid it everywhere](bug-revocation-after-a-lost-one.md)
+- [An export kept replaced revisions that were cut short](bug-right-ends-during-an-export.md)
 - [A repeated `user set` returned while other nodes still accepted the right](bug-right-taken-twice.md)
 - [A decision got a 200, and was then revoked for the limit of 10,000](bug-room-after-revoking.md)
 - [One flipped bit kept a voter out for a whole term](bug-rotten-accepted-epoch.md)
 - [A bookie was called whole, and then collected its live copies](bug-rotten-entry-log.md)
 - [A flipped length in its journal kept a bookie down for good](bug-rotten-journal.md)
+- [A bad bit in a large row made the epochs fail, with nothing listed as lost](bug-rotten-large-row.md)
 - [`serve` took damage at the end of its log for a torn write](bug-rotten-log-end.md)
 - [One flipped bit in a follower's log stopped the cluster at its next election](bug-rotten-log-of-a-follower.md)
 - [One flipped bit in a voter's log made it lead with a tree of the past](bug-rotten-voter-log.md)
@@ -356,11 +369,13 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A salvage gave up what could still be read](bug-salvage-drops-readable-rows.md)
 - [A salvage forgot an erasure that was published but never answered](bug-salvage-forgets-unanswered-erasure.md)
 - [A salvage put mentions back into entities that they had left, and did not say so](bug-salvage-moves-survivors.md)
+- [A salvage dropped the search that its snapshot had left](bug-salvage-of-an-unsettled-epoch.md)
 - [A salvage gave up the data of a node that only restarted](bug-salvage-outruns-consent.md)
 - [After a salvage or a restore, ids that had been served named other people](bug-salvage-reuses-ids.md)
 - [A second salvage revived a decision that had raced the first](bug-salvage-revives-a-late-decision.md)
 - [A salvage undid erasures and revocations](bug-salvage-revives-erased.md)
 - [A salvage undid decisions and revisions, and reported no loss](bug-salvage-undoes-corrections.md)
+- [A salvage gave up nodes that went down after its consent](bug-salvage-with-nobody-gone.md)
 - [A salvage gave up a whole segment for its last bytes](bug-salvage-without-a-footer.md)
 - [A numbered table was refused after one of its names had been corrected](bug-same-file-after-a-correction.md)
 - [A page said "Nothing was saved" of a decision that stood](bug-saved-after-all.md)
@@ -373,6 +388,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [`settled` was said while probes were carried over, and a refit was given up without a word](bug-settled-too-early.md)
 - [A flipped length could make a running follower forget an acknowledged write](bug-short-log-of-a-follower.md)
 - [A hung shard server was never given up](bug-silent-servers.md)
+- [An export replaced a backup by less than a backup](bug-slice-replaces-a-backup.md)
 - [A slice that was sent again could lose its audit trail](bug-slice-sent-again-loses-its-trail.md)
 - [Slices of two epochs all exited 0, and restored nothing](bug-slices-of-two-epochs.md)
 - [Slips of the commands](bug-slips-of-commands.md)
@@ -384,7 +400,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [The smaller part of a split kept the id](bug-smaller-part-keeps-id.md)
 - [`serve` could call a sound file corrupt for good](bug-sound-file-called-corrupt.md)
 - [A source that arrived during a refit never got its own](bug-source-arrives-during-a-refit.md)
-- [A source that arrives while a refit is on trial gets none of its own](bug-source-arrives-during-a-trial.md)
+- [A source that arrived while a refit was on trial got none of its own](bug-source-arrives-during-a-trial.md)
 - [`resolve --spark` exited 0 with yesterday's output](bug-spark-in-cluster-mode.md)
 - [Two Spark jobs with one output folder both exited 0](bug-spark-jobs-at-once.md)
 - [Spark's pages asked for the admin token over plain HTTP](bug-spark-pages-in-clear.md)
@@ -423,8 +439,11 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A salvage that was never published revoked an acknowledged decision](bug-unpublished-salvage-revokes.md)
 - [After an upgrade that was given up, the next one reported a loss and never began](bug-upgrade-after-going-back.md)
 - [An upgrade moved mentions of a settled snapshot](bug-upgrade-moves-mentions.md)
+- [An upgrade still moved a mention of a settled snapshot](bug-upgrade-takes-an-entity-apart.md)
 - [`ingest --wait` exited 0 after a salvage had given up its mentions](bug-wait-outlives-salvage.md)
 - [A weak secret could be guessed offline, at one HMAC a guess](bug-weak-secret.md)
+- [A small corpus of long mentions was refitted at once, and ran out of memory](bug-wide-corpus-refitted-at-once.md)
 - [After a restart of all nodes, Spark's workers restarted once more](bug-worker-loses-its-grace.md)
 - [A write that was lost before its third disk was confirmed](bug-write-lost-before-its-third-disk.md)
+- [A date in a Parquet struct was read in another field's zone](bug-zone-of-a-neighbour.md)
 - [Replacing the seeds' machines founded a second cluster](bug-zone-of-the-seeds.md)

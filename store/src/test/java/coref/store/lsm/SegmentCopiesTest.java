@@ -159,6 +159,15 @@ final class SegmentCopiesTest {
     }
   }
 
+  /** A known issue, which is expected to fail: it looks like the start of a longer segment. */
+  @Test
+  void butNotOnABookieIfALittleNoiseHasTakenItsLastLandmark() {
+    byte[] copy = Arrays.copyOf(whole, whole.length + 700);
+    Arrays.fill(copy, whole.length - 500, copy.length, (byte) 0x55);
+    assertThatThrownBy(() -> assertThat(lost(null, copy)).isLessThan(ROWS / 10))
+        .isInstanceOf(AssertionError.class);
+  }
+
   @Test
   void aByteMoreOrLessCostsOnlyTheBlocksFromThereOn() throws IOException {
     int at = whole.length * 2 / 3;
