@@ -1,5 +1,6 @@
 package coref.store.lsm;
 
+import java.util.ArrayList;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -161,11 +162,12 @@ final class SegmentCopiesTest {
 
   /** A known issue, which is expected to fail: it looks like the start of a longer segment. */
   @Test
-  void butNotOnABookieIfALittleNoiseHasTakenItsLastLandmark() {
+  void butNotOnABookieIfALittleNoiseHasTakenItsLastLandmark() throws IOException {
     byte[] copy = Arrays.copyOf(whole, whole.length + 700);
-    Arrays.fill(copy, whole.length - 500, copy.length, (byte) 0x55);
-    assertThatThrownBy(() -> assertThat(lost(null, copy)).isLessThan(ROWS / 10))
-        .isInstanceOf(AssertionError.class);
+    Arrays.fill(copy, whole.length - 80, copy.length, (byte) 0x55);
+    int lost = lost(null, copy);
+    assertThat(lost(copy)).as("in the cache").isZero();
+    assertThatThrownBy(() -> assertThat(lost).isZero()).isInstanceOf(AssertionError.class);
   }
 
   @Test
