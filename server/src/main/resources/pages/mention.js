@@ -49,9 +49,14 @@ function explanation(id) {
   });
 }
 
+/** The score would count an overruled "same", but the search never acts on one. */
+function gainInForce({ gain, terms }) {
+  return gain - (terms.find(({ name }) => name === "overruled")?.score ?? 0);
+}
+
 function reasons({ gain, terms, alternatives }, entity) {
   if (entity.size === 1) {
-    const reason = alternatives.some((other) => other.gain > gain)
+    const reason = alternatives.some((other) => gainInForce(other) > gain)
       ? "The search has not moved it yet, though an entity would fit it better."
       : "No entity was found that fits it better than standing alone.";
     return card("Why it stands alone", h("p", { class: "muted" }, reason));
@@ -91,7 +96,7 @@ function alternatives(id, { gain, alternatives: entities }) {
           "summary",
           {},
           `${other.estimated ? "Estimated score" : "Score"} there: ${signed(other.gain)}`,
-          badge(...rivalry(other.gain - gain)),
+          badge(...rivalry(gainInForce(other) - gain)),
         ),
         waterfall(other.terms, other.gain),
       ),

@@ -12,6 +12,7 @@ const CAPTIONS = new Map([
   ["spread", ["Spread", "Some matches are chance"]],
   ["topics", ["Subjects", "Its texts resemble those of the others"]],
   ["decisions", ["Analysts' decisions", "They outweigh all evidence"]],
+  ["overruled", ["Overruled decisions", "They move nothing while others contradict them"]],
 ]);
 
 /** A decision is a million times any other term. To scale it would hide them, so it runs off the edge. */

@@ -101,7 +101,9 @@ public final class MentionScorer {
 
   private static EntityScore withSames(EntityScore fit, int sames) {
     Map<String, Long> terms = new LinkedHashMap<>(fit.terms());
-    terms.merge("decisions", sames * ConstraintFactor.WEIGHT, Long::sum);
+    if (sames > 0) {
+      terms.put("overruled", sames * ConstraintFactor.WEIGHT);
+    }
     return new EntityScore(fit.entity(), terms, fit.estimated());
   }
 

@@ -144,7 +144,9 @@ class AnalystEndpointsTest {
     assertThat(why.path("alternatives"))
         .filteredOn(it -> it.path("entity").asText().equals(rival))
         .singleElement()
-        .satisfies(it -> assertThat(Math.abs(it.path("gain").asLong())).isLessThan(1_000_000));
+        .satisfies(it -> assertThat(Math.abs(it.path("gain").asLong())).isLessThan(1_000_000))
+        .satisfies(
+            it -> assertThat(it.path("terms").findValuesAsText("name")).contains("overruled"));
   }
 
   private List<Path> export(int parts) throws IOException, InterruptedException {
