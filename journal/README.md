@@ -302,6 +302,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [An alternative's gain left out an overruled "same"](bug-overruled-same-in-no-gain.md)
 - [A proxy's maintenance page was saved as part of a backup](bug-page-in-a-backup.md)
 - [A salvage takes the start of another segment for the lost one, and does not say so](bug-part-of-another-segment.md)
+- [An executor that Spark had forgotten stayed, and each stage waited for it](bug-passed-over-executor-stays.md)
 - [A paused gateway's late append left erased bytes](bug-paused-append.md)
 - [A ledger could name one bookie twice](bug-paused-rebuild.md)
 - [One hung supervisor stopped the epochs for good](bug-paused-supervisor.md)

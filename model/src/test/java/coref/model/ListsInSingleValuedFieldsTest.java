@@ -80,6 +80,11 @@ class ListsInSingleValuedFieldsTest {
     assertThat(TestRegister.sum(model, List.of(older, younger)).conflictingMentions()).isOne();
     assertThat(TestRegister.sum(model, List.of(older, plain)).terms().get("birth_date"))
         .isPositive();
+    Mention unsure = person("Kim Okafor", "birth_date", placeholders + "1950-02-03; 1950-06-17");
+    assertThat(TestRegister.sum(model, List.of(unsure, plain)).conflictingMentions()).isZero();
+    Mention of1970 = person("Kim Okafor", "birth_date", placeholders + "1970-09-21");
+    Mention rival = person("Kim Okafor", "birth_date", "1970-04-05");
+    assertThat(TestRegister.sum(model, List.of(of1970, rival)).conflictingMentions()).isOne();
   }
 
   @Test

@@ -35,6 +35,10 @@ final class ExecutorRegistry extends SparkListener {
   private final Map<String, Long> heartbeatNanosById = new HashMap<>();
   private final Set<String> applications = new HashSet<>();
   private final Set<String> expectingTask = new HashSet<>();
+
+  /** Whether those have worked. The first report may be of work from before they were expected. */
+  private final Map<String, Boolean> lastReports = new HashMap<>();
+
   private final LongSupplier nanoTime;
 
   /** When the first task began since {@link #expectTasks}; null until one has. */
@@ -126,6 +130,8 @@ final class ExecutorRegistry extends SparkListener {
   synchronized void onActivity(String id, boolean worked) {
     if (worked && liveHostById.containsKey(id)) {
       progress++;
+    }
+    if (expectingTask.contains(id) && lastReports.put(id, worked) != null && worked) {
       expectingTask.remove(id);
     }
   }
@@ -138,6 +144,7 @@ final class ExecutorRegistry extends SparkListener {
   /** A stage is about to begin that needs no other, and has tasks that prefer these nodes. */
   synchronized void expectTasks(Set<String> nodes) {
     expectingTask.clear();
+    lastReports.clear();
     nodes.forEach(node -> usableOn(node).ifPresent(executor -> expectingTask.add(executor.id)));
     offeredNanos = null;
     submittedNanos = null;
@@ -170,6 +177,7 @@ final class ExecutorRegistry extends SparkListener {
    */
   synchronized boolean isPassedOver(String id) {
     return expectingTask.contains(id)
+        && !lastReports.getOrDefault(id, false)
         && (offeredNanos == null
             ? hasPassed(SUBMIT_TIMEOUT, submittedNanos)
             : hasPassed(OFFER_TIMEOUT, offeredNanos));

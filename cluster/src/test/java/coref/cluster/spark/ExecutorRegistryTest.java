@@ -31,6 +31,25 @@ class ExecutorRegistryTest {
   }
 
   @Test
+  void soIsOneThatReportsOnlyItsWorkForTheFailedAttempt() {
+    List<String> ids = List.of("served", "busy", "forgotten");
+    for (String id : ids) {
+      executors.add(id, "host");
+      executors.onExecutorReady(id, id);
+    }
+    executors.expectTasks(Set.copyOf(ids));
+    executors.recordTask("served");
+    for (boolean worked : new boolean[] {true, false, false}) {
+      executors.onActivity("forgotten", worked);
+    }
+    for (boolean worked : new boolean[] {true, true, false}) {
+      executors.onActivity("busy", worked);
+    }
+    now += SECONDS.toNanos(11);
+    assertThat(ids).filteredOn(executors::isPassedOver).containsExactly("forgotten");
+  }
+
+  @Test
   void soAreAllIfNoneGetsATaskOfAStageThatWasSubmitted() {
     List<String> ids = List.of("forgotten", "also forgotten", "busy");
     for (String id : ids) {

@@ -16,7 +16,7 @@ import java.util.stream.Stream;
  *
  * @param otherNames the former names and aliases that it declares
  * @param birthDate as yyyy, yyyymm or yyyymmdd
- * @param laterDates the next few of a list that begins with that, in case it is a placeholder
+ * @param listedDates the first few if it has several, since some may be placeholders
  * @param identifier one code, or several in order with ";" between them
  * @param gender "m" or "f"
  * @param fields the other attributes, and the context
@@ -26,14 +26,14 @@ public record Features(
     ParsedName name,
     List<ParsedName> otherNames,
     String birthDate,
-    List<String> laterDates,
+    List<String> listedDates,
     String identifier,
     String gender,
     List<TokenizedField> fields,
     String document) {
   static final int MAX_FIELDS = 48;
   private static final int MAX_IDENTIFIERS = 32;
-  private static final int MAX_LATER_DATES = 3;
+  private static final int MAX_LISTED_DATES = 8;
   private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
   private static final Set<String> BLANKS = Set.of("n/a", "none", "null", "unknown", "nan");
 
@@ -99,7 +99,7 @@ public record Features(
         name,
         DeclaredNames.others(mention, attrs, name),
         birthDate == null || NO_DATES.contains(birthDate) ? null : birthDate,
-        datesAfter(birthDate, dates),
+        dates.size() < 2 ? List.of() : dates.stream().limit(MAX_LISTED_DATES).toList(),
         identifier,
         gender,
         fields,
@@ -141,21 +141,13 @@ public record Features(
     return shared;
   }
 
-  private static List<String> datesAfter(String first, List<String> dates) {
-    if (dates.size() < 2) {
-      return List.of();
-    }
-    List<String> known = dates.stream().filter(date -> !NO_DATES.contains(date)).toList();
-    return known.isEmpty() || !known.get(0).equals(first)
-        ? List.of()
-        : known.stream().skip(1).limit(MAX_LATER_DATES).toList();
-  }
-
-  /** The first of its birth dates that is not such, or null. */
+  /** Its birth date as if those were not listed, or null. */
   public String birthDateUnless(Predicate<String> isPlaceholder) {
-    return birthDate == null || !isPlaceholder.test(birthDate)
-        ? birthDate
-        : laterDates.stream().filter(isPlaceholder.negate()).findFirst().orElse(null);
+    String date =
+        listedDates.isEmpty() || listedDates.stream().noneMatch(isPlaceholder)
+            ? birthDate
+            : sharedDate(listedDates.stream().filter(isPlaceholder.negate()).toList());
+    return date == null || NO_DATES.contains(date) || isPlaceholder.test(date) ? null : date;
   }
 
   static boolean isBlank(String value) {
@@ -182,14 +174,14 @@ public record Features(
 
   public Features withName(ParsedName other) {
     return new Features(
-        other, otherNames, birthDate, laterDates, identifier, gender, fields, document);
+        other, otherNames, birthDate, listedDates, identifier, gender, fields, document);
   }
 
   /** The same with only some of its fields. */
   public Features withFields(Predicate<TokenizedField> wanted) {
     List<TokenizedField> kept = fields.stream().filter(wanted).toList();
     return new Features(
-        name, otherNames, birthDate, laterDates, identifier, gender, kept, document);
+        name, otherNames, birthDate, listedDates, identifier, gender, kept, document);
   }
 
   /** How many distinct words its running texts have. */
