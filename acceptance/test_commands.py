@@ -1,5 +1,6 @@
 """The commands, as processes: what they read, print and exit with."""
 
+import base64
 import json
 import os
 import subprocess
@@ -8,6 +9,7 @@ from decimal import Decimal
 from http.server import BaseHTTPRequestHandler, HTTPServer
 from pathlib import Path
 
+import numpy as np
 import pandas as pd
 import pyarrow as pa
 import pyarrow.parquet as pq
@@ -393,6 +395,32 @@ def test_plain_values_of_a_frame_and_of_its_parquet_are_the_same_text(service: S
     [stored] = json.loads(service.run("search", row["name"], "--json").stdout)["mentions"]
     [mention] = frames.mentions(frame)
     assert stored["attrs"] == mention.attrs and mention.attrs["hour"] == "03:04:05.12"
+
+
+def test_parquet_of_fastparquet_and_of_polars(service: Service, client: Client, tmp_path: Path) -> None:
+    def write(column: str, values: pa.Array, metadata: dict[str, str]) -> Path:
+        table = pa.table({"id": ["far"], "type": ["person"], "name": ["Isaura Fenwick"], column: values})
+        with pq.ParquetWriter(tmp_path / f"{column}.parquet", table.schema, store_schema=False) as writer:
+            writer.write_table(table)
+            writer.add_key_value_metadata(metadata)
+        return tmp_path / f"{column}.parquet"
+
+    born = pa.array([pd.Timestamp("1971-04-08T23:00Z")], pa.timestamp("us", "UTC"))
+    described = {"columns": [{"field_name": "born", "metadata": {"timezone": "Europe/Berlin"}}]}
+    service.run("ingest", write("born", born, {"pandas": json.dumps(described)}), "--wait")
+    assert client.mention("far").mention.attrs == {"born": "1971-04-09"}
+
+    # Arrow's own library has no integer of 128 bits, so its width is put into the schema by hand.
+    head, _, tail = pa.schema([("wide", pa.int64())]).serialize().to_pybytes().rpartition(b"\x40\0\0\0")
+    schema = base64.b64encode(head + b"\x80\0\0\0" + tail).decode()
+    wide = write("wide", pa.array([b"CBA".ljust(16, b"\0")], pa.binary(16)), {"ARROW:schema": schema})
+    assert '"wide" cannot be read as text' in service.run("ingest", wide, expect=2).stderr
+
+
+def test_a_month_or_a_year_of_numpy_gets_no_day() -> None:
+    born = [np.datetime64("1971"), np.datetime64("1971-04"), np.datetime64("1971-04-09")]
+    [mention] = frames.mentions(pd.DataFrame([{"id": "a", "type": "person", "name": "Ann Lee", "born": born}]))
+    assert mention.attrs == {"born": "1971; 1971-04; 1971-04-09"}
 
 
 def test_a_table_that_an_older_version_sent_first_is_a_repeat(service: Service, client: Client, tmp_path: Path) -> None:

@@ -289,6 +289,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A late decision's note could lie on the disks uncounted](bug-note-after-its-purge.md)
 - [A note on a mention that a salvage had lost could not be erased](bug-note-on-a-lost-mention.md)
 - [Acknowledged notes of decisions were not stored](bug-notes-of-decisions.md)
+- [A month or a year of NumPy was given a day](bug-numpy-month-gets-a-day.md)
 - [A token that was listed as revoked worked again when its secret returned](bug-old-secret-revives-tokens.md)
 - [A cluster's salvage gives up 256 KiB for one bad bit](bug-one-bit-costs-an-entry.md)
 - [Two companies that share only an identifier are merged](bug-one-number-across-sources.md)
@@ -309,6 +310,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A person without an identifier stopped growing](bug-person-stops-growing.md)
 - [A restore or a purge hid a placeholder](bug-placeholder-across-a-restore.md)
 - [A placeholder at the head of a list hid the birth date after it](bug-placeholder-hides-a-date.md)
+- [A placeholder in lists of dates made its whole year count as none](bug-placeholder-spoils-its-year.md)
 - [A prolific entity lost its name](bug-prolific-loses-its-name.md)
 - [A person who files often fell apart](bug-prolific-person.md)
 - [Once an old salvage's list was lost, no purge could succeed](bug-purge-after-lost-list.md)
@@ -384,6 +386,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [The users could not be listed with a voter down, though their table was on three disks](bug-saved-users-not-listed.md)
 - [`search --json` rounded the numbers of unknown fields](bug-search-json-changes-numbers.md)
 - [`coref search` mixed two epochs under the heading of one](bug-search-over-epochs.md)
+- [A second salvage hid what the first had given up](bug-second-salvage-hides-the-first.md)
 - [A frame with sets in it made conflicts when it was sent again](bug-sets-in-a-frame.md)
 - [`cluster up` on an existing folder ignored its settings](bug-settings-are-ignored.md)
 - [`settled` was said while probes were carried over, and a refit was given up without a word](bug-settled-too-early.md)
@@ -444,7 +447,9 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [`ingest --wait` exited 0 after a salvage had given up its mentions](bug-wait-outlives-salvage.md)
 - [A weak secret could be guessed offline, at one HMAC a guess](bug-weak-secret.md)
 - [A small corpus of long mentions was refitted at once, and ran out of memory](bug-wide-corpus-refitted-at-once.md)
+- [Polars' integers of 128 bits were stored as garbage](bug-wide-integers-of-polars.md)
 - [After a restart of all nodes, Spark's workers restarted once more](bug-worker-loses-its-grace.md)
 - [A write that was lost before its third disk was confirmed](bug-write-lost-before-its-third-disk.md)
 - [A date in a Parquet struct was read in another field's zone](bug-zone-of-a-neighbour.md)
+- [A date in a table of fastparquet moved back a day](bug-zone-of-fastparquet.md)
 - [Replacing the seeds' machines founded a second cluster](bug-zone-of-the-seeds.md)

@@ -181,7 +181,7 @@ def _text(value: Any, in_id: bool = False) -> str:
     if pd.isna(value):
         return ""
     # The items of a list come as NumPy's own types.
-    if isinstance(value, np.datetime64):
+    if isinstance(value, np.datetime64) and np.datetime_data(value.dtype)[0] not in ("Y", "M"):
         value = pd.Timestamp(value)
     elif isinstance(value, np.float16):
         value = float(value)

@@ -87,6 +87,23 @@ class ListsInSingleValuedFieldsTest {
     assertThat(TestRegister.sum(model, List.of(of1970, rival)).conflictingMentions()).isOne();
   }
 
+  @ParameterizedTest
+  @ValueSource(strings = {"1970-01-01; %s", "%s; 1970-01-01"})
+  void aPlaceholderDoesNotSpoilItsYear(String list) {
+    List<Mention> register = new ArrayList<>(new TestRegister(1).households(200));
+    for (Mention known : List.copyOf(register.subList(0, 200))) {
+      String born = (1965 + register.size() % 6) + "-03-" + (10 + register.size() % 17);
+      register.add(person(known.name(), "birth_date", list.formatted(born)));
+    }
+    Model model = TestRegister.fit(register);
+    Mention older = person("Kim Okafor", "birth_date", "1950-06-17");
+
+    for (String born : List.of("1970", list.formatted("1970-09-21"))) {
+      Mention younger = person("Kim Okafor", "birth_date", born);
+      assertThat(TestRegister.sum(model, List.of(older, younger)).conflictingMentions()).isOne();
+    }
+  }
+
   @Test
   void eachIdentifierOfAListIsABlockingKey() {
     assertThat(sum("identifier", "48151623; 90210774").keys())

@@ -3,6 +3,7 @@ package coref.batch.tables;
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.fasterxml.jackson.databind.JsonNode;
 import java.nio.ByteBuffer;
 import java.time.ZoneId;
 import java.time.ZoneOffset;
@@ -30,6 +31,8 @@ final class ArrowZones {
   private static final int FIELD_TYPE_TAG = 2;
   private static final int FIELD_TYPE = 3;
   private static final int FIELD_CHILDREN = 5;
+  private static final int INTEGER_TAG = 2;
+  private static final int INTEGER_BITS = 0;
   private static final int TIMESTAMP_TAG = 10;
   private static final int TIMESTAMP_ZONE = 1;
   private static final int DURATION_TAG = 18;
@@ -44,7 +47,7 @@ final class ArrowZones {
   /** For each column, the zones of its leaves in their order. Most have UTC, which is none. */
   private final Map<String, List<ZoneId>> zones = new HashMap<>();
 
-  private final Set<String> durations = new HashSet<>();
+  private final Set<String> coded = new HashSet<>();
   private int fields;
 
   private ArrowZones(byte[] message) {
@@ -78,15 +81,22 @@ final class ArrowZones {
         : type.asGroupType().getFields().stream().flatMap(ArrowZones::leavesOf);
   }
 
-  /** The columns that hold durations, which Parquet has as bare numbers. */
-  Set<String> durations() {
-    return durations;
+  /** The columns that hold durations or very wide integers, which Parquet has as bare numbers. */
+  Set<String> coded() {
+    return coded;
   }
 
-  static ArrowZones of(Map<String, String> metadata) {
-    String encoded = metadata.get("ARROW:schema");
+  /** Without a schema they are in pandas' description of the columns, as fastparquet writes it. */
+  static ArrowZones of(String encoded, JsonNode pandasColumns) {
     if (encoded == null) {
-      return new ArrowZones(new byte[0]);
+      ArrowZones described = new ArrowZones(new byte[0]);
+      for (JsonNode column : pandasColumns) {
+        String zone = column.at("/metadata/timezone").textValue();
+        if (zone != null) {
+          described.zones.put(column.path("field_name").asText(), List.of(ZoneId.of(zone)));
+        }
+      }
+      return described;
     }
     ArrowZones reader = new ArrowZones(Base64.getDecoder().decode(encoded));
     int message = reader.follow(reader.bytes.getInt(0) == -1 ? 8 : 4);
@@ -102,8 +112,9 @@ final class ArrowZones {
       throw new IllegalArgumentException("the Arrow schema has no end");
     }
     int tag = slot(field, FIELD_TYPE_TAG);
-    if (tag != 0 && bytes.get(tag) == DURATION_TAG) {
-      durations.add(column);
+    if (tag != 0
+        && (bytes.get(tag) == DURATION_TAG || (bytes.get(tag) == INTEGER_TAG && isWide(field)))) {
+      coded.add(column);
     }
     if (tables(field, FIELD_CHILDREN).findAny().isEmpty()) {
       boolean isTime = tag != 0 && bytes.get(tag) == TIMESTAMP_TAG;
@@ -113,6 +124,11 @@ final class ArrowZones {
           .add(zone.isEmpty() ? ZoneOffset.UTC : ZoneId.of(zone));
     }
     tables(field, FIELD_CHILDREN).forEach(child -> visit(column, child, depth + 1));
+  }
+
+  private boolean isWide(int integerField) {
+    int bits = slot(follow(slot(integerField, FIELD_TYPE)), INTEGER_BITS);
+    return bits != 0 && bytes.getInt(bits) > Long.SIZE;
   }
 
   /** Where a table keeps one of its values, or 0 if it has none. */

@@ -3,6 +3,7 @@ package coref.batch.tables;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.node.MissingNode;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
@@ -55,32 +56,31 @@ final class ParquetTable implements InputTable {
       file.close();
       throw new BadInputException(NOT_PARQUET);
     }
+    Map<String, String> metadata = file.getFileMetaData().getKeyValueMetaData();
+    JsonNode pandasColumns = pandasColumns(metadata.getOrDefault("pandas", "{}"));
     try {
-      ArrowZones arrow = ArrowZones.of(file.getFileMetaData().getKeyValueMetaData());
+      ArrowZones arrow = ArrowZones.of(metadata.get("ARROW:schema"), pandasColumns);
       zones = arrow.zones(schema);
-      coded.addAll(arrow.durations());
+      coded.addAll(arrow.coded());
     } catch (RuntimeException e) {
       file.close();
       throw new BadInputException(
           "its time zones cannot be read (" + e.getMessage() + "); write it again");
     }
-    coded.addAll(
-        codedColumns(file.getFileMetaData().getKeyValueMetaData().getOrDefault("pandas", "{}")));
+    // Pandas stores its periods, durations and intervals as numbers that only it can read back.
+    for (JsonNode column : pandasColumns) {
+      if (column.path("numpy_type").asText().matches("(period|timedelta|duration|interval).*")) {
+        coded.add(column.path("field_name").asText());
+      }
+    }
   }
 
-  /** Pandas stores its periods, durations and intervals as numbers that only it can read back. */
-  private static Set<String> codedColumns(String description) {
-    Set<String> names = new HashSet<>();
+  private static JsonNode pandasColumns(String description) {
     try {
-      for (JsonNode column : new ObjectMapper().readTree(description).path("columns")) {
-        if (column.path("numpy_type").asText().matches("(period|timedelta|duration|interval).*")) {
-          names.add(column.path("field_name").asText());
-        }
-      }
+      return new ObjectMapper().readTree(description).path("columns");
     } catch (JacksonException notFromPandas) {
-      // Then the columns are what the schema says.
+      return MissingNode.getInstance(); // Then the columns are what the schema says.
     }
-    return names;
   }
 
   /** The library would allocate whatever the footer claims that the columns take. */

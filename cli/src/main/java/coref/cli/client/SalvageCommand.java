@@ -58,9 +58,14 @@ public final class SalvageCommand implements Callable<Integer> {
         .path("ledgers")
         .forEach(it -> it.path("down_nodes").forEach(node -> gone.add(node.asText())));
     Set<String> archives = new TreeSet<>();
+    long seen = lastSalvage(first);
     // The consent is repeated, since the salvage itself may find further ledgers to be lost.
     for (JsonNode told = null; lost.path("needs_salvage").asBoolean(); lost = lost(client)) {
-      consent(client, gone);
+      if (lastSalvage(lost) != seen) { // The next salvage replaces its list.
+        seen = lastSalvage(lost);
+        printSalvage(client, lost);
+      }
+      consent(client, gone, seen);
       for (JsonNode ledger : lost.path("ledgers")) {
         if (ledger.path("kind").asText().equals("audit")
             && archives.add(ledger.path("id").asText())) {
@@ -81,23 +86,26 @@ public final class SalvageCommand implements Callable<Integer> {
       failure = error;
       Thread.sleep(POLL_INTERVAL.toMillis());
     }
-    JsonNode salvage = lost.path("last_salvage");
     if (!archives.isEmpty()) {
       progress.printf(
           "Gave up %d archives of the audit trail. An entry `entries_lost` stands for each.%n",
           archives.size());
     }
-    if (salvage.equals(first.path("last_salvage"))) {
-      if (!archives.isEmpty()) {
+    if (lastSalvage(lost) == seen) {
+      if (!archives.isEmpty() || seen != lastSalvage(first)) {
         return 0;
       }
       progress.println("Nothing needs a salvage now, and nothing was given up.");
     }
-    if (!salvage.isNull()) {
-      progress.println(describe(salvage));
-      printList(client);
+    if (!lost.path("last_salvage").isNull()) {
+      printSalvage(client, lost);
     }
     return 0;
+  }
+
+  /** Its epoch, or 0 if there was none. */
+  private static long lastSalvage(JsonNode lost) {
+    return lost.path("last_salvage").path("epoch").asLong();
   }
 
   static String describe(JsonNode salvage) {
@@ -136,26 +144,28 @@ public final class SalvageCommand implements Callable<Integer> {
     return client.get("/v1/salvage", "lost").path("lost");
   }
 
-  private void consent(CorefClient client, Set<String> gone)
+  private void consent(CorefClient client, Set<String> gone, long seen)
       throws IOException, InterruptedException {
     try {
       String nodes = URLEncoder.encode(String.join(",", gone), UTF_8);
       // An older service takes an empty list for none at all, and so for every node that is down.
       boolean any = nodesAreGone && !gone.isEmpty();
-      client.request("/v1/salvage?nodes_are_gone=" + any + "&gone=" + nodes);
+      client.request("/v1/salvage?nodes_are_gone=" + any + "&gone=" + nodes + "&after=" + seen);
     } catch (ErrorResponseException e) {
       if (e.status() != 409) {
         throw e;
       }
       // Otherwise it has just been published.
       JsonNode lost = lost(client);
-      if (lost.path("needs_salvage").asBoolean()) {
+      if (lost.path("needs_salvage").asBoolean() && lastSalvage(lost) == seen) {
         throw new BadInputException(lost.path("advice").asText());
       }
     }
   }
 
-  private void printList(CorefClient client) throws IOException, InterruptedException {
+  private void printSalvage(CorefClient client, JsonNode lost)
+      throws IOException, InterruptedException {
+    spec.commandLine().getErr().println(describe(lost.path("last_salvage")));
     Path file = Files.createTempFile("coref-salvage", ".tsv.gz");
     try {
       client.download("/v1/salvage/list", file);

@@ -141,6 +141,13 @@ public record Features(
     return shared;
   }
 
+  /** Its birth date, or those that it lists. */
+  public Stream<String> givenDates() {
+    return listedDates.isEmpty()
+        ? Stream.ofNullable(birthDate)
+        : listedDates.stream().filter(date -> !NO_DATES.contains(date));
+  }
+
   /** Its birth date as if those were not listed, or null. */
   public String birthDateUnless(Predicate<String> isPlaceholder) {
     String date =

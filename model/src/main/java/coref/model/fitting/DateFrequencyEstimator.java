@@ -8,6 +8,9 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Set;
+import java.util.function.Function;
+import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Lists the IDF of years of birth and of days of the year, and the dates that stand for "unknown".
@@ -21,26 +24,15 @@ final class DateFrequencyEstimator {
   private DateFrequencyEstimator() {}
 
   static void list(List<SampledMention> sample, IdfTable idfTable) {
-    Map<String, Set<String>> families = new HashMap<>();
-    Set<String> placeholders = new HashSet<>();
-    // Behind a placeholder, the next date of a list counts, and may be one too.
-    do {
-      for (SampledMention observation : sample) {
-        Features features = observation.features();
-        String date = features.birthDateUnless(placeholders::contains);
-        if (observation.uniform() && date != null) {
-          families.computeIfAbsent(date, key -> new HashSet<>()).add(features.name().surname(true));
-        }
-      }
-    } while (placeholders.addAll(placeholdersIn(families)));
+    // Among the dates as they are given: what those of a list share is not what a source wrote.
+    Set<String> placeholders = placeholdersIn(families(sample, Features::givenDates));
+    placeholders.forEach(date -> idfTable.put(IdfKeys.placeholder(date), 1));
+    Map<String, Set<String>> families =
+        families(sample, it -> Stream.ofNullable(it.birthDateUnless(placeholders::contains)));
     Map<String, Integer> parts = new HashMap<>();
     double[] totals = new double[3];
     families.forEach(
         (date, holders) -> {
-          if (placeholders.contains(date)) {
-            idfTable.put(IdfKeys.placeholder(date), 1);
-            return;
-          }
           for (int length = 4; length <= date.length(); length += 2) {
             parts.merge(IdfKeys.datePart(date, length), holders.size(), Integer::sum);
             totals[length / 2 - 2] += holders.size();
@@ -57,10 +49,24 @@ final class DateFrequencyEstimator {
     }
   }
 
-  private static List<String> placeholdersIn(Map<String, Set<String>> families) {
+  private static Map<String, Set<String>> families(
+      List<SampledMention> sample, Function<Features, Stream<String>> dates) {
+    Map<String, Set<String>> families = new HashMap<>();
+    for (SampledMention observation : sample) {
+      if (observation.uniform()) {
+        Features features = observation.features();
+        for (String date : dates.apply(features).toList()) {
+          families.computeIfAbsent(date, key -> new HashSet<>()).add(features.name().surname(true));
+        }
+      }
+    }
+    return families;
+  }
+
+  private static Set<String> placeholdersIn(Map<String, Set<String>> families) {
     return families.keySet().stream()
         .filter(date -> families.get(date).size() > PLACEHOLDER * mostBeside(date, families))
-        .toList();
+        .collect(Collectors.toSet());
   }
 
   /** Of the same day a year off, and of the next and the last day. At least 1. */

@@ -147,6 +147,17 @@ class SalvageTest {
   }
 
   @Test
+  void aConsentThatHasNotSeenTheLastSalvageIsRefused() throws Exception {
+    lose(0, segment -> false);
+    var gone = new DataLoss.LostLedger(1, DataLoss.Kind.RECORD, 0, null, List.of());
+    fixture.files.pointer().record(new DataLoss(newest.epoch(), List.of(gone)));
+
+    assertThatThrownBy(() -> fixture.client().post("/v1/salvage?after=1", ""))
+        .hasMessageContaining("409")
+        .hasMessageContaining("Read its list");
+  }
+
+  @Test
   void aLostRecordIsReportedAndEpochsWaitUntilItIsGivenUp() throws Exception {
     lose(1, segment -> segment.family() == TableFamily.RECORD);
     GatewayFixture.await(

@@ -105,6 +105,14 @@ public final class SalvageEndpoints {
       return new ProblemException(409, "Nothing is known to be lost that needs a salvage.")
           .toReply();
     }
+    Provenance.SalvageInfo last = newest.provenance().salvage();
+    int lastEpoch = last == null ? 0 : Math.toIntExact(last.epoch());
+    if (request.integer("after", lastEpoch) != lastEpoch) {
+      return new ProblemException(
+              409,
+              "\"after\" is not the epoch of the last salvage. Read its list, which the next replaces.")
+          .toReply();
+    }
     if (!consent.covers(dataLoss)) {
       return new ProblemException(409, dataLoss.advice()).toReply();
     }
