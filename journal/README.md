@@ -284,6 +284,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [New columns merged people with different names](bug-new-columns.md)
 - [Just after a grant, other nodes answered by the old rights](bug-new-right-not-yet-seen.md)
 - [Personal tokens outlasted a secret that was changed with the upgrade](bug-new-secret-with-upgrade.md)
+- [An export without the audit trail replaced a backup that had it](bug-no-audit-replaces-a-backup.md)
 - [`--no-check` let one table displace another's rows](bug-no-check-skips-ids.md)
 - [A node that had missed the upgrade stopped the epochs](bug-node-of-the-old-version.md)
 - [A late decision's note could lie on the disks uncounted](bug-note-after-its-purge.md)

@@ -60,6 +60,10 @@ public final class ExportClient {
           && staged.files(ExportFile.SUPERSEDED).isEmpty()) {
         throw refusal("an administrator's export, with more than this token may read");
       }
+      if (Files.exists(folder.resolve(ExportFolder.AUDIT_TRAIL))
+          && Files.notExists(staged.folder().resolve(ExportFolder.AUDIT_TRAIL))) {
+        throw refusal("an audit trail, and this export has none");
+      }
       staged.complete(snapshot.toString().getBytes(UTF_8), part, parts);
       replacement.commit();
     }

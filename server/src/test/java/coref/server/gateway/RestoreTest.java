@@ -377,6 +377,20 @@ class RestoreTest {
   }
 
   @Test
+  void anExportWithoutTheTrailReplacesOnlyAnotherSuch() throws Exception {
+    Path out = folder.resolve("backup");
+    fixture.client().put("/v1/users/ana", Map.of("rights", List.of("read")));
+    ExportClient withoutTrail = new ExportClient(fixture.client(), out, false);
+    withoutTrail.write("0", 0, 1);
+    withoutTrail.write("0", 0, 1);
+    new ExportClient(fixture.client(), out).write("0", 0, 1);
+
+    assertThatThrownBy(() -> withoutTrail.write("0", 0, 1))
+        .hasMessageContaining("Nothing was changed");
+    assertThat(out.resolve(ExportFolder.AUDIT_TRAIL)).isNotEmptyFile();
+  }
+
+  @Test
   void aSliceIsSentAgainWithoutTheRightToRead() throws Exception {
     fixture.client().put("/v1/users/ana", Map.of("rights", List.of("admin")));
     String token = fixture.client().post("/v1/tokens", "{\"user\":\"ana\"}").path("token").asText();
