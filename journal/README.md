@@ -217,6 +217,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [An export never ended while searches were logged](bug-export-chases-the-trail.md)
 - [`export` deleted a user's own files](bug-export-deletes-files.md)
 - [Two overlapping exports destroyed the backup](bug-exports-at-once.md)
+- [A failed append moved the cursors of `serve`'s audit trail](bug-failed-append-moves-cursors.md)
 - [A Spark master that was recovering was said to refuse a kill](bug-false-refusal-to-kill.md)
 - [A mention's field `result` got into the audit trail](bug-field-result-in-the-trail.md)
 - [A new file's numbered rows vanished under the ids of erased ones](bug-file-after-its-erasure.md)

@@ -22,6 +22,9 @@ final class LocalAccessStore implements AccessStore {
   /** Null until this process first appends, and after a failed append. */
   private LogFile appending;
 
+  /** The file of the last append, unless that has succeeded. */
+  private LogFile failed;
+
   private volatile Versioned users;
 
   LocalAccessStore(Path folder) throws IOException {
@@ -71,13 +74,20 @@ final class LocalAccessStore implements AccessStore {
 
   @Override
   public synchronized void appendAudit(byte[] auditRecord) throws IOException {
+    if (failed != null) {
+      // Records are numbered across the files, so none may grow once it has a successor.
+      failed.dropFailedAppend();
+      failed = null;
+    }
     LogFile file = appending;
     appending = null;
     if (file == null) {
       file = LogFile.create(folder.resolve(nextFileNumber++ + ".audit"));
       auditFiles.add(file);
     }
+    failed = file;
     file.append(List.of(new LogEntry(0, auditRecord)));
+    failed = null;
     appending = file;
   }
 

@@ -200,6 +200,21 @@ final class LogFile {
     count(batches);
   }
 
+  /** Removes what a failed append has left, which the next start would count as entries. */
+  void dropFailedAppend() throws IOException {
+    long end = bytes();
+    if (Files.notExists(path) || Files.size(path) <= end) {
+      return;
+    }
+    // This first, or else what is cut off would pass for damage.
+    if (SyncedEnd.read(path).filter(recorded -> recorded.bytes() > end).isPresent()) {
+      new SyncedEnd(end, position().entries(), position().mentions()).write(path);
+    }
+    try (FileChannel channel = FileChannel.open(path, WRITE)) {
+      channel.truncate(end).force(true);
+    }
+  }
+
   void read(long first, long end, Consumer<LogEntry> consumer) throws IOException {
     long reached = readUntilDamage(first, end, consumer);
     if (reached < end) {

@@ -26,6 +26,8 @@ import java.util.Set;
 import java.util.zip.CRC32C;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 final class LocalStorageTest extends StorageContract {
   @TempDir Path folder;
@@ -114,6 +116,32 @@ final class LocalStorageTest extends StorageContract {
       try (Storage storage = LocalStorage.open(other, 3)) {
         assertThat(storage.pointer().dataLoss()).isEqualTo(recorded);
       }
+    }
+  }
+
+  /** The failed append has reached the file. Its end may have been written too, but not synced. */
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void aFailedAppendToTheTrailMovesNoCursorAtTheNextStart(boolean endWritten, @TempDir Path other)
+      throws Exception {
+    Path data = other.resolve("data");
+    Path file = data.resolve("access/0.audit");
+    try (Storage storage = LocalStorage.open(data, 3)) {
+      storage.access().appendAudit(new byte[] {0});
+      Files.move(SyncedEnd.fileOf(file), other.resolve("end"));
+      assertThatThrownBy(() -> storage.access().appendAudit(new byte[] {9}))
+          .isInstanceOf(IOException.class);
+      Files.move(other.resolve("end"), SyncedEnd.fileOf(file));
+      if (endWritten) {
+        new SyncedEnd(Files.size(file), 2, 0).write(file);
+      }
+      storage.access().appendAudit(new byte[] {1});
+      assertThat(storage.access().readAudit(1).get(0).bytes()).containsExactly(1);
+    }
+
+    try (Storage storage = LocalStorage.open(data, 3)) {
+      assertThat(storage.access().readAudit(0).get(0).bytes()).containsExactly(0);
+      assertThat(storage.access().readAudit(1).get(0).bytes()).containsExactly(1);
     }
   }
 
