@@ -348,6 +348,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A restore forgot what counted towards the next refit](bug-restore-forgets-the-counts.md)
 - [A restore that could not fit was repeated for ever](bug-restore-into-a-smaller-heap.md)
 - [A kill just after a restore lost the copy of its erasures](bug-restore-loses-its-orders.md)
+- [A restore put replaced revisions into the system's temporary folder](bug-restore-needs-tmp.md)
 - [A restore dropped the work that its snapshot had left](bug-restore-of-an-unsettled-epoch.md)
 - [A restore of over 3 TB was impossible](bug-restore-of-many-chunks.md)
 - [A restore stored entries of the trail twice](bug-restore-repeats-the-trail.md)

@@ -301,8 +301,29 @@ public final class CorefClient {
                     BodySubscribers.ofFile(file, CREATE, WRITE, TRUNCATE_EXISTING),
                     f -> new byte[0])
                 : BodySubscribers.ofByteArray();
-    HttpResponse<byte[]> response =
-        send(path, HttpRequest.newBuilder(), new ResponseReceiver(toFile, file.toFile()::length));
+    download(path, new ResponseReceiver(toFile, file.toFile()::length));
+  }
+
+  /** The length of an answer, of which nothing is kept. */
+  long sizeOf(String path) throws IOException, InterruptedException {
+    AtomicLong received = new AtomicLong();
+    BodyHandler<byte[]> counting =
+        head -> {
+          received.set(0);
+          return head.statusCode() == 200
+              ? BodySubscribers.mapping(
+                  BodySubscribers.ofByteArrayConsumer(
+                      part -> part.ifPresent(bytes -> received.addAndGet(bytes.length))),
+                  done -> new byte[0])
+              : BodySubscribers.ofByteArray();
+        };
+    download(path, new ResponseReceiver(counting, received::get));
+    return received.get();
+  }
+
+  private void download(String path, ResponseReceiver receiver)
+      throws IOException, InterruptedException {
+    HttpResponse<byte[]> response = send(path, HttpRequest.newBuilder(), receiver);
     boolean ours =
         path.startsWith("/v1/snapshots/")
             ? response.headers().firstValue(SnapshotSelector.HEADER).isPresent()

@@ -174,13 +174,11 @@ public final class RestoreClient {
       if (sizeOf(slice, ExportFile.SUPERSEDED) == 0) {
         continue;
       }
-      Path restored = Files.createTempFile("coref-restore", ".ndjson");
+      String restored =
+          "/v1/snapshots/latest/superseded?part=%d&parts=%d"
+              .formatted(slice.header().part(), slice.header().parts());
       try {
-        client.download(
-            "/v1/snapshots/latest/superseded?part=%d&parts=%d"
-                .formatted(slice.header().part(), slice.header().parts()),
-            restored);
-        if (Files.size(restored) == 0) {
+        if (client.sizeOf(restored) == 0) {
           throw new IOException(
               "An earlier command restored this epoch, but without the replaced revisions of %s. Restore into a new service."
                   .formatted(folder));
@@ -192,8 +190,6 @@ public final class RestoreClient {
         progress.accept(
             "Without the right \"read\", this cannot check that the earlier upload of %s had its replaced revisions."
                 .formatted(folder));
-      } finally {
-        Files.delete(restored);
       }
     }
   }
