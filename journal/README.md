@@ -217,6 +217,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [An export never ended while searches were logged](bug-export-chases-the-trail.md)
 - [`export` deleted a user's own files](bug-export-deletes-files.md)
 - [Two overlapping exports destroyed the backup](bug-exports-at-once.md)
+- [A failed append moved the cursors of `serve`'s audit trail](bug-failed-append-moves-cursors.md)
 - [A Spark master that was recovering was said to refuse a kill](bug-false-refusal-to-kill.md)
 - [A mention's field `result` got into the audit trail](bug-field-result-in-the-trail.md)
 - [A new file's numbered rows vanished under the ids of erased ones](bug-file-after-its-erasure.md)
@@ -284,6 +285,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [New columns merged people with different names](bug-new-columns.md)
 - [Just after a grant, other nodes answered by the old rights](bug-new-right-not-yet-seen.md)
 - [Personal tokens outlasted a secret that was changed with the upgrade](bug-new-secret-with-upgrade.md)
+- [An export without the audit trail replaced a backup that had it](bug-no-audit-replaces-a-backup.md)
 - [`--no-check` let one table displace another's rows](bug-no-check-skips-ids.md)
 - [A node that had missed the upgrade stopped the epochs](bug-node-of-the-old-version.md)
 - [A late decision's note could lie on the disks uncounted](bug-note-after-its-purge.md)
@@ -348,6 +350,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A restore forgot what counted towards the next refit](bug-restore-forgets-the-counts.md)
 - [A restore that could not fit was repeated for ever](bug-restore-into-a-smaller-heap.md)
 - [A kill just after a restore lost the copy of its erasures](bug-restore-loses-its-orders.md)
+- [A restore put replaced revisions into the system's temporary folder](bug-restore-needs-tmp.md)
 - [A restore dropped the work that its snapshot had left](bug-restore-of-an-unsettled-epoch.md)
 - [A restore of over 3 TB was impossible](bug-restore-of-many-chunks.md)
 - [A restore stored entries of the trail twice](bug-restore-repeats-the-trail.md)
