@@ -320,6 +320,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A wrong wall clock started a purge, and a purge's back-off was forgotten](bug-purge-by-the-wall-clock.md)
 - [A purge took the place of a refit that was due](bug-purge-cancels-a-refit.md)
 - [A purge dropped the search that an epoch had carried over](bug-purge-drops-carried-search.md)
+- [A purge fitted for ever, and empty epochs never stopped](bug-purge-fits-for-ever.md)
 - [No epoch was published during a purge, which also needed the disk twice](bug-purge-holds-epochs.md)
 - [A purge reported done while an aborted restore's copy stayed](bug-purge-misses-aborted-restore.md)
 - [`purge --wait` hung if anybody erased meanwhile](bug-purge-waits-for-weeks.md)

@@ -93,6 +93,9 @@ public final class RefitController {
 
   private boolean fittingForPurge;
 
+  /** The epoch that has begun to rescore with it, or 0. Its pass may be thrown away. */
+  private long usedIn;
+
   /** The corpus that it sees. */
   private CorpusSize sampledCorpus;
 
@@ -272,7 +275,8 @@ public final class RefitController {
       ModelState state,
       CorpusSize size,
       boolean requested) {
-    forgetStaleFit(state);
+    long epoch = previous.epoch() + 1;
+    forgetStaleFit(state, epoch);
     if (state.is(RefitPhase.OWED)) {
       return request(state);
     }
@@ -316,6 +320,7 @@ public final class RefitController {
               takeTrial().model().with(DetectCommonValuesStage.underrated(workers)),
               workers,
               state.generation);
+      usedIn = epoch;
       state =
           state.with(
               new RefitProgress(
@@ -330,7 +335,7 @@ public final class RefitController {
         && isDue(state.model, previous, size)) {
       state = request(state);
     }
-    return rescore(workers, state, previous.epoch() + 1, true, advancing);
+    return rescore(workers, state, epoch, true, advancing);
   }
 
   private boolean isDue(ModelRef model, ResolutionState previous, CorpusSize size) {
@@ -402,8 +407,10 @@ public final class RefitController {
   }
 
   /** The sample of another refit, or of a failed attempt, may hold what a purge is to remove. */
-  private void forgetStaleFit(ModelState state) {
-    if (!state.isFitting() || state.isForPurge() != fittingForPurge) {
+  private void forgetStaleFit(ModelState state, long epoch) {
+    if (!state.isFitting()
+        || state.isForPurge() != fittingForPurge
+        || (usedIn != 0 && usedIn != epoch)) {
       fitting = null;
     }
   }
@@ -441,7 +448,7 @@ public final class RefitController {
 
   /** Takes the place of {@link #afterSearch}: no refit begins or advances. */
   public ModelState standStill(Workers workers, ModelState state, long epoch) {
-    forgetStaleFit(state);
+    forgetStaleFit(state, epoch);
     if (!state.is(RefitPhase.RESCORING)) {
       return state;
     }
@@ -526,6 +533,7 @@ public final class RefitController {
       sampledBytes = survey.get(CollectTrainingSampleStage.BYTES);
       fitting = CompletableFuture.supplyAsync(() -> fitter.apply(old, sample));
       fittingForPurge = state.isForPurge();
+      usedIn = 0;
     }
     sampledArrivals = NewSourceDetector.stillCounted(sampledArrivals, state.model);
     if (state.isForPurge() && added <= 0) {
@@ -545,10 +553,10 @@ public final class RefitController {
         .join();
   }
 
-  /** Forgets the fit even if it has failed, so that the next attempt makes another. */
+  /** Forgets a fit that has failed, so that the next attempt makes another. */
   private RefitTrial takeTrial() {
     CompletableFuture<RefitTrial> fitted = fitting;
-    fitting = null;
+    fitting = fitted.isCompletedExceptionally() ? null : fitted;
     return fitted.join();
   }
 
@@ -569,7 +577,7 @@ public final class RefitController {
         ofItsSize
             && !trial.isWorthRescoring()
             && !NewSourceDetector.hasUnfamiliar(old, sampledCorpus.mentions);
-    fitting = stays ? null : CompletableFuture.completedFuture(trial);
+    fitting = stays ? null : fitting;
     ModelRef tried =
         new ModelRef(
                 old.version(),

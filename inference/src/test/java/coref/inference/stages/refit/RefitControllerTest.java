@@ -28,6 +28,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
@@ -69,6 +70,45 @@ class RefitControllerTest {
 
       assertThat(state.model().refitGivenUp()).isNull();
       assertThat(state.generation()).isOne();
+    }
+  }
+
+  @Test
+  void aPassThatIsThrownAwayLeavesItsFitToTheSameEpochAndToNoOther() {
+    InMemoryModelStore models = new InMemoryModelStore();
+    AtomicInteger fits = new AtomicInteger();
+    RefitController refits =
+        new RefitController(
+            models,
+            InferenceSettings.STANDARD,
+            (old, sample) -> {
+              fits.incrementAndGet();
+              return RefitTrial.of(old, sample);
+            });
+    try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
+      FusingWorkers pipeline = new FusingWorkers(workers);
+      EpochResolver resolver =
+          new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL);
+      MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
+      ResolutionState stored =
+          resolver.runEpoch(pipeline, ResolutionState.EMPTY, input, false).resolution();
+      ResolutionState later = resolver.runEpoch(pipeline, stored, input, false).resolution();
+      pipeline.flush();
+      workers.endEpoch();
+
+      ModelState fitting =
+          new ModelState(stored.model(), 0, stored.score(), RefitProgress.FOR_PURGE);
+      List<Integer> counts = new ArrayList<>();
+      for (ResolutionState previous : List.of(stored, stored, later)) {
+        ModelState state = fitting;
+        while (state.isFitting()) {
+          state = refits.afterSearch(workers, previous, state, new CorpusSize(500, 0), false);
+        }
+        workers.run(new ClearGenerationStage(1));
+        counts.add(fits.get());
+      }
+
+      assertThat(counts).containsExactly(1, 1, 2);
     }
   }
 
