@@ -6,7 +6,7 @@
 
 **Fix.** Each executor tells the driver every 2 s whether its tasks have begun, computed or ended.
 
-- One that is idle, and gets none of its tasks in an attempt's first stage while others do, is told to exit, and is replaced.
+- One that is idle, and gets none of its tasks in an attempt's first stage while others do, is told to exit, and is replaced. [Every stage counts now](bug-passed-over-executor-stays.md).
 - A distributor resigns after 60 s without progress, whatever the reason. In a stage, progress is those reports. Between stages it is any CPU time of the epoch's thread.
 - After 30 s, `epochs.stalled` in the status and `coref_epoch_stalled` say so, also with `serve`. The alert is `CorefNothingMoves`.
 

@@ -9,6 +9,7 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.LongSupplier;
+import org.apache.spark.TaskFailedReason;
 import org.apache.spark.scheduler.SparkListener;
 import org.apache.spark.scheduler.SparkListenerExecutorAdded;
 import org.apache.spark.scheduler.SparkListenerExecutorExcluded;
@@ -16,6 +17,7 @@ import org.apache.spark.scheduler.SparkListenerExecutorMetricsUpdate;
 import org.apache.spark.scheduler.SparkListenerExecutorRemoved;
 import org.apache.spark.scheduler.SparkListenerExecutorUnexcluded;
 import org.apache.spark.scheduler.SparkListenerStageSubmitted;
+import org.apache.spark.scheduler.SparkListenerTaskEnd;
 import org.apache.spark.scheduler.SparkListenerTaskStart;
 
 /** Which node has which executor, as Spark's events and the {@link NodePlugin} report it. */
@@ -34,19 +36,23 @@ final class ExecutorRegistry extends SparkListener {
   private final Set<String> excluded = new HashSet<>();
   private final Map<String, Long> heartbeatNanosById = new HashMap<>();
   private final Set<String> applications = new HashSet<>();
-  private final Set<String> expectingTask = new HashSet<>();
-
-  /** Whether those have worked. The first report may be of work from before they were expected. */
-  private final Map<String, Boolean> lastReports = new HashMap<>();
-
   private final LongSupplier nanoTime;
 
-  /** When the first task began since {@link #expectTasks}; null until one has. */
-  private Long offeredNanos;
+  /** The executors that the stage under way prefers, until they get a task. */
+  private final Set<String> expectingTask = new HashSet<>();
 
-  /** When the first stage was submitted since then; null until one has been. */
-  private Long submittedNanos;
+  /** Those that have reported work since it began, and so may have had no core free. */
+  private final Set<String> busy = new HashSet<>();
 
+  /** Those that were idle through a whole stage that preferred them, and have been since. */
+  private final Set<String> leftOut = new HashSet<>();
+
+  /** When the stage was submitted, or any executor last got a task or worked; null until then. */
+  private Long movedNanos;
+
+  private boolean firstStage;
+  private boolean offered;
+  private boolean hasHadFailure;
   private long progress;
   private long addedNanos;
   private long changedNanos;
@@ -90,6 +96,7 @@ final class ExecutorRegistry extends SparkListener {
 
   synchronized void remove(String id) {
     liveHostById.remove(id);
+    excuse(id);
     heartbeatNanosById.remove(id);
     if (byNode.values().removeIf(executor -> executor.id.equals(id))) {
       changedNanos = nanoTime.getAsLong();
@@ -99,6 +106,7 @@ final class ExecutorRegistry extends SparkListener {
   @Override
   public synchronized void onExecutorExcluded(SparkListenerExecutorExcluded event) {
     excluded.add(event.executorId());
+    excuse(event.executorId());
   }
 
   @Override
@@ -130,9 +138,9 @@ final class ExecutorRegistry extends SparkListener {
   synchronized void onActivity(String id, boolean worked) {
     if (worked && liveHostById.containsKey(id)) {
       progress++;
-    }
-    if (expectingTask.contains(id) && lastReports.put(id, worked) != null && worked) {
-      expectingTask.remove(id);
+      busy.add(id);
+      leftOut.remove(id);
+      recordMovement();
     }
   }
 
@@ -141,20 +149,33 @@ final class ExecutorRegistry extends SparkListener {
     return progress;
   }
 
-  /** A stage is about to begin that needs no other, and has tasks that prefer these nodes. */
-  synchronized void expectTasks(Set<String> nodes) {
+  /**
+   * A stage is about to begin, with tasks that prefer these nodes.
+   *
+   * @param first whether it needs no other, so that Spark offers its tasks at once
+   */
+  synchronized void expectTasks(Set<String> nodes, boolean first) {
     expectingTask.clear();
-    lastReports.clear();
+    busy.clear();
     nodes.forEach(node -> usableOn(node).ifPresent(executor -> expectingTask.add(executor.id)));
-    offeredNanos = null;
-    submittedNanos = null;
+    firstStage = first;
+    offered = false;
+    movedNanos = null;
+  }
+
+  /** That stage has run on every shard. */
+  synchronized void onStageDone() {
+    expectingTask.removeAll(busy);
+    leftOut.addAll(expectingTask);
+  }
+
+  synchronized void expectNoTasks() {
+    expectingTask.clear();
   }
 
   @Override
   public synchronized void onStageSubmitted(SparkListenerStageSubmitted event) {
-    if (submittedNanos == null) {
-      submittedNanos = nanoTime.getAsLong();
-    }
+    movedNanos = nanoTime.getAsLong();
   }
 
   @Override
@@ -163,28 +184,45 @@ final class ExecutorRegistry extends SparkListener {
   }
 
   synchronized void recordTask(String id) {
+    excuse(id);
+    offered = true;
+    recordMovement();
+  }
+
+  private void excuse(String id) {
     expectingTask.remove(id);
-    if (offeredNanos == null) {
-      offeredNanos = nanoTime.getAsLong();
+    leftOut.remove(id);
+  }
+
+  private void recordMovement() {
+    if (movedNanos != null) {
+      movedNanos = nanoTime.getAsLong();
     }
   }
 
-  /**
-   * Whether Spark has had its time to give this idle executor a task, and has not. When a task has
-   * failed everywhere, Spark asks the master to replace an executor, and asks only once. If that
-   * request is lost, the executor never gets a task again, but tasks go on waiting for it. That can
-   * happen to all executors together.
-   */
-  synchronized boolean isPassedOver(String id) {
-    return expectingTask.contains(id)
-        && !lastReports.getOrDefault(id, false)
-        && (offeredNanos == null
-            ? hasPassed(SUBMIT_TIMEOUT, submittedNanos)
-            : hasPassed(OFFER_TIMEOUT, offeredNanos));
+  @Override
+  public synchronized void onTaskEnd(SparkListenerTaskEnd event) {
+    hasHadFailure |=
+        event.reason() instanceof TaskFailedReason failure && failure.countTowardsTaskFailures();
   }
 
-  private boolean hasPassed(Duration time, Long sinceNanos) {
-    return sinceNanos != null && nanoTime.getAsLong() - sinceNanos > time.toNanos();
+  /**
+   * Whether Spark has had its chance to give this executor a task, and has not. When a task has
+   * failed everywhere, Spark asks the master to replace an executor, and asks only once. If that
+   * request is lost, the executor never gets a task again, but tasks go on waiting for it. That can
+   * happen to all executors together, and the stage need not fail.
+   *
+   * <p>Either a whole stage has gone by without it, or the first stands still. A later one may
+   * stand still for the output of earlier ones.
+   */
+  synchronized boolean isPassedOver(String id) {
+    return hasHadFailure
+        && (leftOut.contains(id) || (firstStage && expectingTask.contains(id) && standsStill()));
+  }
+
+  private boolean standsStill() {
+    Duration timeout = offered ? OFFER_TIMEOUT : SUBMIT_TIMEOUT;
+    return movedNanos != null && nanoTime.getAsLong() - movedNanos > timeout.toNanos();
   }
 
   /** Among the executors that Spark has not removed. */

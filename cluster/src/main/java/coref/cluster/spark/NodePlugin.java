@@ -113,7 +113,9 @@ public class NodePlugin implements SparkPlugin {
 
   private static void report(PluginContext context, TaskActivity tasks) {
     try {
-      if (context.ask(new Activity(context.executorID(), tasks.hasWorked())).equals(false)) {
+      Object goOn = context.ask(new Activity(context.executorID(), tasks.hasWorked()));
+      // The driver does not know of a task that is blocked, or has begun since the report.
+      if (goOn.equals(false) && tasks.isIdle()) {
         Watchdog.halt("Spark gives this executor no tasks; restarting");
       }
     } catch (Exception e) {

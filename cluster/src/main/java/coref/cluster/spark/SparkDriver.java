@@ -55,7 +55,6 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
   private volatile String startProblem;
   private volatile String stage;
   private volatile boolean stageFailed;
-  private volatile boolean hasHadFailure;
   private volatile boolean waiting;
   private volatile boolean masterReplaced;
 
@@ -213,19 +212,18 @@ public final class SparkDriver implements EpochWorkers.Factory, AutoCloseable {
       stage = next.name();
       try {
         Set<String> runners = locality.preferredNodes();
-        if (hasHadFailure && workers.completed().isEmpty()) {
-          executors.expectTasks(runners);
-        }
+        executors.expectTasks(runners, workers.completed().isEmpty());
         Counters counters = workers.run(next);
+        executors.onStageDone();
         stragglers.observe(
             runners, Iterables.getLast(workers.completed()).tasks(), executors::nodeOf);
         locality.avoid(stragglers.nodes());
         return counters;
       } catch (StageFailedException e) {
         stageFailed = e.failedExecutors() > 1;
-        hasHadFailure = true;
         throw e;
       } finally {
+        executors.expectNoTasks();
         stage = null;
       }
     }

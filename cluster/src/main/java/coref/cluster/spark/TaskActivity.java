@@ -28,4 +28,9 @@ final class TaskActivity {
     changed = false;
     return worked;
   }
+
+  /** Whether it has no task, and has had none since {@link #hasWorked} was last called. */
+  synchronized boolean isIdle() {
+    return running.isEmpty() && !changed;
+  }
 }

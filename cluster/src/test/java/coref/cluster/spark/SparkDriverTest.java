@@ -28,6 +28,8 @@ import java.util.Set;
 import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.stream.Stream;
+import org.apache.spark.SparkContext;
+import org.apache.spark.scheduler.cluster.CoarseGrainedSchedulerBackend;
 import org.junit.jupiter.api.AfterAll;
 import org.junit.jupiter.api.BeforeAll;
 import org.junit.jupiter.api.BeforeEach;
@@ -213,9 +215,30 @@ class SparkDriverTest {
     requireHaltedInATask(victim);
   }
 
-  /** The tests after this one have mail go in two hops, and treat the master as an operator's. */
+  /** As when Spark's request to replace it is lost. Tasks have failed by now, but no stage. */
   @Test
   @Order(5)
+  void anExecutorThatSparkHasMarkedForRemovalIsReplaced() throws Exception {
+    String node = fixture.driver.slow().contains("node_1") ? "node_0" : "node_1";
+    ProcessHandle victim = fixture.executor(node);
+    List<String> arguments =
+        List.of(Files.readString(Path.of("/proc/" + victim.pid() + "/cmdline")).split("\0"));
+    // Its last report of work would put the verdict off.
+    Thread.sleep(2_500);
+    var spark = (CoarseGrainedSchedulerBackend) SparkContext.getOrCreate().schedulerBackend();
+    synchronized (spark) {
+      spark
+          .executorsPendingToRemove()
+          .put(arguments.get(arguments.indexOf("--executor-id") + 1), true);
+    }
+    while (victim.isAlive()) {
+      assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
+    }
+  }
+
+  /** The tests after this one have mail go in two hops, and treat the master as an operator's. */
+  @Test
+  @Order(6)
   void aPausedDriverLosesItsExecutorsToItsSuccessor() throws Exception {
     fixture.driver.begin(BASE, 0).run(new ChainedHashStage(7));
     fixture.driver.close();
@@ -243,13 +266,13 @@ class SparkDriverTest {
   }
 
   @Test
-  @Order(6)
+  @Order(7)
   void anExecutorThatIsPausedInATaskChangesNothingAndComesBack() throws Exception {
     pauseInATask(dir.resolve("in-two-hops"));
   }
 
   @Test
-  @Order(7)
+  @Order(8)
   void aStageThatFailsEverywhereFailsTheEpochWithItsCause() throws Exception {
     Stage broken = new FaultyStage(Fault.THROWS, Set.of("node_0", "node_1", "node_2"));
     assertThatThrownBy(() -> epoch(fixture.driver, broken))
@@ -260,7 +283,7 @@ class SparkDriverTest {
   }
 
   @Test
-  @Order(8)
+  @Order(9)
   void theLossOfBothHoldersOfAShardChangesNothing() throws Exception {
     Set<String> holders = Set.copyOf(fixture.placement.servingNodes(1));
     List<ProcessHandle> victims;
@@ -274,21 +297,21 @@ class SparkDriverTest {
   }
 
   @Test
-  @Order(9)
+  @Order(10)
   void aStageThatFailsOnOneNodeRunsOnTheOthers() throws Exception {
     assertThat(epoch(fixture.driver, new FaultyStage(Fault.THROWS, Set.of("node_0"))))
         .isEqualTo(expected);
   }
 
   @Test
-  @Order(10)
+  @Order(11)
   void aShardGoesToAThirdNodeWhenBothItsHoldersDisksAreFull() throws Exception {
     Set<String> holders = Set.copyOf(fixture.placement.servingNodes(0));
     assertThat(epoch(fixture.driver, new FaultyStage(Fault.THROWS, holders))).isEqualTo(expected);
   }
 
   @Test
-  @Order(11)
+  @Order(12)
   void aStageThatKeepsRunningOutOfMemoryFailsTheEpochWithItsCause() throws Exception {
     Stage greedy = new FaultyStage(Fault.OUT_OF_MEMORY, Set.of("node_0", "node_1", "node_2"));
     assertThatThrownBy(() -> epoch(fixture.driver, greedy))
@@ -299,7 +322,7 @@ class SparkDriverTest {
 
   /** Spark may begin a third run before it hears of the cancellation. That run would never end. */
   @Test
-  @Order(12)
+  @Order(13)
   void aBugThatShowsOnTwoExecutorsDoesNotWaitForAThird() throws Exception {
     String runs = Files.createDirectory(dir.resolve("runs")).toString();
     String nodes = Files.createDirectory(dir.resolve("nodes-that-threw")).toString();
@@ -321,7 +344,7 @@ class SparkDriverTest {
   }
 
   @Test
-  @Order(13)
+  @Order(14)
   void aStageMakesProgressWhileItsTasksComputeAndNotOtherwise() throws Exception {
     String go = dir.resolve("go").toString();
     Stage computingThenBlocked =
@@ -359,7 +382,7 @@ class SparkDriverTest {
 
   /** The executors of that second application could fetch no stage from this driver. */
   @Test
-  @Order(14)
+  @Order(15)
   void aDriverThatWasRegisteredTwiceIsGivenUp() throws Exception {
     assertThat(fixture.driver.isStopped()).isFalse();
     new NodePlugin()
