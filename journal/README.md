@@ -217,6 +217,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [An export never ended while searches were logged](bug-export-chases-the-trail.md)
 - [`export` deleted a user's own files](bug-export-deletes-files.md)
 - [Two overlapping exports destroyed the backup](bug-exports-at-once.md)
+- [A failed append moved the cursors of `serve`'s audit trail](bug-failed-append-moves-cursors.md)
 - [A Spark master that was recovering was said to refuse a kill](bug-false-refusal-to-kill.md)
 - [A mention's field `result` got into the audit trail](bug-field-result-in-the-trail.md)
 - [A new file's numbered rows vanished under the ids of erased ones](bug-file-after-its-erasure.md)
@@ -284,11 +285,13 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [New columns merged people with different names](bug-new-columns.md)
 - [Just after a grant, other nodes answered by the old rights](bug-new-right-not-yet-seen.md)
 - [Personal tokens outlasted a secret that was changed with the upgrade](bug-new-secret-with-upgrade.md)
+- [An export without the audit trail replaced a backup that had it](bug-no-audit-replaces-a-backup.md)
 - [`--no-check` let one table displace another's rows](bug-no-check-skips-ids.md)
 - [A node that had missed the upgrade stopped the epochs](bug-node-of-the-old-version.md)
 - [A late decision's note could lie on the disks uncounted](bug-note-after-its-purge.md)
 - [A note on a mention that a salvage had lost could not be erased](bug-note-on-a-lost-mention.md)
 - [Acknowledged notes of decisions were not stored](bug-notes-of-decisions.md)
+- [A month or a year of NumPy was given a day](bug-numpy-month-gets-a-day.md)
 - [A token that was listed as revoked worked again when its secret returned](bug-old-secret-revives-tokens.md)
 - [A cluster's salvage gives up 256 KiB for one bad bit](bug-one-bit-costs-an-entry.md)
 - [Two companies that share only an identifier are merged](bug-one-number-across-sources.md)
@@ -309,6 +312,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A person without an identifier stopped growing](bug-person-stops-growing.md)
 - [A restore or a purge hid a placeholder](bug-placeholder-across-a-restore.md)
 - [A placeholder at the head of a list hid the birth date after it](bug-placeholder-hides-a-date.md)
+- [A placeholder in lists of dates made its whole year count as none](bug-placeholder-spoils-its-year.md)
 - [A prolific entity lost its name](bug-prolific-loses-its-name.md)
 - [A person who files often fell apart](bug-prolific-person.md)
 - [Once an old salvage's list was lost, no purge could succeed](bug-purge-after-lost-list.md)
@@ -346,6 +350,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A restore forgot what counted towards the next refit](bug-restore-forgets-the-counts.md)
 - [A restore that could not fit was repeated for ever](bug-restore-into-a-smaller-heap.md)
 - [A kill just after a restore lost the copy of its erasures](bug-restore-loses-its-orders.md)
+- [A restore put replaced revisions into the system's temporary folder](bug-restore-needs-tmp.md)
 - [A restore dropped the work that its snapshot had left](bug-restore-of-an-unsettled-epoch.md)
 - [A restore of over 3 TB was impossible](bug-restore-of-many-chunks.md)
 - [A restore stored entries of the trail twice](bug-restore-repeats-the-trail.md)
@@ -384,6 +389,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [The users could not be listed with a voter down, though their table was on three disks](bug-saved-users-not-listed.md)
 - [`search --json` rounded the numbers of unknown fields](bug-search-json-changes-numbers.md)
 - [`coref search` mixed two epochs under the heading of one](bug-search-over-epochs.md)
+- [A second salvage hid what the first had given up](bug-second-salvage-hides-the-first.md)
 - [A frame with sets in it made conflicts when it was sent again](bug-sets-in-a-frame.md)
 - [`cluster up` on an existing folder ignored its settings](bug-settings-are-ignored.md)
 - [`settled` was said while probes were carried over, and a refit was given up without a word](bug-settled-too-early.md)
@@ -444,7 +450,9 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [`ingest --wait` exited 0 after a salvage had given up its mentions](bug-wait-outlives-salvage.md)
 - [A weak secret could be guessed offline, at one HMAC a guess](bug-weak-secret.md)
 - [A small corpus of long mentions was refitted at once, and ran out of memory](bug-wide-corpus-refitted-at-once.md)
+- [Polars' integers of 128 bits were stored as garbage](bug-wide-integers-of-polars.md)
 - [After a restart of all nodes, Spark's workers restarted once more](bug-worker-loses-its-grace.md)
 - [A write that was lost before its third disk was confirmed](bug-write-lost-before-its-third-disk.md)
 - [A date in a Parquet struct was read in another field's zone](bug-zone-of-a-neighbour.md)
+- [A date in a table of fastparquet moved back a day](bug-zone-of-fastparquet.md)
 - [Replacing the seeds' machines founded a second cluster](bug-zone-of-the-seeds.md)
