@@ -10,3 +10,5 @@ One that resigns first ends the trial under way, so that no mention is blamed fo
 **Test.** `ResignationPolicyTest`.
 
 **Cost.** A fault that really is shared now costs one change of distributor. That restarts the retention period once.
+
+A disk that has turned read-only shows free space, so its distributor resigns only by the rules for any other failure. That is enough: in `cases/read-only-disk-keeps-post` another node had published the waiting mentions after 42 and 51 s, in two runs.
