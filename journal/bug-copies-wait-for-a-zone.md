@@ -19,6 +19,6 @@ And one bookie that lost its registration more often than every `--lost-after` s
 
 **Fix.** Every ten seconds it looks at those of its ledgers that it has not yet seen closed and well spread. Only a bookie that is new, or was away for `--lost-after`, begins the wait anew (`Arrivals`).
 
-**Test.** `StorageFaultsTest.whatMissesAZoneThatIsUpIsSpreadWithoutWaitingForAnAudit`, `ArrivalsTest`.
+**Test.** `StorageFaultsTest.whatMissesAZoneThatIsUpIsSpreadWithoutWaitingForAnAudit` and the one after it, `ArrivalsTest`.
 
 **Cost.** In a cluster with zones, each bookie reads a ledger's metadata once after it is closed, and every ten seconds until then.

@@ -46,4 +46,4 @@ While the executors took 85 s to start, the status said `stalled` for 75 s, whic
 In the last run the loops began once all was sent, and ran through all but the last 40 s of that epoch, beside other jobs on the machine. The status never said `stalled`.
 
 **The resignation.** A new distributor reads the epoch pointer, which has a query's deadline of 1.8 s, and it gave up at the first failure. A process that starts on a busy core can miss that, and so can each successor.
-Now it tries for the 20 s that failing epochs get. The test is `ResignationPolicyTest.aTermThatBeginsWithFailedReadsIsGivenUpOnlyIfTheyLast`. A candidate that cannot read the pointer at all holds the post 20 s longer.
+Now it tries for the 20 s that failing epochs get. The tests are `ResignationPolicyTest.aTermThatBeginsWithFailedReadsIsGivenUpOnlyIfTheyLast` and `DistributorTermTest`. A candidate that cannot read the pointer at all holds the post 20 s longer.

@@ -25,6 +25,7 @@ import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.AccessStore;
 import coref.store.DurableFiles;
 import coref.store.Storage;
@@ -472,38 +473,72 @@ class StorageFaultsTest {
   void whatMissesAZoneThatIsUpIsSpreadWithoutWaitingForAnAudit() throws Exception {
     try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 2)) {
       fixture.up(4, "a", "a", "b", "c");
-      List<NodeAddress> withoutC =
-          fixture.cluster.nodes().subList(0, 3).stream().map(NodeConfig::address).toList();
       try (LedgerClient ledgers =
           StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
-        ledgers.policy().setZones(null);
-        ledgers.policy().setPreferredNodes(shard -> withoutC);
         // The second comes when the bookies have had a look at their ledgers.
         for (int round = 0; round < 2; round++) {
-          long id =
-              StorageTestCluster.retry(
-                  () -> {
-                    WriteAdvHandle blob =
-                        ledgers
-                            .create(
-                                LedgerIds.newBlob(1, 0),
-                                ShardAwareEnsemblePolicy.forShard(0),
-                                EnumSet.noneOf(WriteFlag.class))
-                            .get();
-                    blob.writeAsync(0, new byte[BlobFiles.ENTRY_BYTES]).get();
-                    Thread.sleep(5_000);
-                    blob.closeAsync().get();
-                    return blob.getId();
-                  });
-          StorageTestCluster.await(
-              "a copy in c",
-              () ->
-                  LedgerInventory.bookiesOf(
-                          new LedgerInventory(ledgers).describe(List.of(id)).get(0))
-                      .contains(Bookies.id(fixture.node(3).address())));
+          long id = writeWithoutC(fixture, ledgers);
+          StorageTestCluster.await("a copy in c", () -> hasACopyInC(fixture, ledgers, id));
         }
       }
     }
+  }
+
+  /** The bookie that comes and goes is only a registration, and is never away for long. */
+  @Test
+  void aBookieThatKeepsLosingItsRegistrationStopsNoMove() throws Exception {
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 15)) {
+      fixture.up(4, "a", "a", "b", "c");
+      CuratorFramework curator = fixture.curator(0);
+      String registration = LedgerZnodes.BOOKIES + "/127.0.0.1:1";
+      Callable<?> lapse =
+          () -> {
+            ZooKeeperClients.ensure(curator, registration);
+            Thread.sleep(3_000);
+            ZooKeeperClients.call(() -> curator.delete().quietly().forPath(registration));
+            Thread.sleep(3_000);
+            return null;
+          };
+      try (LedgerClient ledgers =
+          StorageTestCluster.retry(() -> LedgerClient.connect(fixture.node(0)))) {
+        StorageTestCluster.retry(lapse);
+        long id = writeWithoutC(fixture, ledgers);
+        StorageTestCluster.await(
+            "a copy in c",
+            () -> {
+              lapse.call();
+              return hasACopyInC(fixture, ledgers, id);
+            });
+      }
+    }
+  }
+
+  private static long writeWithoutC(StorageTestCluster fixture, LedgerClient ledgers)
+      throws Exception {
+    List<NodeAddress> withoutC =
+        fixture.cluster.nodes().subList(0, 3).stream().map(NodeConfig::address).toList();
+    ledgers.policy().setZones(null);
+    ledgers.policy().setPreferredNodes(shard -> withoutC);
+    return StorageTestCluster.retry(
+        () -> {
+          WriteAdvHandle blob =
+              ledgers
+                  .create(
+                      LedgerIds.newBlob(1, 0),
+                      ShardAwareEnsemblePolicy.forShard(0),
+                      EnumSet.noneOf(WriteFlag.class))
+                  .get();
+          blob.writeAsync(0, new byte[BlobFiles.ENTRY_BYTES]).get();
+          Thread.sleep(5_000);
+          blob.closeAsync().get();
+          return blob.getId();
+        });
+  }
+
+  private static boolean hasACopyInC(StorageTestCluster fixture, LedgerClient ledgers, long id)
+      throws IOException {
+    return LedgerInventory.bookiesOf(new LedgerInventory(ledgers).describe(List.of(id)).get(0))
+        .contains(Bookies.id(fixture.node(3).address()));
   }
 
   /** One bookie returns with a disk that has the stream's first entry, and two with empty ones. */

@@ -26,7 +26,7 @@ import java.util.concurrent.FutureTask;
 import org.apache.curator.framework.CuratorFramework;
 
 /** A cluster of real processes that only stores: supervisors, voters and bookies. */
-final class StorageTestCluster implements AutoCloseable {
+public final class StorageTestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(4);
   private static final List<String> MAIN = List.of(StorageTestCluster.class.getName());
   private static final String LEADER = "/test/leader";
@@ -36,7 +36,7 @@ final class StorageTestCluster implements AutoCloseable {
   private final int lostAfterSeconds;
   private final List<AutoCloseable> opened = new ArrayList<>();
 
-  StorageTestCluster(Path dir, int lostAfterSeconds) {
+  public StorageTestCluster(Path dir, int lostAfterSeconds) {
     this.cluster = new LocalCluster(dir);
     this.lostAfterSeconds = lostAfterSeconds;
   }
@@ -48,7 +48,7 @@ final class StorageTestCluster implements AutoCloseable {
   }
 
   /** Starts so many nodes, and waits for their bookies. */
-  void up(int nodes, String... zones) throws Exception {
+  public void up(int nodes, String... zones) throws Exception {
     plan(nodes, zones);
     cluster.start(MAIN);
     cluster.await(node -> true, TIMEOUT);
@@ -82,7 +82,7 @@ final class StorageTestCluster implements AutoCloseable {
     }
   }
 
-  NodeConfig node(int index) throws IOException {
+  public NodeConfig node(int index) throws IOException {
     return cluster.nodes().get(index);
   }
 
@@ -112,14 +112,14 @@ final class StorageTestCluster implements AutoCloseable {
         .isZero();
   }
 
-  CuratorFramework curator(int node) throws Exception {
+  public CuratorFramework curator(int node) throws Exception {
     CuratorFramework curator = ZooKeeperClients.connect(node(node));
     opened.add(curator);
     return curator;
   }
 
   /** The storage as a process on this node has it. */
-  ClusterStorage storage(int node) throws Exception {
+  public ClusterStorage storage(int node) throws Exception {
     ClusterStorage storage = ClusterStorage.open(node(node), curator(node));
     opened.add(storage);
     return storage;
@@ -137,7 +137,7 @@ final class StorageTestCluster implements AutoCloseable {
   }
 
   /** Repeats a call that may fail while the cluster mends itself. */
-  static <T> T retry(Callable<T> call) throws Exception {
+  public static <T> T retry(Callable<T> call) throws Exception {
     long deadline = System.nanoTime() + TIMEOUT.toNanos();
     while (true) {
       try {

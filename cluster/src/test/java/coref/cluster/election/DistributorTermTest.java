@@ -1,0 +1,79 @@
+package coref.cluster.election;
+
+import static coref.cluster.storage.StorageTestCluster.retry;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.storage.ClusterStorage;
+import coref.cluster.storage.StorageTestCluster;
+import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
+import java.nio.file.Path;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.KeeperException;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+@Tag("slow")
+final class DistributorTermTest {
+  private static final String LEADER = "/test/leader";
+
+  /** The stored placement is read by the first, and the servers that are down by the second. */
+  private final Set<String> failingOnce = new HashSet<>(Set.of("getData", "getChildren"));
+
+  @Test
+  void aTermBeginsAlthoughEachStepFailsOnce(@TempDir Path dir) throws Exception {
+    try (StorageTestCluster fixture = new StorageTestCluster(dir, 600)) {
+      fixture.up(3);
+      CuratorFramework curator = fixture.curator(0);
+      ClusterStorage storage = fixture.storage(0);
+      retry(
+          () -> {
+            ZooKeeperClients.ensure(curator, LEADER);
+            return storage.pointer().latest();
+          });
+      try (MembershipCache members = new MembershipCache(curator)) {
+        StandbyDistributor standby =
+            new StandbyDistributor(
+                storage, members, (node, shards, manifest) -> new CompletableFuture<>());
+
+        var unused = new DistributorTerm(fixture.node(0), unreliable(curator), LEADER, standby);
+      }
+    }
+    assertThat(failingOnce).isEmpty();
+  }
+
+  private CuratorFramework unreliable(CuratorFramework curator) {
+    InvocationHandler lost =
+        (builder, method, arguments) -> {
+          throw new KeeperException.ConnectionLossException();
+        };
+    return proxy(
+        CuratorFramework.class,
+        (client, method, arguments) ->
+            failingOnce.remove(method.getName())
+                ? proxy(method.getReturnType(), lost)
+                : method.invoke(curator, arguments));
+  }
+
+  private static <T> T proxy(Class<T> type, InvocationHandler handler) {
+    return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
+  }
+
+  /** A term ends with its process. Here its driver would go on to find another test's master. */
+  @AfterEach
+  void stopTheDriver() throws InterruptedException {
+    for (Thread thread : Thread.getAllStackTraces().keySet()) {
+      while (thread.getName().equals("spark-start") && thread.isAlive()) {
+        thread.interrupt();
+        thread.join(100);
+      }
+    }
+  }
+}
