@@ -241,6 +241,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [One bit in a bookie's index, and it deleted its intact segments](bug-index-deletes-segments.md)
 - ["SMITH, J. R." was not "J. R. Smith"](bug-initials-in-any-order.md)
 - [A stopped export left no export, and none was synced](bug-interrupted-export.md)
+- [The list of an interrupted salvage was replaced unread](bug-interrupted-salvage-loses-its-list.md)
 - [A proxy's page in JSON passed for the end of the audit trail](bug-json-page-cuts-the-trail.md)
 - [`ShareClass` and `share_class` were two keys](bug-keys-without-punctuation.md)
 - [Every attempt at a restore appended the whole audit trail again](bug-kill-doubles-the-trail.md)

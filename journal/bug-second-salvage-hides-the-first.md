@@ -5,4 +5,3 @@
 - **Fix:** it prints each list before its next consent. A consent names the last salvage that it has seen, and is refused if there has been another.
 - **Test:** `SalvageCommandTest`, and `SalvageTest.aConsentThatHasNotSeenTheLastSalvageIsRefused`.
 - **Cost:** `POST /v1/salvage` has the parameter `after`.
-- **Limits:** the service still keeps only the last list. If the command fails before it has printed one, fetch that with `GET /v1/salvage/list` before you salvage again.

@@ -10,23 +10,46 @@ import java.io.InputStream;
 import java.io.OutputStream;
 import java.lang.ProcessBuilder.Redirect;
 import java.net.InetSocketAddress;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
+import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
 
 class SalvageCommandTest {
   /** Each consent is carried out at once, and further damage is listed with the first. */
   private final AtomicInteger salvages = new AtomicInteger();
 
+  @TempDir Path temporary;
+
   @Test
   void itListsEverySalvageThatItConsentedTo() throws IOException {
+    assertThat(salvage()).isEqualTo("list 1\nlist 2\n");
+  }
+
+  @Test
+  void itSavesTheListOfAnEarlierSalvageBeforeItReplacesThat() throws IOException {
+    salvages.set(1);
+
+    assertThat(salvage()).isEqualTo("list 2\n");
+    try (Stream<Path> files = Files.list(temporary);
+        InputStream saved =
+            new GZIPInputStream(Files.newInputStream(files.findAny().orElseThrow()))) {
+      assertThat(saved).hasContent("list 1\n");
+    }
+  }
+
+  private String salvage() throws IOException {
     HttpServer service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     service.createContext("/", this::answer);
     service.start();
     ProcessBuilder command =
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
+            "-Djava.io.tmpdir=" + temporary,
             "-cp",
             System.getProperty("java.class.path"),
             Main.class.getName(),
@@ -34,7 +57,7 @@ class SalvageCommandTest {
             "--url=http://127.0.0.1:" + service.getAddress().getPort());
     command.redirectError(Redirect.DISCARD).environment().put("COREF_TOKEN", "any");
     try (InputStream out = command.start().getInputStream()) {
-      assertThat(out).hasContent("list 1\nlist 2\n");
+      return new String(out.readAllBytes(), UTF_8);
     } finally {
       service.stop(0);
     }

@@ -59,6 +59,9 @@ public final class SalvageCommand implements Callable<Integer> {
         .forEach(it -> it.path("down_nodes").forEach(node -> gone.add(node.asText())));
     Set<String> archives = new TreeSet<>();
     long seen = lastSalvage(first);
+    if (seen > 0 && first.path("needs_salvage").asBoolean()) {
+      saveEarlierList(first.path("last_salvage"), progress);
+    }
     // The consent is repeated, since the salvage itself may find further ledgers to be lost.
     for (JsonNode told = null; lost.path("needs_salvage").asBoolean(); lost = lost(client)) {
       if (lastSalvage(lost) != seen) { // The next salvage replaces its list.
@@ -160,6 +163,21 @@ public final class SalvageCommand implements Callable<Integer> {
       if (lost.path("needs_salvage").asBoolean() && lastSalvage(lost) == seen) {
         throw new BadInputException(lost.path("advice").asText());
       }
+    }
+  }
+
+  /** Nobody may have read it, if its command was interrupted. It may also be among what is lost. */
+  private void saveEarlierList(JsonNode salvage, PrintWriter progress) throws InterruptedException {
+    progress.printf(
+        "An earlier salvage, at epoch %s, lost %s mentions. Its list will be replaced.%n",
+        salvage.path("epoch"),
+        salvage.path("mentions").asLong() + salvage.path("unpublished_mentions").asLong());
+    try {
+      Path file = Files.createTempFile("coref-earlier-salvage", ".tsv.gz");
+      service.client(RESTART_TIMEOUT).download("/v1/salvage/list", file);
+      progress.println("That list is saved as " + file);
+    } catch (IOException e) {
+      progress.println("That list could not be saved: " + e.getMessage());
     }
   }
 
