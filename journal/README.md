@@ -264,6 +264,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [A salvage gives up a copy that is too long and has lost its end](bug-longer-copy-is-given-up.md)
 - [A lost archive of the audit trail was never reported](bug-lost-audit-archive.md)
 - [A lost file put a day of sound mentions in quarantine](bug-lost-file-quarantines.md)
+- [An export replaced the last copy of lost audit entries](bug-lost-trail-replaces-its-backup.md)
 - [`lost-voters` stayed in force, and could not help with two of four gone](bug-lost-voters.md)
 - [A proxy's maintenance page counted as an erasure or a revocation](bug-maintenance-page.md)
 - [`attr.mandate=MD-2019-0052` found every reference of 2019](bug-mandate-is-no-date.md)

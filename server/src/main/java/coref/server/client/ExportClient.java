@@ -1,5 +1,6 @@
 package coref.server.client;
 
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -16,6 +17,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.EnumSet;
 import java.util.Optional;
+import java.util.stream.Stream;
 
 /** Copies a snapshot, or a slice of one, into a folder, in place of any earlier export. */
 public final class ExportClient {
@@ -60,10 +62,7 @@ public final class ExportClient {
           && staged.files(ExportFile.SUPERSEDED).isEmpty()) {
         throw refusal("an administrator's export, with more than this token may read");
       }
-      if (Files.exists(folder.resolve(ExportFolder.AUDIT_TRAIL))
-          && Files.notExists(staged.folder().resolve(ExportFolder.AUDIT_TRAIL))) {
-        throw refusal("an audit trail, and this export has none");
-      }
+      requireNoLesserTrail(staged.folder().resolve(ExportFolder.AUDIT_TRAIL));
       staged.complete(snapshot.toString().getBytes(UTF_8), part, parts);
       replacement.commit();
     }
@@ -95,6 +94,26 @@ public final class ExportClient {
     if (parts > 1 && (before != epoch || earlier.part() != part || earlier.parts() != parts)) {
       String held = earlier.parts() == 1 ? "the whole" : "slice " + earlier.part();
       throw refusal("%s of epoch %d, and a slice replaces only itself".formatted(held, before));
+    }
+  }
+
+  /** The folder may have the only copy of the trail, or of what the service has lost of it. */
+  private void requireNoLesserTrail(Path staged) throws IOException {
+    Path earlier = folder.resolve(ExportFolder.AUDIT_TRAIL);
+    if (Files.notExists(earlier)) {
+      return;
+    }
+    if (Files.notExists(staged)) {
+      throw refusal("an audit trail, and this export has none");
+    }
+    if (losses(staged) > losses(earlier)) {
+      throw refusal("an audit trail from before the service lost entries of it");
+    }
+  }
+
+  private static long losses(Path trail) throws IOException {
+    try (Stream<String> entries = Files.lines(trail, ISO_8859_1)) { // Damage is no error here.
+      return entries.filter(entry -> entry.contains("\"action\":\"entries_lost\"")).count();
     }
   }
 

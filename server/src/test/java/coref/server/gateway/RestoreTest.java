@@ -17,6 +17,7 @@ import coref.server.client.ExportClient;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
+import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.export.ExportFile;
 import coref.store.export.ExportFolder;
@@ -388,6 +389,19 @@ class RestoreTest {
     assertThatThrownBy(() -> withoutTrail.write("0", 0, 1))
         .hasMessageContaining("Nothing was changed");
     assertThat(out.resolve(ExportFolder.AUDIT_TRAIL)).isNotEmptyFile();
+  }
+
+  @Test
+  void aTrailThatHasLostEntriesDoesNotReplaceOneThatHasThem() throws Exception {
+    fixture.client().put("/v1/users/ana", Map.of("rights", List.of("read")));
+    ExportClient nightly = new ExportClient(fixture.client(), folder.resolve("backup"));
+    nightly.write("0", 0, 1);
+    fixture.files.access().appendAudit(AccessStore.AuditRecord.inPlaceOfLost(0).bytes());
+
+    assertThatThrownBy(() -> nightly.write("0", 0, 1)).hasMessageContaining("Nothing was changed");
+    ExportClient renamed = new ExportClient(fixture.client(), folder.resolve("renamed"));
+    renamed.write("0", 0, 1);
+    renamed.write("0", 0, 1);
   }
 
   @Test
