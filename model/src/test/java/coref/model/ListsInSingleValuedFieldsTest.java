@@ -105,6 +105,25 @@ class ListsInSingleValuedFieldsTest {
   }
 
   @Test
+  void listsOfTheDatesBesideAPlaceholderDoNotHideIt() {
+    List<Mention> register = new ArrayList<>(new TestRegister(1).households(200));
+    for (Mention known : List.copyOf(register.subList(0, 200))) {
+      String list =
+          "%1$d-03-%2$d; %1$d-01-01"
+              .formatted(1968 + register.size() % 5, 10 + register.size() % 17);
+      register.add(person(known.name(), "birth_date", list));
+      register.add(person(known.name(), "birth_date", "1970-01-01"));
+    }
+    Mention known = person("Kim Okafor", "birth_date", "1950-06-17");
+    Mention unknown = person("Kim Okafor", "birth_date", "1970-01-01");
+
+    assertThat(
+            TestRegister.sum(TestRegister.fit(register), List.of(known, unknown))
+                .conflictingMentions())
+        .isZero();
+  }
+
+  @Test
   void eachIdentifierOfAListIsABlockingKey() {
     assertThat(sum("identifier", "48151623; 90210774").keys())
         .contains(sum("identifier", "48151623").keys())

@@ -9,7 +9,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.function.Function;
-import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
 /**
@@ -25,7 +24,12 @@ final class DateFrequencyEstimator {
 
   static void list(List<SampledMention> sample, IdfTable idfTable) {
     // Among the dates as they are given: what those of a list share is not what a source wrote.
-    Set<String> placeholders = placeholdersIn(families(sample, Features::givenDates));
+    Set<String> placeholders =
+        new HashSet<>(placeholdersIn(families(sample, Features::givenDates)));
+    // And among those that stand alone, since lists may add the dates beside a placeholder.
+    placeholders.addAll(
+        placeholdersIn(
+            families(sample, it -> it.listedDates().isEmpty() ? it.givenDates() : Stream.empty())));
     placeholders.forEach(date -> idfTable.put(IdfKeys.placeholder(date), 1));
     Map<String, Set<String>> families =
         families(sample, it -> Stream.ofNullable(it.birthDateUnless(placeholders::contains)));
@@ -63,10 +67,10 @@ final class DateFrequencyEstimator {
     return families;
   }
 
-  private static Set<String> placeholdersIn(Map<String, Set<String>> families) {
+  private static List<String> placeholdersIn(Map<String, Set<String>> families) {
     return families.keySet().stream()
         .filter(date -> families.get(date).size() > PLACEHOLDER * mostBeside(date, families))
-        .collect(Collectors.toSet());
+        .toList();
   }
 
   /** Of the same day a year off, and of the next and the last day. At least 1. */
