@@ -399,7 +399,7 @@ def test_plain_values_of_a_frame_and_of_its_parquet_are_the_same_text(service: S
 
 def test_parquet_of_fastparquet_and_of_polars(service: Service, client: Client, tmp_path: Path) -> None:
     def write(column: str, values: pa.Array, metadata: dict[str, str]) -> Path:
-        table = pa.table({"id": ["far"], "type": ["person"], "name": ["Isaura Fenwick"], column: values})
+        table = pa.table({"id": ["far " + column], "type": ["person"], "name": ["Isaura Fenwick"], column: values})
         with pq.ParquetWriter(tmp_path / f"{column}.parquet", table.schema, store_schema=False) as writer:
             writer.write_table(table)
             writer.add_key_value_metadata(metadata)
@@ -408,7 +408,10 @@ def test_parquet_of_fastparquet_and_of_polars(service: Service, client: Client, 
     born = pa.array([pd.Timestamp("1971-04-08T23:00Z")], pa.timestamp("us", "UTC"))
     described = {"columns": [{"field_name": "born", "metadata": {"timezone": "Europe/Berlin"}}]}
     service.run("ingest", write("born", born, {"pandas": json.dumps(described)}), "--wait")
-    assert client.mention("far").mention.attrs == {"born": "1971-04-09"}
+    assert client.mention("far born").mention.attrs == {"born": "1971-04-09"}
+
+    described = {"columns": [{"field_name": "seen", "metadata": {"timezone": "EST"}}]}
+    service.run("ingest", write("seen", born, {"pandas": json.dumps(described)}), "--ignore", "seen")
 
     # Arrow's own library has no integer of 128 bits, so its width is put into the schema by hand.
     head, _, tail = pa.schema([("wide", pa.int64())]).serialize().to_pybytes().rpartition(b"\x40\0\0\0")

@@ -37,6 +37,10 @@ final class ArrowZones {
   private static final int TIMESTAMP_ZONE = 1;
   private static final int DURATION_TAG = 18;
 
+  /** Zones of the tz database that Java leaves out. */
+  private static final Map<String, String> FIXED_ZONES =
+      Map.of("EST", "-05:00", "MST", "-07:00", "HST", "-10:00");
+
   /** A forged schema can lead in circles. */
   private static final int MAX_FIELDS = 1 << 20;
 
@@ -93,7 +97,8 @@ final class ArrowZones {
       for (JsonNode column : pandasColumns) {
         String zone = column.at("/metadata/timezone").textValue();
         if (zone != null) {
-          described.zones.put(column.path("field_name").asText(), List.of(ZoneId.of(zone)));
+          described.zones.put(
+              column.path("field_name").asText(), List.of(ZoneId.of(zone, FIXED_ZONES)));
         }
       }
       return described;
@@ -121,7 +126,7 @@ final class ArrowZones {
       String zone = isTime ? text(follow(slot(field, FIELD_TYPE)), TIMESTAMP_ZONE) : "";
       zones
           .computeIfAbsent(column, name -> new ArrayList<>())
-          .add(zone.isEmpty() ? ZoneOffset.UTC : ZoneId.of(zone));
+          .add(zone.isEmpty() ? ZoneOffset.UTC : ZoneId.of(zone, FIXED_ZONES));
     }
     tables(field, FIELD_CHILDREN).forEach(child -> visit(column, child, depth + 1));
   }
