@@ -7,7 +7,7 @@
 - **Fix:** once any task has failed, every stage counts. An executor exits if it was idle through a whole stage that preferred it. Work excuses it for that stage alone, and no clock is involved, so a stage may take any time.
   A first stage may never end, so there it is enough that no executor has got a task or worked for 10 s, or 20 s if no task has begun. An executor that holds a task does not exit.
 - **Options that lost:** Spark's documented API neither says which executors it has marked for removal, nor repeats the request. Excusing an executor only until its second report of work left the other two causes.
-- **Test:** `SparkDriverTest.anExecutorThatSparkHasMarkedForRemovalIsReplaced` and `ExecutorRegistryTest`. In the case, the epochs now came after 18, 22, 3 and 2 s, and just those two executors were replaced.
+- **Test:** `SparkDriverTest.anExecutorThatSparkHasMarkedForRemovalIsReplaced`, `ExecutorRegistryTest` and `TaskActivityTest`. In the case, the epochs now came after 18, 22, 3 and 2 s, and just those two executors were replaced.
 - **Cost:** such an executor can hold up a stage or two before it goes.
 - **Limits:** a later stage that can run nowhere else still waits for the distributor to resign, after 60 s.
   The status said `stalled: false`, and would again: that means half a minute in which nothing moves, and a stage ended every 16 s. Slow epochs show in `coref_oldest_waiting_seconds`.
