@@ -42,6 +42,15 @@ class SalvageCommandTest {
     }
   }
 
+  @Test
+  void itDoesNotConsentIfItHasNowhereToSaveThatList() throws IOException {
+    salvages.set(1);
+    Files.delete(temporary);
+
+    assertThat(salvage()).isEmpty();
+    assertThat(salvages).hasValue(1);
+  }
+
   private String salvage() throws IOException {
     HttpServer service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     service.createContext("/", this::answer);

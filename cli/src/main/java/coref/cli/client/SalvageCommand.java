@@ -167,16 +167,18 @@ public final class SalvageCommand implements Callable<Integer> {
   }
 
   /** Nobody may have read it, if its command was interrupted. It may also be among what is lost. */
-  private void saveEarlierList(JsonNode salvage, PrintWriter progress) throws InterruptedException {
+  private void saveEarlierList(JsonNode salvage, PrintWriter progress)
+      throws IOException, InterruptedException {
     progress.printf(
         "An earlier salvage, at epoch %s, lost %s mentions. Its list will be replaced.%n",
         salvage.path("epoch"),
         salvage.path("mentions").asLong() + salvage.path("unpublished_mentions").asLong());
+    Path file = Files.createTempFile("coref-earlier-salvage", ".tsv.gz");
     try {
-      Path file = Files.createTempFile("coref-earlier-salvage", ".tsv.gz");
       service.client(RESTART_TIMEOUT).download("/v1/salvage/list", file);
       progress.println("That list is saved as " + file);
     } catch (IOException e) {
+      Files.deleteIfExists(file);
       progress.println("That list could not be saved: " + e.getMessage());
     }
   }
