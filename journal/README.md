@@ -405,6 +405,7 @@ One file for each bug that was mended after the review of `3a1c9726`: how it sho
 - [Line numbers that drifted, and other slips of tables and limits](bug-slips-of-tables-and-limits.md)
 - [An export never ended over a slow link](bug-slow-downlink.md)
 - [An upload over a slow link never finished](bug-slow-uplink.md)
+- [A worker that started slowly was ended as it registered](bug-slow-worker-is-ended.md)
 - [The loss of one small file took `serve` back in time](bug-small-files-of-serve.md)
 - [Smaller slips of the commands](bug-small-slips-of-the-commands.md)
 - [The smaller part of a split kept the id](bug-smaller-part-keeps-id.md)

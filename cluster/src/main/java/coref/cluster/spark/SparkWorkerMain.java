@@ -31,6 +31,11 @@ final class SparkWorkerMain {
   /** From its start until it has registered, on a busy core. */
   private static final Duration START_TIMEOUT = Duration.ofSeconds(60);
 
+  /** A slower one has this long from when it listens, and is given up if it never does. */
+  private static final Duration REGISTER_TIMEOUT = Duration.ofSeconds(30);
+
+  private static final Duration LISTEN_TIMEOUT = Duration.ofMinutes(5);
+
   private SparkWorkerMain() {}
 
   public static void main(String[] args) throws IOException, InterruptedException {
@@ -165,6 +170,9 @@ final class SparkWorkerMain {
 
     private int misses;
 
+    /** The last time since its start at which it was not yet listening. */
+    private Duration deaf = Duration.ZERO;
+
     Registration(BooleanSupplier listening) {
       this.listening = listening;
     }
@@ -175,9 +183,18 @@ final class SparkWorkerMain {
         // one is there to take the call, it gives up registering, and the master drops the entry.
         registered = registered || !state.get().equals("UNKNOWN") || listening.getAsBoolean();
         misses = 0;
-      } else if (registered || sinceStart.compareTo(START_TIMEOUT) > 0) {
+      } else if (registered || isOverdue(sinceStart)) {
         misses++;
       }
+    }
+
+    private boolean isOverdue(Duration sinceStart) {
+      if (!listening.getAsBoolean()) {
+        deaf = sinceStart;
+        return sinceStart.compareTo(LISTEN_TIMEOUT) > 0;
+      }
+      return sinceStart.compareTo(START_TIMEOUT) > 0
+          && sinceStart.minus(deaf).compareTo(REGISTER_TIMEOUT) > 0;
     }
 
     boolean isLost() {

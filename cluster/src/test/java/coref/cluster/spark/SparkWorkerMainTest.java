@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -42,6 +43,18 @@ class SparkWorkerMainTest {
     registration.observe(Optional.empty(), Duration.ofSeconds(9));
 
     assertThat(registration.isLost()).isEqualTo(lost);
+  }
+
+  @ParameterizedTest
+  @CsvSource({"3, 66", "60, 93", "900, 306"})
+  void aWorkerThatStartsSlowlyHasTimeToRegister(int listensAt, int lostAt) {
+    AtomicInteger seconds = new AtomicInteger();
+    var registration = new SparkWorkerMain.Registration(() -> seconds.get() >= listensAt);
+    while (!registration.isLost()) {
+      registration.observe(Optional.empty(), Duration.ofSeconds(seconds.addAndGet(3)));
+    }
+
+    assertThat(seconds).hasValue(lostAt);
   }
 
   @Test

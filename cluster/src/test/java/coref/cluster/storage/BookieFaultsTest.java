@@ -235,12 +235,16 @@ class BookieFaultsTest {
     new ZooKeeperPurgeTracker(() -> ledgers).confirm(former.id(), 0);
     drain(former, () -> {});
     LedgerManager metadata = ledgers.client().getLedgerManager();
-    Versioned<LedgerMetadata> moved = metadata.readLedgerMetadata(blob).get();
-    Map<String, byte[]> custom = new HashMap<>(moved.getValue().getCustomMetadata());
-    custom.keySet().removeAll(Set.of("held-by", "noted"));
-    LedgerMetadata old =
-        LedgerMetadataBuilder.from(moved.getValue()).withCustomMetadata(custom).build();
-    metadata.writeLedgerMetadata(blob, old, moved.getVersion()).get();
+    // A bookie may change the ledger between the read and the write.
+    retry(
+        () -> {
+          Versioned<LedgerMetadata> moved = metadata.readLedgerMetadata(blob).get();
+          Map<String, byte[]> custom = new HashMap<>(moved.getValue().getCustomMetadata());
+          custom.keySet().removeAll(Set.of("held-by", "noted"));
+          LedgerMetadata old =
+              LedgerMetadataBuilder.from(moved.getValue()).withCustomMetadata(custom).build();
+          return metadata.writeLedgerMetadata(blob, old, moved.getVersion()).get();
+        });
 
     assertIsNamedOnceTheOtherCopiesAreLost(former, former.id());
   }
