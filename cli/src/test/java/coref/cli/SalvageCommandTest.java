@@ -12,6 +12,7 @@ import java.lang.ProcessBuilder.Redirect;
 import java.net.InetSocketAddress;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
@@ -51,7 +52,15 @@ class SalvageCommandTest {
     assertThat(salvages).hasValue(1);
   }
 
-  private String salvage() throws IOException {
+  @Test
+  void norIfThereIsNoRoomForIt() throws IOException {
+    salvages.set(1);
+
+    assertThat(salvage("sh", "-c", "ulimit -f 0; exec \"$@\" --retry-for=1", "sh")).isEmpty();
+    assertThat(salvages).hasValue(1);
+  }
+
+  private String salvage(String... wrapper) throws IOException {
     HttpServer service = HttpServer.create(new InetSocketAddress("127.0.0.1", 0), 0);
     service.createContext("/", this::answer);
     service.start();
@@ -59,11 +68,13 @@ class SalvageCommandTest {
         new ProcessBuilder(
             Path.of(System.getProperty("java.home"), "bin", "java").toString(),
             "-Djava.io.tmpdir=" + temporary,
+            "-XX:-UsePerfData",
             "-cp",
             System.getProperty("java.class.path"),
             Main.class.getName(),
             "salvage",
             "--url=http://127.0.0.1:" + service.getAddress().getPort());
+    command.command().addAll(0, List.of(wrapper));
     command.redirectError(Redirect.DISCARD).environment().put("COREF_TOKEN", "any");
     try (InputStream out = command.start().getInputStream()) {
       return new String(out.readAllBytes(), UTF_8);

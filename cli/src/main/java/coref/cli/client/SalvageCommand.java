@@ -173,14 +173,16 @@ public final class SalvageCommand implements Callable<Integer> {
         "An earlier salvage, at epoch %s, lost %s mentions. Its list will be replaced.%n",
         salvage.path("epoch"),
         salvage.path("mentions").asLong() + salvage.path("unpublished_mentions").asLong());
-    Path file = Files.createTempFile("coref-earlier-salvage", ".tsv.gz");
+    CorefClient client = service.client(RESTART_TIMEOUT);
     try {
-      service.client(RESTART_TIMEOUT).download("/v1/salvage/list", file);
-      progress.println("That list is saved as " + file);
+      client.sizeOf("/v1/salvage/list"); // Without a file, so that only the service can fail.
     } catch (IOException e) {
-      Files.deleteIfExists(file);
-      progress.println("That list could not be saved: " + e.getMessage());
+      progress.println("That list cannot be fetched: " + e.getMessage());
+      return;
     }
+    Path file = Files.createTempFile("coref-earlier-salvage", ".tsv.gz");
+    client.download("/v1/salvage/list", file);
+    progress.println("That list is saved as " + file);
   }
 
   private void printSalvage(CorefClient client, JsonNode lost)

@@ -305,7 +305,7 @@ public final class CorefClient {
   }
 
   /** The length of an answer, of which nothing is kept. */
-  long sizeOf(String path) throws IOException, InterruptedException {
+  public long sizeOf(String path) throws IOException, InterruptedException {
     AtomicLong received = new AtomicLong();
     BodyHandler<byte[]> counting =
         head -> {
