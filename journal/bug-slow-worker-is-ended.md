@@ -6,3 +6,4 @@
 - **Test:** `SparkWorkerMainTest.aWorkerThatStartsSlowlyHasTimeToRegister`.
 - **Cost:** a worker that hangs before it listens lasts five minutes, not one.
 - **Limits:** in the second run the distributor also resigned, since no executor had started. That is its rule when nothing moves, and is part of [the slow cold start](bug-silent-servers.md#a-server-that-started-slowly-never-started).
+  The 30 s count from the last check at which a master answered without listing the worker, and it was not yet listening. In a run after the fix no worker had been ended by the first epoch, but a master had, so the case still fails.
