@@ -49,8 +49,7 @@ def test_a_row_has_its_true_line_after_long_values_that_span_lines(service: Serv
     coref("resolve", table, *options, "--out", tmp_path / "out.tsv")
     ids = {line.split("\t")[0] for line in (tmp_path / "out.tsv").read_text().splitlines()}
     assert ids == {"spans.csv:2", "spans.csv:6003", "spans.csv:12004"}
-    assert "--no-check" in service.run("ingest", table, *options, "--no-check", expect=2).stderr
-    service.run("ingest", table, *options, "--wait")
+    service.run("ingest", table, *options, "--no-check", "--wait")
     assert service.status_of("/v1/mentions/spans.csv:12004") == 200
 
 
@@ -426,82 +425,18 @@ def test_a_month_or_a_year_of_numpy_gets_no_day() -> None:
     assert mention.attrs == {"born": "1971; 1971-04; 1971-04-09"}
 
 
-def test_a_table_that_an_older_version_sent_first_is_a_repeat(service: Service, client: Client, tmp_path: Path) -> None:
-    born = pd.Timestamp("1971-04-09", tz="Europe/Berlin")
-    row = {"type": "person", "name": "Ludmila Oakhurst", "work": {"city": "York", "org": "Ouse"}, "born": born}
-    frame = pd.DataFrame([row | {"active": True, "#": 7, "hour": born.time(), "share": float("inf")}])
-    frame.to_parquet(tmp_path / "old.parquet")
-    # As the command and the client of version 0.1 read it.
-    of_file = {"work": "York Ouse", "born": "1971-04-08T23:00:00Z", "active": "true", "hour": "0"}
-    of_frame = {"work": "city; org", "born": "1971-04-09", "active": "True", "hour": "00:00:00", "share": "inf"}
-    stored = {"old.parquet:1": of_file, "old0": of_frame}
-    client.ingest([Mention(id, "person", row["name"], attrs) for id, attrs in stored.items()], wait=True)
-    conflicts = client._transport.send("GET", "/v1/snapshots/latest").json()["conflicts"]
-
-    client.ingest(frames.mentions(frame, number_rows=True, id_prefix="old"), wait=True)
-    service.run("ingest", tmp_path / "old.parquet", "--number-rows", "--wait")
-    assert client._transport.send("GET", "/v1/snapshots/latest").json()["conflicts"] == conflicts
-    assert {id: client.mention(id).mention.attrs for id in stored} == stored
-
-    [new] = frames.mentions(frame, number_rows=True, id_prefix="new")
-    client.ingest([new], wait=True)
-    shown = {"id": "new0", "type": "person", "name": row["name"], "attrs": new.attrs}
-    assert (
-        client._transport.send("GET", "/v1/mentions/new0").json()["mention"] == shown
-        and client.mention("new0").mention == new
-    )
-
-
-def test_so_is_one_whose_ids_are_now_read_differently(service: Service, client: Client, tmp_path: Path) -> None:
-    days = pd.date_range("1971-04-09", periods=100, tz="Europe/Berlin")
-    days = days.append(days + pd.Timedelta(hours=12))
-    frame = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": days})
-    frame.to_parquet(tmp_path / "days.parquet")
-    flags = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": [True, False]})
-    # As version 0.1 stored them, but for one midnight, one noon and one flag.
-    ids = [*days[1:-1].tz_convert("UTC").strftime("%Y-%m-%dT%H:%M:%SZ"), "flag True"]
-    client.ingest([Mention(id, "person", "Ottoline Marsh") for id in ids], wait=True)
-    before = client.snapshot().mentions
-
-    service.run("ingest", tmp_path / "days.parquet", "--wait")
-    client.ingest(frames.mentions(flags, id_prefix="flag "), wait=True)
-
-    assert client.snapshot().mentions == before + 3
-    new = ("1971-04-08T23:00:00Z", days[-1].isoformat(), "flag false")
-    assert all(client.mention(id).mention.id == id for id in new)
-
-
-def test_the_midnights_of_a_zone_and_of_utc_never_share_an_id(service: Service, client: Client, tmp_path: Path) -> None:
-    def send(times: list[str], revision: int = 0) -> None:
-        ids = pd.DatetimeIndex(times, tz="Europe/Berlin")
-        frame = pd.DataFrame({"type": "company", "name": "Twice Daily", "id": ids, "at": times, "revision": revision})
-        frame.to_parquet(tmp_path / "times.parquet")
-        service.run("ingest", tmp_path / "times.parquet", "--wait")
-        last[:] = frames.mentions(frame)
-
-    last: list[Mention] = []
-    # As version 0.1 stored them.
-    old = {"2024-01-09T23:00:00Z": "2024-01-10 00:00", "2024-01-10": "2024-01-10 01:00"}
-    client.ingest([Mention(id, "company", "Twice Daily", {"at": at}) for id, at in old.items()], wait=True)
-    send([*old.values()], revision=1)
-    stored = {id: client.mention(id).mention for id in old}
-    assert {id: mention.attrs["at"] for id, mention in stored.items() if mention.revision == 1} == old
-
-    for time in ("2024-03-10 00:00", "2024-03-10 01:00"):
-        send([time])
-        assert client.mention(last[0].id).mention.attrs == {"at": time}
-
-    send(["2024-02-10 00:00", "2024-02-11 00:00"])
-    assert [client.mention(mention.id).mention.attrs for mention in last] == [mention.attrs for mention in last]
-    client.erase(last[0].id)
-    client.ingest([Mention("after the erasure", "company", "Twice Daily")], wait=True)
-    send(["2024-02-10 01:00", "2024-02-11 01:00"], revision=1)
-    assert [client.mention(mention.id).mention.attrs for mention in last] == [mention.attrs for mention in last]
+@pytest.mark.parametrize("id", [True, 1.5, pd.Timestamp("1971-04-09", tz="Europe/Berlin")])
+def test_an_id_that_has_several_spellings_is_refused(service: Service, tmp_path: Path, id: object) -> None:
+    frame = pd.DataFrame({"type": "person", "name": "Ottoline Marsh", "id": [id]})
+    frame.to_parquet(tmp_path / "ids.parquet")
+    assert "an id has to be text" in service.run("ingest", tmp_path / "ids.parquet", expect=2).stderr
+    with pytest.raises(ValueError, match="An id has to be text"):
+        list(frames.mentions(frame))
 
 
 def test_a_day_without_a_midnight_is_the_same_from_a_frame(service: Service, client: Client, tmp_path: Path) -> None:
     day = pd.DatetimeIndex(["2018-11-04 01:00"], tz="America/Sao_Paulo")
-    frame = pd.DataFrame({"type": "person", "name": "Iracema Veloso", "id": day, "born": day})
+    frame = pd.DataFrame({"type": "person", "name": "Iracema Veloso", "id": "skipped midnight", "born": day})
     frame.to_parquet(tmp_path / "skipped.parquet")
     service.run("ingest", tmp_path / "skipped.parquet", "--wait")
     [mention] = frames.mentions(frame)

@@ -19,3 +19,8 @@ So the name decides, and each side has its error. A renamed row becomes a second
 A namesake becomes a conflict, which is listed (`aRowDoesNotTakeTheIdOfANamesakeThatWasOnceItsOwn`).
 
 Looking for earlier ids only in what a *service* of version 0.1 stored does not part the two: both may have been one. It would also double the rows that an older command or Python client sends to a newer service, once that client is upgraded.
+
+## Removed
+
+The emulation is gone, with its two cases and some 600 lines. It left three known issues that could not be mended, since the same bytes had two meanings, and it served only tables first sent by one early release.
+An id column whose type has several spellings (booleans, floats, times) is refused instead. A log that still holds `coref:earlier` is read without the field. If such a waiting line differs from the stored body, the two are a listed conflict.

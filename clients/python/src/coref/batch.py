@@ -53,9 +53,10 @@ def _write_mentions(
     frame: pd.DataFrame, type: Type | None, columns: Mapping[str, str | Sequence[str]], path: Path
 ) -> None:
     """Each row's position is its id, so that ids which are missing or repeated cannot lose a row."""
-    has_id = "id" in frames._sources([*map(str, frame.columns)], columns)
+    ids = frames._sources([*map(str, frame.columns)], columns).get("id", [])
+    frame = frame.astype({frame.columns[i]: str for i in ids if frame.dtypes.iloc[i].kind in "bfM"})
     with path.open("w", encoding="utf-8") as file:
-        mentions = frames.mentions(frame, type=type, columns=columns, id_prefix="", number_rows=not has_id)
+        mentions = frames.mentions(frame, type=type, columns=columns, id_prefix="", number_rows=not ids)
         for position, mention in enumerate(mentions):
             print(json.dumps(vars(mention) | {"id": str(position)}), file=file)
 
