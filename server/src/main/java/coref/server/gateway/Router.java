@@ -25,8 +25,10 @@ import io.vertx.core.Context;
 import io.vertx.core.Vertx;
 import io.vertx.core.http.HttpMethod;
 import io.vertx.core.http.HttpServerRequest;
+import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
@@ -42,6 +44,7 @@ final class Router {
   private static final long CHECK_PAUSE_MILLIS = 200;
 
   private final List<Route> routes;
+  private final Map<Route, KnownParameters> parameters;
   private final Authenticator authenticator;
   private final BooleanSupplier knowsOfRestore;
   private final AuditTrail audit;
@@ -54,8 +57,10 @@ final class Router {
       BooleanSupplier knowsOfRestore,
       AuditTrail audit,
       ConnectionLimiter connections,
-      GatewayMetrics metrics) {
+      GatewayMetrics metrics)
+      throws IOException {
     this.routes = routes;
+    this.parameters = KnownParameters.of(routes);
     this.authenticator = authenticator;
     this.knowsOfRestore = knowsOfRestore;
     this.audit = audit;
@@ -180,6 +185,9 @@ final class Router {
 
   private CompletableFuture<ApiResponse> answer(
       Route route, ApiRequest request, Standing standing) {
+    if (!route.path().equals(NO_ROUTE)) {
+      parameters.get(route).check(request.parameters().keySet());
+    }
     CompletableFuture<ApiResponse> reply =
         route.endpoint().answer(request).thenApply(first -> whileAllowed(first, request));
     if (!route.reads()) {

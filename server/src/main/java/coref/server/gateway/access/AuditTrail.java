@@ -43,6 +43,9 @@ import org.slf4j.LoggerFactory;
  * and never a mention's text, a decision's note or the words of a search.
  */
 public final class AuditTrail implements AutoCloseable {
+  /** The case number. Any request with a token may have one, since reads can be logged too. */
+  public static final String REFERENCE_PARAMETER = "reference";
+
   private static final Logger LOG = LoggerFactory.getLogger(AuditTrail.class);
   private static final ObjectMapper JSON = new ObjectMapper(MentionJson.factoryForAnswers());
 
@@ -71,7 +74,7 @@ public final class AuditTrail implements AutoCloseable {
 
   /** The line that says who did this, and when. */
   public static byte[] entry(ApiRequest request, String action, Map<String, ?> details) {
-    return entry(request.caller(), action, details, request.parameter("reference"));
+    return entry(request.caller(), action, details, request.parameter(REFERENCE_PARAMETER));
   }
 
   /** The same for what the service does by itself. */
