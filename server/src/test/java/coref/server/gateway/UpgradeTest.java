@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -30,11 +31,14 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.nio.file.StandardOpenOption;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.function.ToIntFunction;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.ZipEntry;
+import java.util.zip.ZipFile;
 import java.util.zip.ZipInputStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -67,6 +71,18 @@ class UpgradeTest {
     }
   }
 
+  static List<Path> fixturesWithUsers() throws IOException {
+    List<Path> found = new ArrayList<>();
+    for (Path fixture : fixtures()) {
+      try (ZipFile zip = new ZipFile(fixture.toFile())) {
+        if (zip.getEntry("answers/users.json") != null) {
+          found.add(fixture);
+        }
+      }
+    }
+    return found;
+  }
+
   @ParameterizedTest
   @MethodSource("fixtures")
   void anOldFolderKeepsEveryIdAndGoesOn(Path fixture) throws Exception {
@@ -79,11 +95,17 @@ class UpgradeTest {
     assertThat(client.get("/v1/conflicts").path("conflicts")).isEqualTo(answer("conflicts"));
     assertThat(client.get("/v1/changes?from=0&limit=1000&to=" + old.epoch()).path("changes"))
         .isEqualTo(answer("changes"));
+    List<String> erased =
+        answer("changes")
+            .valueStream()
+            .filter(change -> change.path("kind").asText().equals("erased"))
+            .map(change -> change.path("entity").asText())
+            .toList();
     int merged = 0;
     for (JsonNode change : answer("changes")) {
       merged += change.path("kind").asText().equals("merged") ? 1 : 0;
       assertThat(gateway.get("/v1/entities/" + change.path("entity").asText()).status())
-          .isEqualTo(200);
+          .isEqualTo(erased.contains(change.path("entity").asText()) ? 404 : 200);
     }
     assertThat(merged).as("retired ids").isPositive();
     Orders kept = Orders.read(gateway.files.access(), Provenance.NEW);
@@ -99,13 +121,76 @@ class UpgradeTest {
     ExportContents old = unpack(fixture);
     gateway = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT);
 
-    JsonNode restored =
-        new RestoreClient(gateway.client(), line -> {})
-            .restore(List.of(old.folder()), ExportContents.verifier(folder), 0);
+    JsonNode restored = restore(old);
 
     assertThat(restored.path("epoch").asLong()).isEqualTo(old.epoch() + 1);
     assertHolds(old, ExportContents.from(gateway.client(), folder));
     assertGoesOn();
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixturesWithUsers")
+  void anOldFolderKeepsItsUsersTokensAndTrail(Path fixture) throws Exception {
+    unpack(fixture);
+    gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 200);
+
+    assertHasFields(gateway.client().get("/v1/users"), answer("users"));
+    assertThat(trail()).containsExactlyElementsOf(answer("audit"));
+    assertThat(statusesWith("valid")).containsOnly(200);
+    assertThat(statusesWith("ended")).containsOnly(401);
+    assertThat(gateway.get("/v1/mentions/erased").status()).isEqualTo(410);
+    assertThat(gateway.get("/v1/mentions/unpurged").status()).isEqualTo(410);
+    assertThat(gateway.client().get("/v1/status").path("erasures_pending").asInt()).isOne();
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixturesWithUsers")
+  void anOldExportKeepsItsTrailAndItsErasures(Path fixture) throws Exception {
+    ExportContents old = unpack(fixture);
+    gateway = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT);
+
+    restore(old);
+
+    assertThat(trail().findValuesAsText("id"))
+        .containsSubsequence(answer("audit").findValuesAsText("id"));
+    assertThat(statusesWith("valid")).as("users are not restored").containsOnly(401);
+    assertThat(statusesWith("ended")).containsOnly(401);
+    gateway.client().ingest(GatewayFixture.mention("unpurged", "Ursula").getBytes(UTF_8));
+    GatewayFixture.await(() -> gateway.waiting() == 0);
+    assertThat(gateway.client().get("/v1/search?name=Ursula").findValuesAsText("name"))
+        .doesNotContain("Ursula", "Ursula Unpurged");
+  }
+
+  private JsonNode restore(ExportContents old) throws Exception {
+    return new RestoreClient(gateway.client(), line -> {})
+        .restore(List.of(old.folder()), ExportContents.verifier(folder), 0);
+  }
+
+  private JsonNode trail() throws Exception {
+    return gateway.client().get("/v1/audit?limit=1000").path("entries");
+  }
+
+  /** The answers to a query with each of the fixture's tokens of that kind. */
+  private List<Integer> statusesWith(String kind) throws Exception {
+    List<Integer> statuses = new ArrayList<>();
+    for (JsonNode token : answer("tokens").path(kind)) {
+      statuses.add(GatewayFixture.send(gateway.request("/v1/mentions/a", token.asText())).status());
+    }
+    return statuses;
+  }
+
+  /** A later version may add fields to an answer, at any depth. */
+  private static void assertHasFields(JsonNode now, JsonNode old) {
+    if (old.isObject()) {
+      old.properties()
+          .forEach(field -> assertHasFields(now.path(field.getKey()), field.getValue()));
+    } else if (old.isArray()) {
+      assertThat(now).hasSameSizeAs(old);
+      IntStream.range(0, old.size()).forEach(i -> assertHasFields(now.get(i), old.get(i)));
+    } else {
+      assertThat(now).isEqualTo(old);
+    }
   }
 
   @Test
