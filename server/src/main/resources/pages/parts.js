@@ -16,8 +16,21 @@ export function inOrder(keys) {
   return [...new Set(keys)].sort((a, b) => rank(a) - rank(b));
 }
 
+const OWN_FIELDS = ["id", "doc", "type", "name", "context", "revision"];
+
+/** What a mention that was sent as flat JSON has beside its name. An entity always has `attrs`. */
+function flatFields(mention) {
+  const asText = (value) =>
+    value && typeof value === "object"
+      ? Object.values(value).map(asText).join(Array.isArray(value) ? "; " : " ")
+      : String(value ?? "");
+  const others = Object.entries(mention).filter(([key]) => !OWN_FIELDS.includes(key) && !key.startsWith("_"));
+  return Object.fromEntries(others.map(([key, value]) => [key, asText(value)]));
+}
+
 /** Of a mention or an entity. A Map, since a key may be "constructor". */
-export function attributes({ attrs = {} }) {
+export function attributes(holder) {
+  const attrs = holder.attrs ?? flatFields(holder);
   return new Map(inOrder(Object.keys(attrs)).map((key) => [key, attrs[key]]));
 }
 

@@ -4,6 +4,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeLimit;
+import coref.model.features.MentionAttributes;
 import coref.model.fitting.SourceClustering;
 import coref.model.fitting.SourceProfile;
 import coref.model.mentions.Mention;
@@ -98,7 +99,7 @@ public final class SourceClassifier {
 
   private long layout(Mention mention) {
     long layout = 0;
-    for (String key : AttributeLimit.apply(mention.attrs()).keySet()) {
+    for (String key : AttributeLimit.apply(MentionAttributes.of(mention)).keySet()) {
       Integer bit = bits.get(key);
       layout |=
           1L << (bit != null ? bit : bits.getOrDefault(AttributeKeys.identity(key), OTHER_KEY));

@@ -7,6 +7,7 @@ import coref.model.factors.Weights;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeLimit;
 import coref.model.features.Features;
+import coref.model.features.MentionAttributes;
 import coref.model.features.ParsedName;
 import coref.model.features.WordNormalizer;
 import coref.model.fitting.GroupReservoir;
@@ -144,7 +145,7 @@ public final class TrainingSample {
         mention.doc() == null ? null : shortId(mention.doc()),
         mention.type(),
         AttributeLimit.cut(mention.name(), MAX_NAME),
-        AttributeLimit.apply(mention.attrs()),
+        AttributeLimit.apply(MentionAttributes.of(mention)),
         mention.context() == null ? null : AttributeLimit.cut(mention.context(), MAX_CONTEXT));
   }
 

@@ -1,5 +1,6 @@
 package coref.batch.tables;
 
+import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import java.io.Closeable;
 import java.io.IOException;
@@ -80,7 +81,8 @@ public final class ParquetOutput implements Closeable {
       row.add("context", mention.context());
     }
     Group attrs = row.addGroup("attrs");
-    mention.attrs().forEach((k, v) -> attrs.addGroup(0).append("key", k).append("value", v));
+    MentionAttributes.of(mention)
+        .forEach((k, v) -> attrs.addGroup(0).append("key", k).append("value", v));
     write(row);
   }
 

@@ -37,6 +37,11 @@ public final class AttributeKeys {
     return new TreeMap<>(WELL_KNOWN);
   }
 
+  /** Whether it is some spelling of a well-known key. */
+  public static boolean isWellKnown(String key) {
+    return WELL_KNOWN.containsKey(canonical(key));
+  }
+
   /** "Birth Date", "DOB" and "dateOfBirth" all give birth_date; "Share-Class" gives share_class. */
   public static String canonical(String key) {
     String known = WELL_KNOWN.get(key);
@@ -76,7 +81,8 @@ public final class AttributeKeys {
   public static List<String> commonest(Stream<Mention> mentions, int most) {
     Object2IntOpenHashMap<String> counts = new Object2IntOpenHashMap<>();
     mentions.forEach(
-        mention -> mention.attrs().forEach((key, value) -> counts.addTo(identity(key), 1)));
+        mention ->
+            MentionAttributes.of(mention).forEach((key, value) -> counts.addTo(identity(key), 1)));
     return counts.keySet().stream()
         .sorted(
             Comparator.<String>comparingInt(key -> -counts.getInt(key)).thenComparing(key -> key))

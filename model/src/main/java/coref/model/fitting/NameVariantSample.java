@@ -6,6 +6,7 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.features.AttributeKeys;
+import coref.model.features.MentionAttributes;
 import coref.model.features.WordNormalizer;
 import coref.model.mentions.Mention;
 import java.util.List;
@@ -38,8 +39,7 @@ public final class NameVariantSample {
       return;
     }
     // Nearly all mentions are turned away, so they are drawn by the values as written.
-    mention
-        .attrs()
+    MentionAttributes.of(mention)
         .forEach(
             (key, value) -> {
               String canonical = value.length() < MIN_CODE ? "" : AttributeKeys.identity(key);

@@ -10,10 +10,10 @@ import java.util.Map;
  * the same body, however their JSON was laid out.
  *
  * @param doc the filing that holds the mention, or null
- * @param attrs sorted by key
+ * @param attrs as they were sent, sorted by key. Evidence is read from {@code MentionAttributes}
  * @param context the text around the mention, or null
  * @param extra top-level fields that the contract does not know, as JSON text by name. They are
- *     kept and given back, and are no evidence
+ *     kept and given back. {@code MentionAttributes} says which of them are evidence
  */
 public record Mention(
     String id,

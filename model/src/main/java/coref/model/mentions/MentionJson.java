@@ -21,13 +21,19 @@ import java.nio.CharBuffer;
 import java.nio.charset.CharacterCodingException;
 import java.util.ArrayList;
 import java.util.Collections;
+import java.util.HashSet;
 import java.util.List;
+import java.util.Locale;
 import java.util.Map;
+import java.util.Set;
 import java.util.TreeMap;
 
 /** One mention as one line of JSON. */
 public final class MentionJson {
   public static final int MAX_ID_BYTES = 256;
+
+  private static final Set<String> FIELDS =
+      Set.of("id", "doc", "type", "name", "context", "revision", "attrs");
 
   // Attribute keys are the sender's, so a table of all the keys ever seen would be unbounded.
   private static final JsonFactory JSON =
@@ -62,10 +68,15 @@ public final class MentionJson {
     } catch (CharacterCodingException e) {
       throw new BadInputException("the line is not valid UTF-8; convert the input to UTF-8");
     }
-    try (JsonParser json = JSON.createParser(text.array(), 0, text.limit())) {
-      Mention mention = parse(json);
-      if (json.nextToken() != null) {
-        throw new BadInputException("more follows the mention; put each on a line of its own");
+    try {
+      Mention mention = parse(text, /* exactCase= */ true);
+      if (mention == null) {
+        mention = parse(text, /* exactCase= */ false);
+      }
+      // Numbers and lists grow as they become text, and an export has to be readable again.
+      if (length > LineReader.MAX_LINE_BYTES / 2
+          && toBytes(mention).length > Math.max(length, LineReader.MAX_LINE_BYTES)) {
+        throw LineReader.tooLong(LineReader.MAX_LINE_BYTES);
       }
       return mention;
     } catch (JsonProcessingException e) {
@@ -78,7 +89,23 @@ public final class MentionJson {
     }
   }
 
-  private static Mention parse(JsonParser json) throws IOException {
+  /**
+   * A database may export "ID" and "Name". But beside a mention's required fields, a "Doc" or a
+   * "Name" is a field of the sender's own, and stored mentions have it as that.
+   *
+   * @return null if the case has to be exact, and a required field is missing
+   */
+  private static Mention parse(CharBuffer line, boolean exactCase) throws IOException {
+    try (JsonParser json = JSON.createParser(line.array(), 0, line.limit())) {
+      Mention mention = parse(json, exactCase);
+      if (json.nextToken() != null) {
+        throw new BadInputException("more follows the mention; put each on a line of its own");
+      }
+      return mention;
+    }
+  }
+
+  private static Mention parse(JsonParser json, boolean exactCase) throws IOException {
     if (json.nextToken() != JsonToken.START_OBJECT) {
       throw new BadInputException("the line is not a JSON object; expected one on each line");
     }
@@ -90,13 +117,18 @@ public final class MentionJson {
     long revision = 0;
     Map<String, String> attrs = Map.of();
     Map<String, String> extra = new TreeMap<>();
+    Set<String> seen = exactCase ? Set.of() : new HashSet<>();
     for (String field; (field = json.nextFieldName()) != null; ) {
       if (json.nextToken() == JsonToken.VALUE_NULL) {
         continue;
       }
-      switch (field) {
-        case "id" -> id = string(json, field);
-        case "doc" -> doc = string(json, field);
+      String key = exactCase ? field : field.strip().toLowerCase(Locale.ROOT);
+      if (!exactCase && FIELDS.contains(key) && !seen.add(key)) {
+        throw new BadInputException(quote(key) + " is given twice; rename one of the two");
+      }
+      switch (key) {
+        case "id" -> id = stringOrInteger(json, field);
+        case "doc" -> doc = stringOrInteger(json, field);
         case "type" -> type = string(json, field);
         case "name" -> name = string(json, field);
         case "context" -> context = string(json, field);
@@ -105,21 +137,46 @@ public final class MentionJson {
         default -> extra.put(unicode(field, "a field's name"), unicode(copy(json), field));
       }
     }
+    if (exactCase && (id == null || type == null || name == null)) {
+      return null;
+    }
     return new Mention(
-        checkId(id), doc, type(type), required(name, "name"), attrs, context, revision, extra);
+        checkId(id),
+        doc,
+        TypeWords.read(type),
+        required(name, "name"),
+        attrs,
+        context,
+        revision,
+        extra);
+  }
+
+  static JsonParser parserAtStartOf(String value) throws IOException {
+    JsonParser json = JSON.createParser(value);
+    json.nextToken();
+    return json;
   }
 
   private static Map<String, String> attrs(JsonParser json) throws IOException {
     if (json.currentToken() != JsonToken.START_OBJECT) {
-      throw new BadInputException("\"attrs\" is not an object; expected strings by string keys");
+      throw new BadInputException("\"attrs\" is not an object; expected values by their keys");
     }
     Map<String, String> attrs = new TreeMap<>();
     for (String key; (key = json.nextFieldName()) != null; ) {
       if (json.nextToken() != JsonToken.VALUE_NULL) {
-        attrs.put(unicode(key, "attrs"), string(json, key));
+        if (json.isExpectedStartObjectToken()) {
+          throw new BadInputException(
+              quote(key) + " is an object; expected text, a number or a list");
+        }
+        attrs.put(unicode(key, "attrs"), unicode(JsonValues.text(json), key));
       }
     }
     return attrs;
+  }
+
+  /** A float may have lost digits, and so could be the id of another row. */
+  private static String stringOrInteger(JsonParser json, String field) throws IOException {
+    return json.currentToken() == JsonToken.VALUE_NUMBER_INT ? json.getText() : string(json, field);
   }
 
   private static String string(JsonParser json, String field) throws IOException {
@@ -173,8 +230,7 @@ public final class MentionJson {
     Map<String, String> extra = new TreeMap<>(mention.extra());
     extra.replaceAll(
         (field, value) -> {
-          try (JsonParser json = JSON.createParser(value)) {
-            json.nextToken();
+          try (JsonParser json = parserAtStartOf(value)) {
             return withoutLayout(json);
           } catch (IOException e) {
             return value;

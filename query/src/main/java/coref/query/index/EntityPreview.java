@@ -2,6 +2,7 @@ package coref.query.index;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import coref.query.names.NameSpelling;
 import coref.query.names.TypeBit;
@@ -30,7 +31,8 @@ public record EntityPreview(
         name.isEmpty() ? NameSpelling.of(mentions.get(0)) : new NameSpelling(type, name);
     List<PreviewAttribute> best = PreviewAttribute.of(attrs);
     for (Mention mention : mentions) {
-      PreviewAttribute.of(mention.attrs()).forEach(offered -> offered.insertInto(best));
+      PreviewAttribute.of(MentionAttributes.of(mention))
+          .forEach(offered -> offered.insertInto(best));
     }
     return new EntityPreview(
         id, shown.type(), shown.text(), size, PreviewAttribute.toMap(best), false);

@@ -1,0 +1,57 @@
+package coref.model.mentions;
+
+import java.util.HashMap;
+import java.util.List;
+import java.util.Locale;
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** The words by which registers and schemas tell a person from a company. */
+public final class TypeWords {
+  private static final Pattern SEPARATORS = Pattern.compile("[\\s_-]+");
+  private static final Map<String, Mention.Type> TYPES = new HashMap<>();
+
+  static {
+    List.of(
+            "person",
+            "persons",
+            "people",
+            "per",
+            "human",
+            "individual",
+            "individuals",
+            "naturalperson",
+            "physicalperson",
+            "privateindividual")
+        .forEach(word -> TYPES.put(word, Mention.Type.PERSON));
+    List.of(
+            "company",
+            "companies",
+            "org",
+            "organization",
+            "organizations",
+            "organisation",
+            "organisations",
+            "business",
+            "corporate",
+            "corporation",
+            "corporateentity",
+            "entity",
+            "firm",
+            "institution",
+            "legalentity",
+            "legalperson")
+        .forEach(word -> TYPES.put(word, Mention.Type.COMPANY));
+  }
+
+  private TypeWords() {}
+
+  /** The type of a row or a line. Case and separators do not count. */
+  public static Mention.Type read(String word) {
+    Mention.Type type = TYPES.get(word);
+    if (type == null && word != null) {
+      type = TYPES.get(SEPARATORS.matcher(word.toLowerCase(Locale.ROOT)).replaceAll(""));
+    }
+    return type == null ? MentionJson.type(word) : type;
+  }
+}
