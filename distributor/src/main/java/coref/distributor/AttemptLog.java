@@ -20,7 +20,6 @@ import org.slf4j.LoggerFactory;
  */
 final class AttemptLog {
   private static final Logger LOG = LoggerFactory.getLogger(AttemptLog.class);
-  private static final int MAX_ERROR_CHARS = 1000;
 
   private final EpochPointer pointer;
 
@@ -84,9 +83,13 @@ final class AttemptLog {
       if (isOfStorage(failure) || withoutRoom != null) {
         attempts = attempts.running(null);
       }
-      String cause = rootCause(failure).getClass().getSimpleName();
+      String cause = EpochAttempts.causeOf(failure);
       store(
-          attempts.failed(cause, describe(failure), isOfCode(failure), System.currentTimeMillis()));
+          attempts.failed(
+              cause,
+              EpochAttempts.describe(failure),
+              isOfCode(failure),
+              System.currentTimeMillis()));
     }
   }
 
@@ -144,22 +147,6 @@ final class AttemptLog {
       pointer.record(none);
       attempts = none;
     }
-  }
-
-  /** The failure and its root cause, in one line of bounded length. */
-  static String describe(Throwable failure) {
-    String text = firstLine(failure);
-    String root = firstLine(rootCause(failure));
-    return text.contains(root) ? text : text + "; caused by " + root;
-  }
-
-  private static Throwable rootCause(Throwable failure) {
-    return failure.getCause() == null ? failure : rootCause(failure.getCause());
-  }
-
-  private static String firstLine(Throwable failure) {
-    String line = failure.toString().lines().findFirst().orElseThrow();
-    return line.substring(0, Math.min(line.length(), MAX_ERROR_CHARS));
   }
 
   /** An epoch does not fail for want of this record. */

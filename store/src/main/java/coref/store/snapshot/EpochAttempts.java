@@ -28,6 +28,7 @@ public record EpochAttempts(
   public static final EpochAttempts NONE = of(0);
 
   private static final ObjectMapper JSON = new ObjectMapper();
+  private static final int MAX_ERROR_CHARS = 1000;
   private static final int MAX_BLAME_CHARS = 300;
 
   /**
@@ -39,6 +40,27 @@ public record EpochAttempts(
 
   public EpochAttempts {
     blamed = blamed == null ? List.of() : List.copyOf(blamed);
+  }
+
+  /** What {@link #cause} says of this failure. */
+  public static String causeOf(Throwable failure) {
+    return rootCause(failure).getClass().getSimpleName();
+  }
+
+  /** The failure and its root cause, in one line of bounded length. */
+  public static String describe(Throwable failure) {
+    String text = firstLine(failure);
+    String root = firstLine(rootCause(failure));
+    return text.contains(root) ? text : text + "; caused by " + root;
+  }
+
+  private static Throwable rootCause(Throwable failure) {
+    return failure.getCause() == null ? failure : rootCause(failure.getCause());
+  }
+
+  private static String firstLine(Throwable failure) {
+    String line = failure.toString().lines().findFirst().orElseThrow();
+    return line.substring(0, Math.min(line.length(), MAX_ERROR_CHARS));
   }
 
   /** None yet at this epoch. */

@@ -1,4 +1,4 @@
-package coref.distributor;
+package coref.distributor.maintenance;
 
 import static java.util.stream.Collectors.toSet;
 

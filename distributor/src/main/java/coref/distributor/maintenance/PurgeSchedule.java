@@ -1,4 +1,4 @@
-package coref.distributor;
+package coref.distributor.maintenance;
 
 import coref.store.snapshot.ErasureState;
 import java.io.IOException;
@@ -47,6 +47,11 @@ final class PurgeSchedule {
     this.deadline = deadline;
     this.nanos = nanos;
     this.wallMillis = wallMillis;
+  }
+
+  static PurgeSchedule onThisMachine(Duration deadline) {
+    return new PurgeSchedule(
+        deadline, uptimeNanos(Path.of("/proc/uptime")), System::currentTimeMillis);
   }
 
   /** Call it with each state that is published. */

@@ -1,8 +1,9 @@
-package coref.distributor;
+package coref.distributor.maintenance;
 
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.distributor.EpochLoop;
 import coref.model.mentions.Mention;
 import coref.store.local.LocalStorage;
 import coref.store.log.LogEntry;

@@ -1,0 +1,33 @@
+package coref.distributor;
+
+import coref.inference.context.CounterNames;
+import coref.store.snapshot.ErasureState;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
+import java.io.IOException;
+import java.util.Map;
+
+/**
+ * How many erasures and purges have been asked for. Read it before the cut, which then holds every
+ * erasure that these requests are for.
+ */
+record ErasureRequests(long erasures, long purges) {
+  static ErasureRequests read(PurgeTracker tracker) throws IOException {
+    return new ErasureRequests(tracker.erasureRequests(), tracker.purgeRequests());
+  }
+
+  boolean areNewTo(Manifest published) {
+    return !published.erasures().afterEpoch(0, erasures, purges, 0).equals(published.erasures());
+  }
+
+  /** The same snapshot, with these requests and the erasures of its epoch counted. */
+  Manifest countedIn(Manifest next) {
+    Map<String, Long> totals = next.report().totals();
+    long applied =
+        totals.getOrDefault(CounterNames.ERASED, 0L)
+            + totals.getOrDefault(CounterNames.RESENT_ERASED, 0L);
+    ErasureState counted =
+        next.erasures().afterEpoch(applied, erasures, purges, next.publishedAt());
+    return next.with(next.provenance().with(counted));
+  }
+}
