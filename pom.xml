@@ -3,7 +3,7 @@
   <modelVersion>4.0.0</modelVersion>
   <groupId>coref</groupId>
   <artifactId>coref</artifactId>
-  <version>0.1.0</version>
+  <version>${revision}</version>
   <packaging>pom</packaging>
   <description>Decides which mentions in public records name the same person or company.</description>
   <licenses>
@@ -28,6 +28,8 @@
   </modules>
 
   <properties>
+    <!-- The release. clients/python/pyproject.toml and CHANGELOG.md repeat it: ReleaseVersionTest checks both. -->
+    <revision>0.2.0</revision>
     <maven.compiler.release>17</maven.compiler.release>
     <project.build.sourceEncoding>UTF-8</project.build.sourceEncoding>
     <project.build.outputTimestamp>2027-01-01T00:00:00Z</project.build.outputTimestamp>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>coref-batch</artifactId>
   <description>The batch job: files of mentions in, an assignment out.</description>

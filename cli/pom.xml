@@ -4,7 +4,7 @@
   <parent>
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>coref-cli</artifactId>
   <description>The commands.</description>
@@ -34,6 +34,22 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <excludes>
+          <exclude>coref/cli/version.txt</exclude>
+        </excludes>
+      </resource>
+      <!-- It gets the release's number. -->
+      <resource>
+        <directory>src/main/resources</directory>
+        <includes>
+          <include>coref/cli/version.txt</include>
+        </includes>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>coref-inference</artifactId>
   <description>The search: moves, sub-entities, super-entities, and the stages of an epoch.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>coref-server</artifactId>
   <description>The HTTP API and the analysts' pages.</description>
@@ -26,4 +26,23 @@
       <version>1.4.3</version>
     </dependency>
   </dependencies>
+
+  <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <excludes>
+          <exclude>openapi.json</exclude>
+        </excludes>
+      </resource>
+      <!-- It gets the release's number. -->
+      <resource>
+        <directory>src/main/resources</directory>
+        <includes>
+          <include>openapi.json</include>
+        </includes>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
+  </build>
 </project>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>coref-spark</artifactId>
   <description>The stages as ordinary Spark jobs, for Spark 3.5 and 4.</description>

@@ -4,7 +4,7 @@
   <parent>
     <groupId>coref</groupId>
     <artifactId>coref</artifactId>
-    <version>0.1.0</version>
+    <version>${revision}</version>
   </parent>
   <artifactId>coref-tools</artifactId>
   <description>The corpus generator, the evaluation and the benchmarks.</description>

@@ -36,7 +36,7 @@ import picocli.CommandLine.ScopeType;
     name = "coref",
     description = "Decides which mentions in public records name the same person or company.",
     mixinStandardHelpOptions = true,
-    version = "coref 0.1.0",
+    versionProvider = ReleaseVersion.class,
     scope = ScopeType.INHERIT)
 public final class Main {
   private static final List<Class<?>> COMMANDS =
