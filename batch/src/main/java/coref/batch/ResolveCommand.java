@@ -1,6 +1,7 @@
 package coref.batch;
 
 import coref.batch.options.ExitCodes;
+import coref.batch.options.LocalPaths;
 import coref.batch.options.ResolveOptions;
 import coref.batch.output.AssignmentFormat;
 import coref.batch.output.AtomicOutputFile;
@@ -65,24 +66,22 @@ public final class ResolveCommand implements Callable<Integer> {
   private List<InputFile> inputs() throws IOException {
     List<InputFile> files = new ArrayList<>();
     for (String name : options.files) {
-      if (name.contains("://")) {
-        throw new BadInputException(
-            name + ": only Spark reads other file systems; add --spark, as in --spark 'local[*]'");
-      }
-      files.addAll(LocalFile.list(Path.of(name)));
+      files.addAll(LocalFile.list(localPath(name)));
     }
     List<Path> read =
         new ArrayList<>(files.stream().map(file -> Path.of(file.toString())).toList());
     if (options.model != null) {
-      read.add(Path.of(LocalFile.of(Path.of(options.model)).path()));
+      read.add(Path.of(LocalFile.of(localPath(options.model)).path()));
     }
+    List<Path> outputs = new ArrayList<>();
     for (String output : options.outputs()) {
+      outputs.add(localPath(output));
       if (output.endsWith("/")) {
         throw new BadInputException(
             output + ": only Spark writes a folder; name a file, or add --spark");
       }
     }
-    AtomicOutputFile.check(options.outputs().stream().map(Path::of).toList(), read);
+    AtomicOutputFile.check(outputs, read);
     options.input.check(files);
     for (int i = 0; i < files.size(); i++) {
       if (options.input.formatOf(files.get(i)).isPresent()) {
@@ -91,6 +90,15 @@ public final class ResolveCommand implements Callable<Integer> {
     }
     options.input.requireDistinctIds(files);
     return files;
+  }
+
+  private static Path localPath(String name) {
+    if (LocalPaths.isUrl(name)) {
+      throw new BadInputException(
+          name
+              + " is a URL, and only Spark reads other file systems or writes to them; add --spark, as in --spark 'local[*]'");
+    }
+    return Path.of(name);
   }
 
   private void resolveInThisProcess(List<InputFile> files) throws IOException {

@@ -13,6 +13,7 @@ import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.model.mentions.Mention;
+import coref.store.BlobStore;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPointer;
@@ -20,6 +21,7 @@ import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.ErasureState.PurgePhase;
 import coref.store.snapshot.ErasureState.PurgeProgress;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -107,6 +109,51 @@ final class PurgeStepTest {
     assertThat(pointer.at(1)).isPresent();
     collectAfter(RETENTION);
     assertThat(pointer.at(1)).isEmpty();
+  }
+
+  @Test
+  void anExportedEpochAloneOutlastsTheRetentionAndItsDistributorUntilItFallsSilent()
+      throws Exception {
+    List<Segment> exported = publish(ErasureState.NONE).segments().get(0);
+    for (int i = 0; i < 20; i++) {
+      publish(ErasureState.NONE);
+      pointer.leases().renew(1);
+      collectAfter(RETENTION);
+    }
+    collector = new GarbageCollector(local.storage, RETENTION, clock::get);
+    collector.onPublished(pointer.latest());
+    collectAfter(RETENTION);
+    assertThat(pointer.at(1)).isPresent();
+    assertThat(pointer.at(2)).isEmpty();
+    assertThat(storedBlobsOf(1))
+        .containsAll(Segment.recordOf(exported).stream().map(Segment::blob).toList());
+
+    for (long seconds = 0; seconds <= RETENTION.toSeconds(); seconds += 10) {
+      collectAfter(Duration.ofSeconds(10));
+    }
+    assertThat(pointer.at(1)).isEmpty();
+    assertThat(pointer.latest().blobs().boxed()).containsAll(storedBlobsOf(1));
+  }
+
+  @Test
+  void aPurgeTakesAnEpochAwayFromItsExport() throws Exception {
+    publish(ERASED);
+    publish(ERASED);
+    pointer.leases().renew(1);
+    collectAfter(RETENTION);
+    assertThat(pointer.held()).containsExactly(1L);
+
+    publish(ERASED.afterEpoch(0, 1, 1, 0).afterPurge(REWRITING, 3));
+    pointer.leases().renew(1);
+    collectAfter(Duration.ofSeconds(5));
+    assertThat(pointer.at(1)).isEmpty();
+  }
+
+  private List<Long> storedBlobsOf(long epoch) throws IOException {
+    return local.storage.blobs().list().stream()
+        .filter(blob -> blob.epoch() == epoch)
+        .map(BlobStore.ListedBlob::id)
+        .toList();
   }
 
   private void collectAfter(Duration time) throws Exception {

@@ -26,6 +26,7 @@ import java.util.Collections;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -216,6 +217,42 @@ public abstract class StorageContract {
     assertThat(storage.pointer().oldest()).isEqualTo(kept);
     assertThat(storage.pointer().at(kept - 1)).isEmpty();
     assertThat(storage.pointer().at(kept)).isPresent();
+  }
+
+  @Test
+  void aKeptEpochIsHeldUntilItIsLeftOutAndNeverComesBack() throws Exception {
+    List<Manifest> published = new ArrayList<>();
+    for (int i = 0; i < 4; i++) {
+      published.add(following(cutNow()));
+      storage.pointer().publish(published.get(i));
+    }
+    long kept = published.get(0).epoch();
+    storage.pointer().leases().renew(kept);
+    storage.pointer().retireBefore(kept + 2, storage.pointer().leases().age(1, 10));
+    storage.pointer().retireBefore(0);
+    storage.pointer().publish(following(cutNow()));
+    reopen();
+    assertThat(storage.pointer().held()).containsExactly(kept);
+    assertThat(storage.pointer().at(kept)).contains(published.get(0));
+    assertThat(storage.pointer().at(kept + 1)).isEmpty();
+
+    storage.pointer().retireBefore(kept + 2);
+    storage.pointer().retireBefore(kept + 3, Set.of(kept));
+    assertThat(storage.pointer().held()).isEmpty();
+    assertThat(storage.pointer().at(kept)).isEmpty();
+  }
+
+  @Test
+  void aLeaseEndsOnceItHasBeenIdleForTheLimitWhoeverCounts() throws Exception {
+    storage.pointer().leases().renew(77);
+    assertThat(storage.pointer().leases().age(1000, 10)).contains(77L);
+    assertThat(storage.pointer().leases().age(9, 10)).contains(77L);
+    storage.pointer().leases().renew(77);
+    assertThat(storage.pointer().leases().age(9, 10)).contains(77L);
+    assertThat(storage.pointer().leases().age(9, 10)).contains(77L);
+    reopen();
+    assertThat(storage.pointer().leases().age(1, 10)).contains(77L);
+    assertThat(storage.pointer().leases().age(1, 10)).doesNotContain(77L);
   }
 
   @Test

@@ -4,6 +4,7 @@ import coref.model.mentions.BadInputException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
 import java.io.PrintWriter;
+import java.nio.file.Path;
 import picocli.CommandLine;
 import picocli.CommandLine.Help;
 
@@ -15,6 +16,7 @@ public final class ExitCodes {
   public static CommandLine configure(CommandLine command) {
     return command
         .setExpandAtFiles(false)
+        .registerConverter(Path.class, LocalPaths::parse)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, failed, parsed) -> report(failure, failed));
   }

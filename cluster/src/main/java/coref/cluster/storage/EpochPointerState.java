@@ -2,15 +2,18 @@ package coref.cluster.storage;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import java.util.HashSet;
+import java.util.Set;
 
 /**
  * The contents of the epoch pointer's znode.
  *
+ * @param held the epochs before the oldest that are retained too
  * @param staged the next epoch, once its manifest is stored, or 0. It is then {@linkplain
  *     StagedEpoch certain to follow}
  * @param stagedAfter a transaction of ZooKeeper's from shortly before that
  */
-record EpochPointerState(long epoch, long oldest, long staged, long stagedAfter) {
+record EpochPointerState(long epoch, long oldest, Set<Long> held, long staged, long stagedAfter) {
   static final String ZNODE = "/coref/pointer";
   static final String MANIFESTS = "/coref/manifests";
   static final String OUTLINES = "/coref/outlines";
@@ -25,8 +28,16 @@ record EpochPointerState(long epoch, long oldest, long staged, long stagedAfter)
   /** Its version is the last ticket that was given out. */
   static final String TICKETS = "/coref/tickets";
 
-  EpochPointerState(long epoch, long oldest) {
-    this(epoch, oldest, 0, 0);
+  EpochPointerState(long epoch, long oldest, Set<Long> held) {
+    this(epoch, oldest, held, 0, 0);
+  }
+
+  EpochPointerState staging(long next, long after) {
+    return new EpochPointerState(epoch, oldest, held, next, after);
+  }
+
+  boolean retains(long other) {
+    return (oldest <= other && other <= epoch) || held.contains(other);
   }
 
   boolean hasStaged() {
@@ -44,7 +55,9 @@ record EpochPointerState(long epoch, long oldest, long staged, long stagedAfter)
 
   byte[] toBytes() {
     ByteWriter out = new ByteWriter().varint(epoch).varint(oldest).varint(0);
-    return (hasStaged() ? out.varint(staged).varint(stagedAfter) : out).toBytes();
+    out.varint(staged).varint(stagedAfter);
+    held.forEach(out::varint);
+    return out.toBytes();
   }
 
   static EpochPointerState fromBytes(byte[] bytes) {
@@ -52,8 +65,15 @@ record EpochPointerState(long epoch, long oldest, long staged, long stagedAfter)
     long epoch = in.varint();
     long oldest = in.varint();
     var unusedFlagOfOlderVersions = in.varint();
-    return in.hasMore()
-        ? new EpochPointerState(epoch, oldest, in.varint(), in.varint())
-        : new EpochPointerState(epoch, oldest);
+    if (!in.hasMore()) {
+      return new EpochPointerState(epoch, oldest, Set.of());
+    }
+    long staged = in.varint();
+    long stagedAfter = in.varint();
+    Set<Long> held = new HashSet<>();
+    while (in.hasMore()) {
+      held.add(in.varint());
+    }
+    return new EpochPointerState(epoch, oldest, Set.copyOf(held), staged, stagedAfter);
   }
 }

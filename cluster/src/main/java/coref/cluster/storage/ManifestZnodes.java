@@ -13,6 +13,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
+import java.util.OptionalLong;
 import org.apache.zookeeper.Op;
 
 /**
@@ -125,7 +126,7 @@ final class ManifestZnodes {
     return value[0] == ARCHIVED ? new ByteReader(blobs.read(blobOf(value))).bytes() : value;
   }
 
-  /** The retained epochs before this one are archived. */
+  /** The epochs from the oldest up to this one, exclusive, are archived. */
   long firstUnarchived() throws IOException {
     byte[] value = znodes.read(MANIFESTS);
     return value.length == 0 ? 0 : new ByteReader(value).varint();
@@ -153,6 +154,12 @@ final class ManifestZnodes {
   /** The blob of an epoch that is archived. */
   long archiveOf(long epoch) throws IOException {
     return blobOf(znodes.read(outlineZnode(epoch)));
+  }
+
+  /** The same for a held epoch, which may have left the retention before its turn came. */
+  OptionalLong archiveIfAny(long epoch) throws IOException {
+    byte[] value = znodes.read(outlineZnode(epoch));
+    return value[0] == ARCHIVED ? OptionalLong.of(blobOf(value)) : OptionalLong.empty();
   }
 
   private static long blobOf(byte[] value) {

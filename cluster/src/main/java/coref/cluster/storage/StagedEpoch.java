@@ -31,9 +31,9 @@ final class StagedEpoch {
       return;
     }
     disks.await(session);
-    // The retained epochs have no gap, so a restore retires those of the empty service.
+    // The epochs from the oldest on have no gap, so a restore retires those of the empty service.
     long oldest = now.staged() > now.epoch() + 1 ? now.staged() : now.oldest();
-    byte[] moved = new EpochPointerState(now.staged(), oldest).toBytes();
+    byte[] moved = new EpochPointerState(now.staged(), oldest, now.held()).toBytes();
     List<Op> ops = new ArrayList<>();
     ops.add(Op.setData(EpochPointerState.ZNODE, moved, stat.getVersion()));
     for (long empty = now.oldest(); empty < oldest && empty <= now.epoch(); empty++) {

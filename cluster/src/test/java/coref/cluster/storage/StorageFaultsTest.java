@@ -190,7 +190,7 @@ class StorageFaultsTest {
       CuratorFramework curator = fixture.curator(0);
       ThreeDisks disks = new ThreeDisks(fixture.node(0));
       Callable<Long> awaitDisks = () -> disks.await(curator.getZookeeperClient().getZooKeeper());
-      var staged = new EpochPointerState(0, 0, 1, StorageTestCluster.retry(awaitDisks));
+      var staged = new EpochPointerState(0, 0, Set.of(), 1, StorageTestCluster.retry(awaitDisks));
       curator.create().forPath(EpochPointerState.manifestZnode(1), next.toBytes());
       curator.create().forPath(EpochPointerState.outlineZnode(1), next.toOutline());
       curator.setData().forPath(EpochPointerState.ZNODE, staged.toBytes());

@@ -39,6 +39,9 @@ import org.slf4j.LoggerFactory;
  * <p>Most of what an epoch replaces is summaries and indexes, and ten minutes of those would fill
  * the disks. So a retained snapshot always keeps its {@link TableFamily#RECORD}, but the rest only
  * while that takes little space.
+ *
+ * <p>A snapshot that is being exported outlasts the retention, until a purge: see {@link
+ * HeldSnapshots}.
  */
 public final class GarbageCollector implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(GarbageCollector.class);
@@ -64,6 +67,7 @@ public final class GarbageCollector implements AutoCloseable {
   private final long retentionNanos;
   private final long purgeRetentionNanos;
   private final LongSupplier clock;
+  private final HeldSnapshots held;
   private final Thread thread = new Thread(this::repeat, "collector");
 
   /**
@@ -117,6 +121,7 @@ public final class GarbageCollector implements AutoCloseable {
     this.storage = storage;
     this.retentionNanos = retention.toNanos();
     this.clock = clock;
+    this.held = new HeldSnapshots(retention, clock);
     this.startedAt = clock.getAsLong();
   }
 
@@ -171,9 +176,12 @@ public final class GarbageCollector implements AutoCloseable {
     if (expired > retired && storage.pointer().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
       expired = retired; // A salvage finds rows of a lost segment in the snapshot before it.
     }
-    if (expired > retired || dated > stripped || !unread.isEmpty()) {
-      if (expired > retired && expired > storage.pointer().oldest()) {
-        storage.pointer().retireBefore(expired);
+    Set<Long> leased = held.leasedEpochs(storage.pointer().leases()).tailSet(roomNeededBefore);
+    boolean released = !held.areAllIn(leased);
+    if (expired > retired || dated > stripped || !unread.isEmpty() || released) {
+      long oldest = storage.pointer().oldest();
+      if (released || (expired > retired && expired > oldest)) {
+        storage.pointer().retireBefore(Math.max(expired, oldest), leased);
       }
       index(latest);
       referenced.stripBefore(dated, SPARE_BYTES_PER_SHARD * latest.sharding().shards());
@@ -303,6 +311,7 @@ public final class GarbageCollector implements AutoCloseable {
     // Another distributor may have retired even `latest`, whose blobs live on in snapshots not seen
     // here.
     long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
+    held.update(storage.pointer());
     for (long epoch = Math.max(oldest, indexed + 1); epoch <= latest.epoch(); epoch++) {
       unread.add(epoch);
       indexed = epoch;
@@ -327,6 +336,7 @@ public final class GarbageCollector implements AutoCloseable {
   /** A manifest that cannot be read may name any blob of its own epoch or an earlier one. */
   private boolean mayBeReferenced(BlobStore.ListedBlob blob) {
     return referenced.contains(blob.id())
+        || held.mayNeed(blob)
         || (blob.epoch() >= retainedSince && unread.ceiling(blob.epoch()) != null);
   }
 

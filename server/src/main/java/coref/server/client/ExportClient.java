@@ -12,6 +12,7 @@ import coref.store.export.ExportFolder;
 import coref.store.export.ExportReplacement;
 import coref.store.export.InvalidExportException;
 import coref.store.export.SnapshotClaim;
+import coref.store.snapshot.EpochLeases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -25,6 +26,8 @@ public final class ExportClient {
   private static final long MENTIONS_PER_FILE = 250_000;
 
   private static final int MAX_CONCURRENT_STREAMS = 4;
+
+  private static final String HOLD = "?hold=true";
 
   private final CorefClient client;
   private final Path folder;
@@ -48,7 +51,10 @@ public final class ExportClient {
   public JsonNode write(String epoch, int part, int parts)
       throws IOException, InterruptedException {
     HandleRange.of(part, parts);
-    JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch), "epoch");
+    JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch) + HOLD, "epoch");
+    Thread holder = new Thread(() -> hold(snapshot.path("epoch").asLong()), "export-lease");
+    holder.setDaemon(true);
+    holder.start();
     try (ExportReplacement replacement = ExportReplacement.begin(folder)) {
       Optional<ExportFolder.Header> earlier = earlier();
       if (earlier.isPresent()) {
@@ -65,8 +71,29 @@ public final class ExportClient {
       requireNoLesserTrail(staged.folder().resolve(ExportFolder.AUDIT_TRAIL));
       staged.complete(snapshot.toString().getBytes(UTF_8), part, parts);
       replacement.commit();
+    } finally {
+      holder.interrupt();
     }
     return snapshot;
+  }
+
+  /**
+   * A stream holds its epoch only while the gateway has more to send. This covers the time between
+   * streams, and that of the checks at the end, after which another slice may follow.
+   */
+  private void hold(long epoch) {
+    try {
+      while (true) {
+        Thread.sleep(EpochLeases.RENEWAL_INTERVAL.toMillis());
+        try {
+          client.get("/v1/snapshots/" + epoch + HOLD);
+        } catch (IOException e) {
+          // The downloads meet the same failure, and report it if it matters.
+        }
+      }
+    } catch (InterruptedException exportHasEnded) {
+      Thread.currentThread().interrupt();
+    }
   }
 
   private Optional<ExportFolder.Header> earlier() throws IOException {

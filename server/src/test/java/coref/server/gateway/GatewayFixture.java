@@ -369,7 +369,7 @@ final class GatewayFixture implements Deployment, AutoCloseable {
             getClass().getClassLoader(),
             new Class<?>[] {EpochPointer.class},
             (proxy, method, arguments) -> {
-              if (cutOff && !method.getName().equals("pollInterval")) {
+              if (cutOff && !Set.of("pollInterval", "leases").contains(method.getName())) {
                 if (method.getExceptionTypes().length == 0) {
                   return Optional.empty();
                 }

@@ -13,6 +13,7 @@ import coref.server.gateway.endpoints.QueryEndpoints;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.Route;
 import coref.server.gateway.http.TokenRole;
+import coref.store.snapshot.EpochLeases;
 import java.io.IOException;
 import java.net.Socket;
 import java.net.http.HttpRequest.BodyPublishers;
@@ -39,6 +40,20 @@ class QueryEndpointsTest {
   @AfterEach
   void stop() {
     fixture.close();
+  }
+
+  @Test
+  void aStreamTakesALeaseOnItsEpochAndAQueryDoesNot() throws Exception {
+    EpochLeases leases = fixture.files.pointer().leases();
+    long described = fixture.resolve(GatewayFixture.mention("lease-1", "Ann Lease"));
+    fixture.get("/v1/snapshots/" + described);
+    long held = fixture.resolve(GatewayFixture.mention("lease-2", "Bob Lease"));
+    fixture.get("/v1/snapshots/" + held + "?hold=true");
+    long streamed = fixture.resolve(GatewayFixture.mention("lease-3", "Cy Lease"));
+    fixture.get("/v1/snapshots/" + streamed + "/assignments");
+
+    GatewayFixture.await(() -> leases.age(0, Long.MAX_VALUE).contains(streamed));
+    assertThat(leases.age(0, Long.MAX_VALUE)).contains(held).doesNotContain(described);
   }
 
   @Test

@@ -6,6 +6,7 @@ import coref.store.DurableFiles;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAges;
 import coref.store.snapshot.EpochAttempts;
+import coref.store.snapshot.EpochLeases;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
@@ -14,7 +15,10 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
 import java.util.Optional;
+import java.util.Set;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -26,6 +30,8 @@ final class LocalEpochPointer implements EpochPointer {
   private final PurgeTracker purges;
   private volatile Manifest latest;
   private volatile long oldest;
+  private volatile Set<Long> held = Set.of();
+  private final LocalEpochLeases leases;
   private volatile long refitRequests;
   private volatile EpochAttempts attempts = EpochAttempts.NONE;
   private volatile IdleSearchProgress idleProgress = IdleSearchProgress.NONE;
@@ -39,6 +45,7 @@ final class LocalEpochPointer implements EpochPointer {
       throws IOException {
     this.purges = purges;
     this.folder = folder;
+    this.leases = new LocalEpochLeases(folder.resolve("leases"));
     long[] epochs = DurableFiles.numbers(folder, "manifest");
     if (epochs.length > 0) {
       requireNewest(epochs[epochs.length - 1]);
@@ -51,6 +58,7 @@ final class LocalEpochPointer implements EpochPointer {
         first--;
       }
       oldest = epochs[first];
+      held = Set.copyOf(Arrays.stream(epochs, 0, first).filter(leases::has).boxed().toList());
       noteNewest(latest.epoch());
       if (latest.provenance().format().record() < MirroredFile.FIRST_RECORD) {
         // An older version may have gone on since an upgrade was given up, and it keeps no copies.
@@ -110,7 +118,7 @@ final class LocalEpochPointer implements EpochPointer {
 
   @Override
   public Optional<Manifest> at(long epoch) throws IOException {
-    if (epoch < oldest || epoch > latest.epoch()) {
+    if ((epoch < oldest && !held.contains(epoch)) || epoch > latest.epoch()) {
       return Optional.empty();
     }
     try {
@@ -123,6 +131,16 @@ final class LocalEpochPointer implements EpochPointer {
   @Override
   public long oldest() {
     return oldest;
+  }
+
+  @Override
+  public Set<Long> held() {
+    return held;
+  }
+
+  @Override
+  public EpochLeases leases() {
+    return leases;
   }
 
   @Override
@@ -140,14 +158,22 @@ final class LocalEpochPointer implements EpochPointer {
   }
 
   @Override
-  public synchronized void retireBefore(long epoch) throws IOException {
+  public synchronized void retireBefore(long epoch, Set<Long> kept) throws IOException {
     long first = Math.max(oldest, Math.min(epoch, latest.epoch()));
-    for (long retained : DurableFiles.numbers(folder, "manifest")) {
-      if (retained < first) {
-        Files.delete(fileOf(retained));
+    Set<Long> stillHeld = new HashSet<>();
+    for (long stored : DurableFiles.numbers(folder, "manifest")) {
+      if (stored >= first) {
+        break;
+      }
+      boolean retained = stored >= oldest || held.contains(stored);
+      if (retained && (stored >= epoch || kept.contains(stored))) {
+        stillHeld.add(stored);
+      } else {
+        Files.delete(fileOf(stored));
       }
     }
     DurableFiles.sync(folder);
+    held = Set.copyOf(stillHeld);
     oldest = first;
   }
 

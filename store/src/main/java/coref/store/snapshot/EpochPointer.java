@@ -23,8 +23,13 @@ public interface EpochPointer {
   /** A published snapshot, unless it is no longer retained. */
   Optional<Manifest> at(long epoch) throws IOException;
 
-  /** The oldest epoch that is retained. */
+  /** The oldest epoch from which on all are retained. */
   long oldest() throws IOException;
+
+  /** The epochs before {@link #oldest} that are retained too, since an export needs them. */
+  Set<Long> held() throws IOException;
+
+  EpochLeases leases();
 
   /**
    * Publishes the snapshot, if the newest is still its {@link Manifest#previousEpoch} and the
@@ -40,7 +45,12 @@ public interface EpochPointer {
    *
    * @throws DeposedException unless the caller leads, even if there is nothing to retire
    */
-  void retireBefore(long epoch) throws IOException, DeposedException;
+  default void retireBefore(long epoch) throws IOException, DeposedException {
+    retireBefore(epoch, Set.of());
+  }
+
+  /** The same, but those of {@code kept} that are still retained become or stay {@link #held}. */
+  void retireBefore(long epoch, Set<Long> kept) throws IOException, DeposedException;
 
   /**
    * The blobs in which the pointer keeps retained manifests. One that is written for an epoch is

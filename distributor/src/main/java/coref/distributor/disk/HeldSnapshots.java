@@ -1,0 +1,83 @@
+package coref.distributor.disk;
+
+import coref.store.BlobStore;
+import coref.store.snapshot.EpochLeases;
+import coref.store.snapshot.EpochPointer;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.HashMap;
+import java.util.Map;
+import java.util.NavigableSet;
+import java.util.Set;
+import java.util.TreeSet;
+import java.util.function.LongSupplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * The snapshots that {@link EpochLeases} keep beyond the retention. Each keeps only the blobs that
+ * an export reads, and the epochs after it are retired as usual.
+ */
+final class HeldSnapshots {
+  private static final Logger LOG = LoggerFactory.getLogger(HeldSnapshots.class);
+
+  /** However short the retention is, a lease outlasts a few failed renewals. */
+  private static final Duration MIN_IDLE_LIMIT = Duration.ofSeconds(20);
+
+  /** A longer wait may have been an outage, during which no gateway could renew a lease. */
+  private static final Duration MAX_STEP = Duration.ofSeconds(10);
+
+  private final long idleLimitNanos;
+  private final LongSupplier clock;
+  private final Map<Long, ReferencedBlobs> blobsByEpoch = new HashMap<>();
+  private final NavigableSet<Long> unread = new TreeSet<>();
+  private long agedAt;
+
+  HeldSnapshots(Duration retention, LongSupplier clock) {
+    this.idleLimitNanos = Math.max(retention.toNanos(), MIN_IDLE_LIMIT.toNanos());
+    this.clock = clock;
+    this.agedAt = clock.getAsLong();
+  }
+
+  /** Ends the leases that have fallen silent, and returns the epochs of the others. */
+  NavigableSet<Long> leasedEpochs(EpochLeases leases) throws IOException {
+    long now = clock.getAsLong();
+    long elapsed = Math.min(now - agedAt, MAX_STEP.toNanos());
+    agedAt = now;
+    return new TreeSet<>(leases.age(elapsed, idleLimitNanos));
+  }
+
+  /** Whether every snapshot that is held is among these. */
+  boolean areAllIn(Set<Long> epochs) {
+    return epochs.containsAll(blobsByEpoch.keySet()) && epochs.containsAll(unread);
+  }
+
+  /**
+   * Learns which snapshots are held. Call it after reading the oldest epoch, so that one which
+   * becomes held meanwhile is not missed by both.
+   */
+  void update(EpochPointer pointer) throws IOException {
+    Set<Long> held = pointer.held();
+    blobsByEpoch.keySet().retainAll(held);
+    unread.clear();
+    for (long epoch : held) {
+      try {
+        if (!blobsByEpoch.containsKey(epoch)) {
+          ReferencedBlobs blobs = new ReferencedBlobs();
+          pointer.at(epoch).ifPresent(blobs::add);
+          blobs.stripBefore(Long.MAX_VALUE, 0);
+          blobsByEpoch.put(epoch, blobs);
+        }
+      } catch (IOException | UncheckedIOException e) {
+        LOG.warn("Epoch {} cannot be read, so all older blobs stay: {}", epoch, e.toString());
+        unread.add(epoch);
+      }
+    }
+  }
+
+  boolean mayNeed(BlobStore.ListedBlob blob) {
+    return unread.ceiling(blob.epoch()) != null
+        || blobsByEpoch.values().stream().anyMatch(blobs -> blobs.contains(blob.id()));
+  }
+}
