@@ -16,7 +16,7 @@ public final class DateParser {
 
   private static final Pattern NUMBER_OR_WORD = Pattern.compile("\\d+|[a-z]+");
 
-  private static final Pattern NUMBER = Pattern.compile("\\s*(-?)(\\d{1,19})(?:\\.0+)?\\s*");
+  private static final Pattern NUMBER = Pattern.compile("(-?)(\\d{1,19})(?:\\.0+)?\\s*");
 
   /** A time of day with its zone's offset. A camera writes the date itself with colons. */
   private static final Pattern TIME =
@@ -129,7 +129,8 @@ public final class DateParser {
         mayBeWeekday = named == null ? mayBeWeekday : parts.start() == 0 && named.equals("03");
         month = named == null ? month : named;
       } else if (part.length() > 4) {
-        boolean negative = date.contains("(-"); // As in "/Date(-23241600000)/".
+        // Some JSON has "/Date(-23241600000)/".
+        boolean negative = date.contains("(-") || date.stripLeading().startsWith("-");
         return numbers.isEmpty() && part.length() < 20 ? readNumber(part, negative, layout) : null;
       } else {
         numbers.add(part.length() == 1 ? "0" + part : part);
