@@ -54,7 +54,7 @@ class SyntheticCorpusTest {
   }
 
   @ParameterizedTest
-  @EnumSource
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "HOUSEHOLDS")
   void groupingByNameScoresUnderSeventyPercentEvenAfterCleaningTheNames(CorpusProfile profile) {
     List<LabeledMention> mentions =
         all(new SyntheticCorpus(CorpusSpec.of(profile, SEED, MENTIONS)), 0);
@@ -68,7 +68,7 @@ class SyntheticCorpusTest {
 
   @ParameterizedTest
   @EnumSource
-  void mentionsAreValidAndAverage250BytesOrMore(CorpusProfile profile) {
+  void mentionsAreValidAndAsLongAsRealOnes(CorpusProfile profile) {
     List<LabeledMention> mentions = all(new SyntheticCorpus(CorpusSpec.of(profile, SEED, 5000)), 0);
     long bytes = 0;
     for (LabeledMention labeled : mentions) {
@@ -79,7 +79,40 @@ class SyntheticCorpusTest {
       }
       bytes += line.length;
     }
-    assertThat(bytes / mentions.size()).isGreaterThanOrEqualTo(250);
+    assertThat(bytes / mentions.size()).isGreaterThanOrEqualTo(profile == CorpusProfile.HOUSEHOLDS ? 150 : 250);
+  }
+
+  private static List<LabeledMention> small(CorpusProfile profile) {
+    SyntheticCorpus small = new SyntheticCorpus(CorpusSpec.of(profile, SEED, 10_000));
+    List<LabeledMention> mentions = all(small, 0);
+    assertThat(mentions).allMatch(m -> small.truth(m.mention().id()).entity() == m.entity());
+    return mentions;
+  }
+
+  @Test
+  void householdsShareHomesAndHaveNoDatesOrIdentifiers() {
+    List<LabeledMention> rows = small(CorpusProfile.HOUSEHOLDS);
+    assertThat(rows.stream().flatMap(m -> m.mention().attrs().keySet().stream()).distinct())
+        .containsExactlyInAnyOrder("address", "city", "postcode", "phone", "email");
+    assertThat(shared(rows, m -> both(m, "address", "postcode"))).isGreaterThan(0.3);
+  }
+
+  @Test
+  void severalKindsOfIdentifierHaveKeysOfTheirOwn() {
+    assertThat(
+            small(CorpusProfile.IDENTIFIERS).stream()
+                .flatMap(m -> m.mention().attrs().keySet().stream())
+                .distinct())
+        .contains("national_id", "passport_number", "company_number", "vat_number")
+        .doesNotContain("identifier");
+  }
+
+  @Test
+  void theMembersOfASeriesDifferOnlyInTheirNumbers() {
+    Function<Mention, String> series =
+        m -> m.name().contains(", Series ") ? m.name().replaceAll("\\d+$", "") : null;
+    assertThat(entitiesBy(small(CorpusProfile.SERIES), series).values())
+        .anyMatch(members -> members.size() == 5);
   }
 
   @Test

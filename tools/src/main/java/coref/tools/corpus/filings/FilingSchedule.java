@@ -1,5 +1,6 @@
 package coref.tools.corpus.filings;
 
+import coref.tools.corpus.spec.CorpusProfile;
 import coref.tools.corpus.spec.CorpusSpec;
 import coref.tools.corpus.world.SeededRandom;
 import coref.tools.corpus.world.SyntheticWorld;
@@ -16,6 +17,9 @@ public final class FilingSchedule {
   private final PartySelector partySelector;
   private final NonRegisterSources otherSources;
   private final PlantedMergesAndSplits plantedCases;
+  private final CorpusProfile profile;
+  private final HouseholdList households;
+  private final CompanySeries series;
   private final SeededRandom random;
 
   public FilingSchedule(CorpusSpec corpusSpec, FilingCalendar calendar) {
@@ -23,10 +27,12 @@ public final class FilingSchedule {
     double hotNameShare = corpusSpec.hotNameShare();
     double giantShare = corpusSpec.giantShare();
     double ordinary = (double) calendar.baseMentions() * (1 - hotNameShare - giantShare);
-    SyntheticWorld world =
-        new SyntheticWorld(
-            seed, PartySelector.communities(ordinary), corpusSpec.profile().isVaried());
-    otherSources = new NonRegisterSources(world, corpusSpec.profile());
+    profile = corpusSpec.profile();
+    boolean rareNames = profile.isVaried() || profile == CorpusProfile.HOUSEHOLDS;
+    SyntheticWorld world = new SyntheticWorld(seed, PartySelector.communities(ordinary), rareNames);
+    otherSources = new NonRegisterSources(world, profile);
+    households = new HouseholdList(world, calendar.baseMentions());
+    series = new CompanySeries(seed);
     this.calendar = calendar;
     double cast = 1 - 1.0 / BLOCK; // Revisions take the rest.
     partySelector = new PartySelector(world, calendar, hotNameShare / cast, giantShare / cast);
@@ -43,12 +49,11 @@ public final class FilingSchedule {
       long end = Math.min(start + BLOCK, calendar.start(day + 1));
       long place = start + random.split(start).nextBelow(BLOCK);
       for (next = start; next < Math.min(end, to); ) {
-        Filing filing = next == place ? plantedCases.filing(day, block, next).orElse(null) : null;
+        // The planted cases turn on dates and identifiers, which a list of households lacks.
+        boolean planted = next == place && profile != CorpusProfile.HOUSEHOLDS;
+        Filing filing = planted ? plantedCases.filing(day, block, next).orElse(null) : null;
         if (filing == null) {
-          filing =
-              otherSources
-                  .maybeReplaceSource(partySelector.filing(next))
-                  .cutTo((next < place ? Math.min(place, end) : end) - next);
+          filing = filing(next).cutTo((next < place ? Math.min(place, end) : end) - next);
         }
         next = filing.end();
         if (next > from) {
@@ -56,5 +61,13 @@ public final class FilingSchedule {
         }
       }
     }
+  }
+
+  private Filing filing(long first) {
+    return switch (profile) {
+      case HOUSEHOLDS -> households.filing(first);
+      case SERIES -> series.maybeReplace(partySelector.filing(first));
+      default -> otherSources.maybeReplaceSource(partySelector.filing(first));
+    };
   }
 }

@@ -16,7 +16,10 @@ enum FilingSource {
   // These are never drawn. NonRegisterSources chooses and writes them.
   NEWS,
   PATENT,
-  COMMITTEE;
+  COMMITTEE,
+  // HouseholdList and CompanySeries do so for these.
+  HOUSEHOLD,
+  SERIES;
 
   private static final List<FilingSource> BY_SHARE =
       List.of(
@@ -58,10 +61,6 @@ enum FilingSource {
 
   static FilingSource draw(SeededRandom random) {
     return random.pick(BY_SHARE);
-  }
-
-  boolean isOther() {
-    return formPrefix == null;
   }
 
   String form(SeededRandom random) {

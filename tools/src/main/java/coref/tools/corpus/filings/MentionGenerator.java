@@ -19,21 +19,33 @@ public final class MentionGenerator {
   /** Whether mentions have no attributes, and their facts are in the context. */
   private final boolean textOnly;
 
+  private final boolean severalIdentifiers;
+
   /** What the land registry writes for an identifier that it lacks; null if it writes nothing. */
   private final String placeholder;
 
   public MentionGenerator(long seed, CorpusProfile profile) {
     random = new SeededRandom(seed).split("clerk");
     textOnly = profile == CorpusProfile.TEXT;
+    severalIdentifiers = profile == CorpusProfile.IDENTIFIERS;
     placeholder = profile.isVaried() ? random.split("placeholder").fillPattern("AA99999") : null;
   }
 
   /** One mention for each party, in their order. */
   public List<Mention> write(Filing filing) {
     SeededRandom pen = random.split(filing.first());
-    if (filing.source().isOther()) {
-      return NonRegisterSources.write(filing, pen);
-    }
+    return switch (filing.source()) {
+      case NEWS, PATENT, COMMITTEE -> NonRegisterSources.write(filing, pen);
+      case HOUSEHOLD -> List.of(HouseholdList.write(filing, pen));
+      case SERIES ->
+          List.of(
+              CompanySeries.write(
+                  filing, filingAttributes(FilingSource.REGISTER, filing.date(), pen), pen));
+      default -> writeInRegister(filing, pen);
+    };
+  }
+
+  private List<Mention> writeInRegister(Filing filing, SeededRandom pen) {
     List<String> names = new ArrayList<>();
     String org = null;
     for (TrueEntity party : filing.parties()) {
@@ -44,7 +56,7 @@ public final class MentionGenerator {
     if (org == null) {
       org = NameVariantGenerator.write(filing.subject(), filing.date(), filing.source(), pen);
     }
-    Map<String, String> stamp = textOnly ? Map.of() : filingAttributes(filing, pen);
+    Map<String, String> stamp = textOnly ? Map.of() : filingAttributes(filing.source(), filing.date(), pen);
     List<Mention> mentions = new ArrayList<>(names.size());
     for (int i = 0; i < names.size(); i++) {
       Map<GeneratedAttribute, String> facts =
@@ -62,11 +74,11 @@ public final class MentionGenerator {
   }
 
   /** Attributes of the filing. They look like evidence, and say nothing of who is named. */
-  private static Map<String, String> filingAttributes(Filing filing, SeededRandom pen) {
-    String filed = LocalDate.ofEpochDay(filing.date()).toString();
-    return filing.source() == FilingSource.PRESS
-        ? Map.of("source", filing.source().label)
-        : Map.of("form", filing.source().form(pen), "filed", filed);
+  private static Map<String, String> filingAttributes(FilingSource source, int date, SeededRandom pen) {
+    String filed = LocalDate.ofEpochDay(date).toString();
+    return source == FilingSource.PRESS
+        ? Map.of("source", source.label)
+        : Map.of("form", source.form(pen), "filed", filed);
   }
 
   private static String associates(List<String> names, int own, String org) {
@@ -94,6 +106,9 @@ public final class MentionGenerator {
     } else {
       facts.forEach((fact, value) -> attrs.put(fact.key, value));
       context = pen.chance(0.7) ? ContextGenerator.remark(person, filing, pen) : null;
+    }
+    if (severalIdentifiers) {
+      IdentifierKinds.rewrite(attrs, filing.parties().get(party), pen.split(party));
     }
     Mention.Type type = person ? Mention.Type.PERSON : Mention.Type.COMPANY;
     return new Mention(filing.mentionId(party), filing.id(), type, name, attrs, context);

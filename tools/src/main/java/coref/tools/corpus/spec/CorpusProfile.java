@@ -11,7 +11,13 @@ public enum CorpusProfile {
   /** Ordinary with rare family names and placeholders, beside news, patents and committees. */
   MIXED,
   /** Articles that name people in full and then in short, some of them very often. */
-  NEWS;
+  NEWS,
+  /** A list of names and homes with up to three adults each, and no dates or identifiers. */
+  HOUSEHOLDS,
+  /** Ordinary, with several kinds of identifier under keys of their own, written in several ways. */
+  IDENTIFIERS,
+  /** Ordinary, with series of companies that share an office and all of a name but its number. */
+  SERIES;
 
   /** Whether it has what real records showed, and the first three profiles lack. */
   public boolean isVaried() {
