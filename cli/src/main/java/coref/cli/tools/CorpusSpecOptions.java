@@ -18,7 +18,8 @@ final class CorpusSpecOptions {
   @Option(
       names = "--profile",
       paramLabel = "P",
-      description = "ordinary (the default), text, skewed, mixed, news, households, identifiers or series.")
+      description =
+          "ordinary (the default), text, skewed, mixed, news, households, identifiers or series.")
   CorpusProfile profile = CorpusProfile.ORDINARY;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")

@@ -22,9 +22,11 @@ final class ErrorRateEstimator {
   static List<DisagreementCosts> estimate(
       List<SampledMention> sample,
       List<List<SampledMention>> examples,
+      HouseholdEstimate household,
       NameVocabulary vocabulary,
       Weights weights) {
-    DisagreementCostEstimator costs = new DisagreementCostEstimator(sample, vocabulary, weights);
+    DisagreementCostEstimator costs =
+        new DisagreementCostEstimator(sample, household, vocabulary, weights);
     DisagreementCosts name = estimate(SingleValuedField.NAME, examples, costs, 0, weights);
     long conflict = name.repeat()[ComparisonLevel.CONFLICT.ordinal()];
     return SingleValuedField.ALL.stream()

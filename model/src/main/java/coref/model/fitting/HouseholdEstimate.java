@@ -18,7 +18,8 @@ import java.util.function.Predicate;
  * Estimates what it means when two mentions with one surname share a rare value, and yet conflict.
  * In a register they are a household or a group of companies; in a noisy list they are one entity.
  * Noise changes a name or a date, and relatives differ in both, so the sample can tell which. It
- * needs no partition, so a search that has merged the households cannot hide them.
+ * needs no partition, so a search that has merged the households cannot hide them. Where persons
+ * have neither dates nor identifiers, {@link GivenNameConflicts} tells by their names alone.
  *
  * @param relativeShare the share of such conflicts of names that mark a relative, and are no mere
  *     noise
@@ -70,13 +71,23 @@ record HouseholdEstimate(double relativeShare, double identifying) {
             identifiers.count(conflict);
           }
         });
-    // With nothing to go by: two names with legal forms are meant to be exact, others less so.
+    double assumed =
+        weights.person() ? GivenNameConflicts.relativeShare(sample, weights) : byLegalForms(sample);
+    double unsteady = identifiers.value(0) / UNSTABLE_IDENTIFIER_RATE;
+    return new HouseholdEstimate(relatives.value(assumed), fading(unsteady * unsteady));
+  }
+
+  /** Whether most conflicts of names are between relatives. */
+  boolean hasRelatives() {
+    return relativeShare > 0.5;
+  }
+
+  /** Two names with legal forms are meant to be exact, others less so. */
+  private static double byLegalForms(List<SampledMention> sample) {
     double formal =
         sample.stream().filter(one -> one.features().name().qualifier() != null).count()
             / (sample.size() + 1.0);
-    double assumed = (1 + (weights.person() ? 0 : 3 * formal * formal)) / 4;
-    double unsteady = identifiers.value(0) / UNSTABLE_IDENTIFIER_RATE;
-    return new HouseholdEstimate(relatives.value(assumed), fading(unsteady * unsteady));
+    return (1 + 3 * formal * formal) / 4;
   }
 
   /** From 1 at 0, through a half at 1, to 0. */
@@ -88,7 +99,7 @@ record HouseholdEstimate(double relativeShare, double identifying) {
    * Pairs each mention with one before it that has the same surname and a rare value in common, or
    * failing that a rare word, which unrelated entities share more often.
    */
-  private static void forEachPair(
+  static void forEachPair(
       List<SampledMention> sample,
       Weights weights,
       Predicate<Features> eligible,

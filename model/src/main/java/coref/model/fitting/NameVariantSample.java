@@ -9,7 +9,10 @@ import coref.model.features.AttributeKeys;
 import coref.model.features.MentionAttributes;
 import coref.model.features.WordNormalizer;
 import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
 import java.util.List;
+import java.util.Map;
 
 /**
  * A sample of persons, each with the ways in which their name is written. It is drawn by
@@ -23,6 +26,16 @@ public final class NameVariantSample {
 
   /** A shorter date lacks its day, and a shorter identifier is often a placeholder. */
   private static final int MIN_CODE = 8;
+
+  /** Follows a name that was drawn by its birth date. */
+  private static final String BY_DATE = " born";
+
+  /**
+   * One way to write a person's name.
+   *
+   * @param mayBeTwin whether only a birth date ties it to the others, and several mentions have it
+   */
+  record Variant(String given, String family, boolean mayBeTwin) {}
 
   private final GroupReservoir reservoir;
 
@@ -48,7 +61,7 @@ public final class NameVariantSample {
                 long person =
                     Hashes.of(Hashes.of(value), born ? WordNormalizer.phoneticCode(family) : 0);
                 if (reservoir.wants(person)) {
-                  byte[] name = (given + " " + family).getBytes(UTF_8);
+                  byte[] name = (given + " " + family + (born ? BY_DATE : "")).getBytes(UTF_8);
                   reservoir.offer(person, Hashes.of(mention.id()), name);
                 }
               }
@@ -56,12 +69,22 @@ public final class NameVariantSample {
   }
 
   /** For each person who has several, the distinct pairs of a first and a last word. */
-  List<List<String[]>> byPerson() {
-    return reservoir.groups().stream()
-        .map(names -> names.stream().map(name -> new String(name, UTF_8)).distinct().toList())
-        .filter(names -> names.size() > 1 && names.size() <= MAX_NAMES)
-        .map(names -> names.stream().map(name -> name.split(" ")).toList())
-        .toList();
+  List<List<Variant>> byPerson() {
+    List<List<Variant>> persons = new ArrayList<>();
+    for (List<byte[]> names : reservoir.groups()) {
+      Map<String, Integer> counts = new LinkedHashMap<>();
+      names.forEach(name -> counts.merge(new String(name, UTF_8), 1, Integer::sum));
+      if (counts.size() > 1 && counts.size() <= MAX_NAMES) {
+        persons.add(
+            counts.entrySet().stream().map(it -> variant(it.getKey(), it.getValue())).toList());
+      }
+    }
+    return persons;
+  }
+
+  private static Variant variant(String name, int mentions) {
+    String[] words = name.split(" ", -1);
+    return new Variant(words[0], words[1], words.length > 2 && mentions > 1);
   }
 
   public void shrink() {

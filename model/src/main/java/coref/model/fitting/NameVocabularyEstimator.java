@@ -1,6 +1,7 @@
 package coref.model.fitting;
 
 import coref.model.codec.Hashes;
+import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;
 import coref.model.comparison.NameVocabulary;
@@ -9,6 +10,7 @@ import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.ParsedName;
 import coref.model.features.TokenizedField;
+import coref.model.fitting.NameVariantSample.Variant;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
@@ -24,7 +26,10 @@ final class NameVocabularyEstimator {
   private NameVocabularyEstimator() {}
 
   static NameVocabulary estimate(
-      List<List<SampledMention>> entities, List<List<String[]>> variants, Weights weights) {
+      List<List<SampledMention>> entities,
+      List<List<Variant>> variants,
+      HouseholdEstimate household,
+      Weights weights) {
     IdfTable table = new IdfTable();
     listWords(entities, table);
     table.put(NameVocabulary.OTHER_WORDS, weights.uniqueIdf());
@@ -32,7 +37,7 @@ final class NameVocabularyEstimator {
       weights.idfTable().put(IdfKeys.DESCRIPTIONS, 1);
     }
     if (weights.person()) {
-      listAliases(substitutions(entities, weights), weights, table);
+      listAliases(substitutions(entities, household, weights), weights, table);
       listAliases(substitutions(variants), weights, table);
     }
     return new NameVocabulary(weights.person(), table);
@@ -53,12 +58,16 @@ final class NameVocabularyEstimator {
   private record Substitution(String one, String other, String beside) {}
 
   /**
-   * Those between mentions that agree in one end of the name and in a rare value, each with whether
-   * their codes allow them to be one person. It needs no partition, which would confirm itself.
+   * Those between mentions that agree in one end of the name and in a rare value, each with its
+   * {@link #vote}. It needs no partition, which would confirm itself.
    */
-  private static Map<Substitution, Boolean> substitutions(
-      List<List<SampledMention>> entities, Weights weights) {
-    Map<Substitution, Boolean> found = new HashMap<>();
+  private static Map<Substitution, Integer> substitutions(
+      List<List<SampledMention>> entities, HouseholdEstimate household, Weights weights) {
+    Map<Substitution, Integer> found = new HashMap<>();
+    Map<List<String>, Integer> mentions = new HashMap<>();
+    entities.stream()
+        .flatMap(List::stream)
+        .forEach(one -> mentions.merge(one.features().name().words(), 1, Integer::sum));
     Long2ObjectMap<Features> lastHolder = new Long2ObjectOpenHashMap<>();
     for (List<SampledMention> entity : entities) {
       for (SampledMention observation : entity) {
@@ -76,10 +85,12 @@ final class NameVocabularyEstimator {
             int order = other == null ? 0 : word.compareTo(end(other, !family));
             if (order != 0) {
               String theirs = end(other, !family);
+              boolean steady =
+                  mentions.get(one.name().words()) > 1 && mentions.get(other.name().words()) > 1;
               found.merge(
                   new Substitution(order < 0 ? word : theirs, order < 0 ? theirs : word, kept),
-                  !areTwo(one, other),
-                  Boolean::logicalOr);
+                  vote(one, other, steady, household, weights),
+                  Math::max);
             }
           }
         }
@@ -89,15 +100,18 @@ final class NameVocabularyEstimator {
   }
 
   /** Those between the names of one person, who counts once for two words. */
-  private static Map<Substitution, Boolean> substitutions(List<List<String[]>> variants) {
-    Map<Substitution, Boolean> found = new HashMap<>();
+  private static Map<Substitution, Integer> substitutions(List<List<Variant>> variants) {
+    Map<Substitution, Integer> found = new HashMap<>();
     for (int person = 0; person < variants.size(); person++) {
-      for (String[] one : variants.get(person)) {
-        for (String[] other : variants.get(person)) {
-          for (int end = 0; end < 2; end++) {
-            if (one[1 - end].equals(other[1 - end]) && one[end].compareTo(other[end]) < 0) {
-              found.put(new Substitution(one[end], other[end], Integer.toString(person)), true);
-            }
+      String beside = Integer.toString(person);
+      for (Variant one : variants.get(person)) {
+        for (Variant other : variants.get(person)) {
+          if (one.family().equals(other.family()) && one.given().compareTo(other.given()) < 0) {
+            int vote = one.mayBeTwin() && other.mayBeTwin() ? 0 : 1;
+            found.put(new Substitution(one.given(), other.given(), beside), vote);
+          }
+          if (one.given().equals(other.given()) && one.family().compareTo(other.family()) < 0) {
+            found.put(new Substitution(one.family(), other.family(), beside), 1);
           }
         }
       }
@@ -128,22 +142,36 @@ final class NameVocabularyEstimator {
     return values.toLongArray();
   }
 
-  private static boolean areTwo(Features one, Features other) {
-    return one.birthDate() != null
-        && other.birthDate() != null
-        && !one.birthDate().regionMatches(0, other.birthDate(), 0, 4);
+  /**
+   * 1 if two mentions are probably one person, -1 if they are two, and 0 if they may as well be
+   * relatives. Where there are such, a home does not make one person of two unlike given names, and
+   * nor does a birth date if both names are steady, as twins' are.
+   */
+  private static int vote(
+      Features one, Features other, boolean steady, HouseholdEstimate household, Weights weights) {
+    boolean dated = one.birthDate() != null && other.birthDate() != null;
+    if (dated && !one.birthDate().regionMatches(0, other.birthDate(), 0, 4)) {
+      return -1;
+    }
+    boolean identified = one.identifier() != null && one.identifier().equals(other.identifier());
+    return identified
+            || !household.hasRelatives()
+            || (dated && !steady)
+            || GivenNameConflicts.level(one, other, weights) != ComparisonLevel.CONFLICT
+        ? 1
+        : 0;
   }
 
   /** Relatives and chance pair any two words as often as each is seen. Aliases far exceed that. */
   private static void listAliases(
-      Map<Substitution, Boolean> substitutions, Weights weights, IdfTable table) {
+      Map<Substitution, Integer> substitutions, Weights weights, IdfTable table) {
     Map<String, Integer> seen = new HashMap<>();
     Map<List<String>, Integer> votes = new HashMap<>();
     substitutions.forEach(
-        (words, possible) -> {
+        (words, vote) -> {
           seen.merge(words.one, 1, Integer::sum);
           seen.merge(words.other, 1, Integer::sum);
-          votes.merge(List.of(words.one, words.other), possible ? 1 : -1, Integer::sum);
+          votes.merge(List.of(words.one, words.other), vote, Integer::sum);
         });
     votes.forEach(
         (words, count) -> {

@@ -79,7 +79,8 @@ class SyntheticCorpusTest {
       }
       bytes += line.length;
     }
-    assertThat(bytes / mentions.size()).isGreaterThanOrEqualTo(profile == CorpusProfile.HOUSEHOLDS ? 150 : 250);
+    assertThat(bytes / mentions.size())
+        .isGreaterThanOrEqualTo(profile == CorpusProfile.HOUSEHOLDS ? 150 : 250);
   }
 
   private static List<LabeledMention> small(CorpusProfile profile) {

@@ -6,7 +6,9 @@ import coref.tools.corpus.world.TrueEntity;
 import java.util.List;
 import java.util.Map;
 
-/** Gives each entity two kinds of identifier, under their own keys and as feeds really write them. */
+/**
+ * Gives each entity two kinds of identifier, under their own keys and as feeds really write them.
+ */
 final class IdentifierKinds {
   private static final List<String> FILLERS = List.of("Pending", "TBC", "Not provided");
 

@@ -56,7 +56,8 @@ public final class MentionGenerator {
     if (org == null) {
       org = NameVariantGenerator.write(filing.subject(), filing.date(), filing.source(), pen);
     }
-    Map<String, String> stamp = textOnly ? Map.of() : filingAttributes(filing.source(), filing.date(), pen);
+    Map<String, String> stamp =
+        textOnly ? Map.of() : filingAttributes(filing.source(), filing.date(), pen);
     List<Mention> mentions = new ArrayList<>(names.size());
     for (int i = 0; i < names.size(); i++) {
       Map<GeneratedAttribute, String> facts =
@@ -74,7 +75,8 @@ public final class MentionGenerator {
   }
 
   /** Attributes of the filing. They look like evidence, and say nothing of who is named. */
-  private static Map<String, String> filingAttributes(FilingSource source, int date, SeededRandom pen) {
+  private static Map<String, String> filingAttributes(
+      FilingSource source, int date, SeededRandom pen) {
     String filed = LocalDate.ofEpochDay(date).toString();
     return source == FilingSource.PRESS
         ? Map.of("source", source.label)

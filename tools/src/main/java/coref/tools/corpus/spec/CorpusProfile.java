@@ -14,7 +14,9 @@ public enum CorpusProfile {
   NEWS,
   /** A list of names and homes with up to three adults each, and no dates or identifiers. */
   HOUSEHOLDS,
-  /** Ordinary, with several kinds of identifier under keys of their own, written in several ways. */
+  /**
+   * Ordinary, with several kinds of identifier under keys of their own, written in several ways.
+   */
   IDENTIFIERS,
   /** Ordinary, with series of companies that share an office and all of a name but its number. */
   SERIES;
