@@ -1,6 +1,6 @@
 # Explanations and reconciliation from the search's own summaries
 
-*Since then, a summary of over 8 MiB is [no longer read](reading-huge-entities.md).*
+*Since then, a summary of over 8 MiB is [no longer read](reading-huge-entities.md), and scores [allow for lookalikes](reconciling-strangers.md).*
 
 **The problem.** An explanation has to add up exactly, for a mention of a giant too, so it cannot come
 from a sample of the entity's mentions. Storing one for each mention would cost disk, and go stale

@@ -3,6 +3,7 @@ package coref.query;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.comparison.FixedPoint;
+import coref.model.comparison.SingleValuedField;
 import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
 import coref.query.MentionScorer.EntityScore;
@@ -30,6 +31,13 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   /** The most combinations of its values that a row is scored in. */
   private static final int MAX_COMBINATIONS = 32;
 
+  /**
+   * The odds that a row which fits an entity by name, address and the like is of a relative, a
+   * namesake or a sister company that the service has never seen. The model's prior misses those,
+   * however strong the fit: see journal/reconciling-strangers.md.
+   */
+  private static final double LOOKALIKE_ODDS = 0.03;
+
   private static final BinaryOperator<EntityScore> BETTER =
       BinaryOperator.maxBy(Comparator.comparingLong(EntityScore::gain));
 
@@ -37,9 +45,7 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   public record ReconciliationRow(
       List<Mention.Type> types, String name, Map<String, List<String>> attrs, int limit) {}
 
-  /**
-   * {@code probability} is the model's, that the row is of this entity and of no other or new one.
-   */
+  /** {@code probability} is that the row is of this entity, and of no other or new one. */
   public record RankedMatch(EntityScore entityScore, double probability) {}
 
   /** The likeliest first. */
@@ -121,13 +127,22 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   /** A gain is the log odds against the row's being of a new entity. */
   private static List<RankedMatch> weigh(List<EntityScore> fits, int limit) {
     long top = Math.max(0, fits.stream().mapToLong(EntityScore::gain).max().orElse(0));
-    double all =
-        odds(-top) + fits.stream().mapToDouble(entityScore -> odds(entityScore.gain() - top)).sum();
+    double known = fits.stream().mapToDouble(fit -> odds(fit.gain() - top)).sum();
+    double lookalikes = fits.stream().mapToDouble(fit -> odds(gainOfLookalike(fit) - top)).sum();
+    double all = odds(-top) + known + LOOKALIKE_ODDS * lookalikes;
     return fits.stream()
         .sorted(Comparator.comparingLong(EntityScore::gain).reversed())
         .limit(limit)
         .map(entityScore -> new RankedMatch(entityScore, odds(entityScore.gain() - top) / all))
         .toList();
+  }
+
+  /** A lookalike shares all with the entity but its birth date and its identifier. */
+  private static long gainOfLookalike(EntityScore fit) {
+    long personal =
+        fit.terms().get(SingleValuedField.BIRTH_DATE.label())
+            + fit.terms().get(SingleValuedField.IDENTIFIER.label());
+    return fit.gain() - Math.max(0, personal);
   }
 
   private static double odds(long gain) {

@@ -471,12 +471,46 @@ class AnalystEndpointsTest {
             bestCandidate(number, born.formatted("\"1999-12-30\"")).path("features"));
   }
 
+  @Test
+  void noMatchIsClaimedUnlessABirthDateOrAnIdentifierRulesOutALookalike() throws Exception {
+    String filing =
+        """
+        {"id":"rare%d","type":"person","name":"Ysolde Quennevais Marchenwald","attrs":\
+        {"address":"7 Tolver Road","city":"Penzance","org":"Zennor Pilchards","birth_date":"1907-08-23"}}
+        """;
+    fixture.resolve(filing.formatted(1) + filing.formatted(2));
+    String home =
+        """
+        {"pid":"address","v":"7 Tolver Road"},{"pid":"city","v":"Penzance"},\
+        {"pid":"org","v":{"id":"Q1","name":"Zennor Pilchards"}}""";
+    String born = ",{\"pid\":\"dob\",\"v\":\"1907-08-23\"}";
+    for (String properties : List.of("", home, home + born)) {
+      JsonNode best =
+          reconcile("{\"query\":\"Ysolde Quennevais Marchenwald\",\"properties\":[%s]}".formatted(properties))
+              .at("/q/result/0");
+      assertThat(best.path("id").asText()).isEqualTo(assignments("latest").get("rare1"));
+      assertThat(best.path("match").asBoolean()).as(properties).isEqualTo(properties.endsWith(born));
+      assertThat(best.path("score").asDouble() >= 99).isEqualTo(properties.endsWith(born));
+    }
+  }
+
+  @Test
+  void reconciliationRefusesWhatItCannotAnswerAndPassesOverAnEmptyRow() throws Exception {
+    String byNumber = "{\"properties\":[{\"pid\":\"identifier\",\"v\":42886869}]}";
+    assertThat(reconcile(byNumber).path("detail").asText()).contains("\"q\" has properties but no name");
+    String byId = "{\"query\":\"Apex\",\"properties\":[{\"pid\":\"org\",\"v\":[{\"id\":\"Q1\"}]}]}";
+    assertThat(reconcile(byId).path("detail").asText()).contains("an \"id\" but no \"name\"");
+    assertThat(reconcile("{\"query\":\" \"}").required("q").required("result")).isEmpty();
+  }
+
+  private JsonNode reconcile(String query) throws Exception {
+    String queries = URLEncoder.encode("{\"q\":" + query + "}", UTF_8);
+    return fixture.get("/v1/reconcile?queries=" + queries).json();
+  }
+
   private JsonNode bestCandidate(String... properties) throws Exception {
-    String queries =
-        "{\"q\":{\"query\":\"%s\",\"properties\":[%s]}}"
-            .formatted(nameOf(1), String.join(",", properties));
-    String path = "/v1/reconcile?queries=" + URLEncoder.encode(queries, UTF_8);
-    return fixture.get(path).json().at("/q/result/0");
+    String query = "{\"query\":\"%s\",\"properties\":[%s]}";
+    return reconcile(query.formatted(nameOf(1), String.join(",", properties))).at("/q/result/0");
   }
 
   @Test

@@ -45,11 +45,11 @@ final class ReconciliationQueryParser {
           413, "The batch has %d queries; send %d at most.".formatted(batch.size(), MAX_QUERIES));
     }
     Map<String, ReconciliationRow> rows = new LinkedHashMap<>();
-    batch.forEachEntry((key, query) -> rows.put(key, row(query)));
+    batch.forEachEntry((key, query) -> rows.put(key, row(key, query)));
     return rows;
   }
 
-  private static ReconciliationRow row(JsonNode query) {
+  private static ReconciliationRow row(String queryKey, JsonNode query) {
     Map<String, Set<String>> values = new TreeMap<>();
     int count = 0;
     for (JsonNode property : query.path("properties")) {
@@ -60,15 +60,37 @@ final class ReconciliationQueryParser {
       }
       String key = AttributeKeys.identity(property.path("pid").asText());
       oneOrMore(property.path("v"))
-          .map(value -> value.isObject() ? value.path("name").asText("") : value.asText(""))
+          .map(value -> text(queryKey, value))
           .filter(value -> !value.isBlank())
           .forEach(value -> values.computeIfAbsent(key, k -> new LinkedHashSet<>()).add(value));
+    }
+    String name = query.path("query").asText("");
+    if (name.isBlank() && !values.isEmpty()) {
+      throw new BadInputException(
+          ("The query \"%s\" has properties but no name. This service cannot search by properties"
+                  + " alone: give the name in \"query\", or leave the row out.")
+              .formatted(queryKey));
     }
     Map<String, List<String>> attrs = new TreeMap<>();
     values.forEach((key, distinct) -> attrs.put(key, List.copyOf(distinct)));
     int limit = Math.max(0, Math.min(query.path("limit").asInt(LIMIT), Reconciler.MAX_CANDIDATES));
     return new ReconciliationRow(
-        types(query.path("type")), query.path("query").asText(""), attrs, limit);
+        types(query.path("type")), name, attrs, limit);
+  }
+
+  /** A value that is an entity counts by its name, since its id may be any other service's. */
+  private static String text(String queryKey, JsonNode value) {
+    if (!value.isObject()) {
+      return value.asText("");
+    }
+    String name = value.path("name").asText("");
+    if (name.isBlank() && value.hasNonNull("id")) {
+      throw new BadInputException(
+          ("The query \"%s\" has a value with an \"id\" but no \"name\". Values are compared as"
+                  + " text: add the \"name\", or give the text itself as \"v\".")
+              .formatted(queryKey));
+    }
+    return name;
   }
 
   /** A type that is not ours has no entities. */
