@@ -67,6 +67,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Decisions that hold by construction](decisions.md)
 - [Making and revoking in order, without a clock](ordering-rulings.md)
 - [Explanations and reconciliation from the search's own summaries](explanations-and-reconciliation.md)
+- [Reconciliation allows for lookalikes](reconciling-strangers.md)
 - [Reading a huge entity in bounded memory](reading-huge-entities.md)
 - [Wrong answers that a new user met](wrong-answers.md)
 - [Pages without a build tool](pages-without-a-build.md)
@@ -121,6 +122,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [What ZooKeeper is asked](what-zookeeper-is-asked.md)
 - [One protocol between nodes](one-protocol.md)
 - [TLS between nodes, from the secret](tls-between-nodes.md)
+- [Plain HTTP beyond loopback needs the operator's word](plain-http.md)
 - [The cluster's health in `/metrics`, and alerts on it](alerts.md)
 - [Climbing the ladder](climbing-the-ladder.md)
 

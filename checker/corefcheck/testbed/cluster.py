@@ -44,7 +44,7 @@ class Cluster:
         self.memory = memory
         self.zones = zones
         self.backlog = backlog
-        self.settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", *settings]
+        self.settings = [f"retention-seconds={RETENTION}", f"backlog={backlog}", "plain-http=on", *settings]
         self._numbers = itertools.count(1)
         self.nodes = []
         self.removed = []
@@ -188,6 +188,8 @@ class SingleProcess(Cluster):
 
     def _start(self, node):
         place = ["--dir", node.folder, "--host", node.host, "--port", node.port]
+        if not self.newer:  # Older versions do not know the option.
+            place.append("--plain-http")
         node.command = [*self.coref, "serve", *place, "--retention", RETENTION, "--backlog", self.backlog]
         node.environment = {"COREF_TOKEN": self.token}
         node.start()

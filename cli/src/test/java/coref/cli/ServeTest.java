@@ -1,5 +1,9 @@
 package coref.cli;
 
+import java.util.HashMap;
+import coref.server.node.NodeServer;
+import coref.cluster.config.NodeConfig;
+import static org.assertj.core.api.Assertions.assertThatCode;
 import static coref.server.client.CorefClient.encode;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.stream.Collectors.groupingBy;
@@ -171,6 +175,35 @@ class ServeTest {
     new LocalCluster(cluster).plan(new NodeOptions().plan(3, Optional.empty()));
     assertFails(
         inProcess("cluster", "up", "--dir", cluster, "--shards", 24), 2, cluster + " has 12");
+  }
+
+  /** The address is one that is reserved for documentation, so nothing could listen on it. */
+  @Test
+  void plainHttpBeyondLoopbackNeedsTheOperatorsWord() throws IOException {
+    Path data = folder.resolve("data");
+    assertFails(inProcess("serve", "--dir", data, "--host", "192.0.2.1"), 2, "give --plain-http");
+    assertThat(data).doesNotExist();
+    assertFails(
+        inProcess("serve", "--dir", data, "--host", "192.0.2.1", "--plain-http", "--threads", 0),
+        2,
+        "--threads is 0");
+
+    Path cluster = folder.resolve("cluster");
+    new LocalCluster(cluster).plan(new NodeOptions().plan(3, Optional.empty()));
+    Path config = cluster.resolve("node0.json");
+    Files.writeString(config, Files.readString(config).replace("127.0.0.1", "192.0.2.1"));
+    assertFails(inProcess("node", "--config", config), 2, "--set plain-http=on");
+    assertFails(inProcess("cluster", "up", "--dir", cluster), 2, "--set plain-http=on");
+    assertFails(
+        inProcess("cluster", "up", "--dir", cluster, "--set", "plain-http=no"), 2, "on or off");
+
+    for (Map<String, String> word : List.of(Map.of("tls-cert", "a.pem"), Map.of("plain-http", "on"))) {
+      NodeOptions options = new NodeOptions();
+      options.settings = new HashMap<>(Map.of("plain-http", "off"));
+      options.settings.putAll(word);
+      NodeConfig node = options.applyTo(NodeConfig.read(config));
+      assertThatCode(() -> NodeServer.requireProtectedClients(node)).doesNotThrowAnyException();
+    }
   }
 
   @Test

@@ -9,6 +9,7 @@ import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.ClusterFile;
 import coref.cluster.node.LocalCluster.Settings;
 import coref.model.mentions.BadInputException;
+import coref.server.node.NodeServer;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -75,6 +76,9 @@ public final class ClusterUpCommand implements Callable<Integer> {
     int count = nodes != null ? nodes : existing > 0 ? existing : DEFAULT_NODES;
     if (existing > 0) {
       requireSamePortsAndZones(cluster.nodes(), count);
+    }
+    for (NodeConfig node : cluster.nodes()) {
+      NodeServer.requireProtectedClients(count == existing ? options.applyTo(node) : node);
     }
     if (count == existing) {
       cluster.reconfigure(options::applyTo);

@@ -69,6 +69,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig node = config == null ? fromFlags() : NodeConfig.read(config);
+    NodeServer.requireProtectedClients(node);
     NodeSupervisor.run(node, Optional.ofNullable(config), NodeCommand::roles);
     return 0;
   }

@@ -59,6 +59,11 @@ public final class ServeCommand implements Callable<Integer> {
   @Option(names = "--tls-key", paramLabel = "PEM", description = "Its private key.")
   Path key;
 
+  // Lets a proxy on another machine end TLS. Off, since tokens and records then cross the network in
+  // clear. Turn it on only if nobody else can read that network. See journal/plain-http.md.
+  @Option(names = "--plain-http", description = "Allows HTTP without TLS beyond loopback.")
+  boolean plainHttp;
+
   @Option(names = "--threads", paramLabel = "N", description = "How many sample at once.")
   int threads = Settings.DEFAULT.threads();
 
@@ -93,6 +98,12 @@ public final class ServeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     ListenAddress listener = new ListenAddress(host, port, certificate, key);
+    if (!listener.tls() && !plainHttp) {
+      ListenAddress.requireLoopback(
+          host,
+          "Give --tls-cert and --tls-key. If a proxy ends TLS and nobody else can read the network,"
+              + " give --plain-http.");
+    }
     Settings settings = settings();
     if (spec.commandLine().getParseResult().hasMatchedOption("--shards")) {
       try (LocalStorage storage = LocalStorage.open(dir, shards)) {

@@ -4,8 +4,11 @@ import coref.cluster.tls.Identity;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.net.InetAddress;
+import java.net.UnknownHostException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.stream.Stream;
 
 /**
  * Where a gateway listens.
@@ -39,6 +42,24 @@ public record ListenAddress(String host, int port, Path certificate, Path key) {
   /** Plain HTTP on any free port of this machine alone. */
   public static ListenAddress loopback() {
     return new ListenAddress("127.0.0.1", 0, null, null);
+  }
+
+  /**
+   * Refuses a host that other machines may reach. For a server without TLS whose operator has not
+   * allowed that.
+   *
+   * @param remedy how to turn TLS on, or to allow plain HTTP, with the command at hand
+   */
+  public static void requireLoopback(String host, String remedy) {
+    try {
+      if (!Stream.of(InetAddress.getAllByName(host)).allMatch(InetAddress::isLoopbackAddress)) {
+        throw new BadInputException(
+            "%s is not a loopback address, so tokens and records would cross the network in clear. %s"
+                .formatted(host, remedy));
+      }
+    } catch (UnknownHostException e) {
+      throw new BadInputException("The host %s is not known; check its spelling.".formatted(host));
+    }
   }
 
   public String scheme() {
