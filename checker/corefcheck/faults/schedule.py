@@ -94,6 +94,7 @@ def _node_with(role, status, leaders, number):
     if role in leaders:
         return leaders[role]
     voters = status["storage"]["voters"]
-    followers = sorted(node["address"] for node in status["nodes"] if node["address"] not in leaders.values())
+    live = (node["address"] for node in status["nodes"] if node["live"])
+    followers = sorted(address for address in live if address not in leaders.values())
     candidates = [address for address in followers if (address in voters) == (role == "voter")]
     return candidates[number % len(candidates)]

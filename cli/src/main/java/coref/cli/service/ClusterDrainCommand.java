@@ -42,6 +42,7 @@ final class ClusterDrainCommand implements Callable<Integer> {
       } else {
         drain.begin();
         await(drain, node);
+        drain.finish();
       }
     }
     spec.commandLine().getOut().println(node + (undo ? " is in service." : " may be stopped."));

@@ -8,12 +8,14 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.PlacementCache;
 import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.LostNodes;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
 
 /** Takes a node out of service while every copy stays in place. The cluster does the moving. */
@@ -38,13 +40,29 @@ public final class NodeDrain implements AutoCloseable {
   }
 
   public void begin() throws IOException {
-    address = member().address();
+    Optional<ClusterMember> lost = lost();
+    address = (lost.isPresent() ? lost.get() : member()).address();
     if (id.equals(via.id()) && !address.equals(via.address())) {
       throw new BadInputException(
           "The member called %s is at %s. The node in %s is another, and no member. Nothing was changed."
               .formatted(id, address, via.dir()));
     }
-    membership.drainIf(id, this::requireEnoughOthers);
+    if (lost.isPresent()) {
+      requireEnoughOthers(List.of());
+    } else {
+      membership.drainIf(id, this::requireEnoughOthers);
+    }
+  }
+
+  private Optional<ClusterMember> lost() throws IOException {
+    return membership.get().get(id).isPresent()
+        ? Optional.empty()
+        : LostNodes.read(curator).stream().filter(node -> node.id().equals(id)).findAny();
+  }
+
+  /** Once no work remains: takes the node out of the status, if it was lost. */
+  public void finish() throws IOException {
+    LostNodes.removeIf(curator, node -> node.id().equals(id));
   }
 
   private ClusterMember member() {

@@ -79,7 +79,7 @@ final class EnsembleReconfigurer {
     for (ClusterMember lost :
         downMembers.timedOut(members.all().stream().filter(member -> !member.live()).toList())) {
       LOG.warn("Node {} is lost, and no longer a member", lost.id());
-      membership.remove(lost);
+      membership.giveUp(lost);
     }
   }
 

@@ -137,6 +137,14 @@ public final class MembershipCache implements AutoCloseable {
                     .anyMatch(znode -> znode.startsWith(id + "@")));
   }
 
+  /** Ends the membership of a node that has stayed away. See {@link LostNodes}. */
+  public void giveUp(ClusterMember member) throws IOException {
+    if (!member.draining()) {
+      LostNodes.add(curator, member);
+    }
+    remove(member);
+  }
+
   /** Forgets a node that is down. It joins again, as a new one, if it ever returns. */
   public void remove(ClusterMember member) throws IOException {
     String znode = MEMBERS + "/" + member.znode();

@@ -1,5 +1,7 @@
 package coref.cluster.storage;
 
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.LostNodes;
 import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -379,6 +381,15 @@ class StorageFaultsTest {
                     && survivor.health().fullyReplicated());
       }
       assertAllThere(survivor);
+
+      CuratorFramework curator = fixture.curator(5);
+      StorageTestCluster.await("the list of lost nodes", () -> LostNodes.read(curator).size() == 3);
+      try (NodeDrain drain = new NodeDrain(fixture.node(5), "node1")) {
+        drain.begin();
+        StorageTestCluster.await("the drain of a lost node", () -> drain.remainingWork().isEmpty());
+        drain.finish();
+      }
+      assertThat(LostNodes.read(curator)).map(ClusterMember::id).containsOnly("node0", "node2");
 
       fixture.kill(3);
       assertThatThrownBy(survivor.log().appender().append(batch("refused"))::get)

@@ -10,6 +10,7 @@ import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.DownServers;
+import coref.cluster.zookeeper.LostNodes;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.server.gateway.backend.ClusterHealth;
 import java.io.IOException;
@@ -21,6 +22,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.stream.IntStream;
 import org.apache.curator.framework.CuratorFramework;
@@ -89,11 +91,19 @@ final class ClusterView {
     Map<String, Object> description = new LinkedHashMap<>();
     description.put("copies", NodeConfig.REPLICATION_FACTOR);
     description.put("storage", storage.plusUnderReplicated(underReplicatedShards()));
-    description.put("nodes", members().all().stream().map(this::statusOf).toList());
+    description.put("nodes", withLostNodes().stream().map(this::statusOf).toList());
     description.put("distributor", DistributorStatus.read(curator).orElse(null));
     description.put("node_tls", tls.isPresent());
     description.put("warnings", warnings(storage, tls));
     return description;
+  }
+
+  /** Ordered by id. */
+  private List<ClusterMember> withLostNodes() throws IOException {
+    Map<String, ClusterMember> byId = new TreeMap<>();
+    LostNodes.read(curator).forEach(node -> byId.put(node.id(), node));
+    members().all().forEach(node -> byId.put(node.id(), node));
+    return List.copyOf(byId.values());
   }
 
   private List<String> warnings(StorageHealth storage, Optional<NodeTls> tls) throws IOException {
@@ -108,7 +118,7 @@ final class ClusterView {
   }
 
   ClusterHealth health(StorageHealth storage, Optional<NodeTls> tls) throws IOException {
-    List<ClusterMember> all = members().all();
+    List<ClusterMember> all = withLostNodes();
     long up = all.stream().filter(ClusterMember::live).count();
     Optional<DistributorStatus> distributor = DistributorStatus.read(curator);
     return new ClusterHealth(
