@@ -53,11 +53,14 @@ def eventually(condition: Callable[[], object]) -> None:
 
 
 @contextmanager
-def started(folder: Path, nodes: int = 0, retention: int = 86400) -> Iterator[Service]:
-    """`coref serve`, or a cluster of so many nodes."""
+def started(
+    folder: Path, nodes: int = 0, retention: int = 86400, options: tuple[object, ...] = ()
+) -> Iterator[Service]:
+    """`coref serve`, or a cluster of so many nodes, with these further options."""
     if nodes:
         try:
-            coref("cluster", "up", "--nodes", nodes, "--dir", folder, "--set", f"retention-seconds={retention}")
+            settings = ("--set", f"retention-seconds={retention}", *options)
+            coref("cluster", "up", "--nodes", nodes, "--dir", folder, *settings)
             cluster = json.loads((folder / "cluster.json").read_text())
             yield Service(cluster["nodes"][0]["url"], cluster["token"])
         finally:

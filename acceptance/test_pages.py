@@ -1,14 +1,17 @@
 """The pages in a real browser. Any error in a script, breach of the content policy or outside request fails a test."""
 
 import csv
+import json
+import os
 import re
+import signal
 from collections.abc import Iterator
 from pathlib import Path
 
 import pytest
 from coref import Client, Mention
-from playwright.sync_api import Browser, Page, Response, expect
-from running import TIMEOUT_MILLIS, Service, eventually, started
+from playwright.sync_api import Browser, Page, Response, Route, expect
+from running import TIMEOUT_MILLIS, Service, coref, eventually, started
 
 LEEDS = {"birth_date": "1971-04-09", "city": "Leeds", "identifier": "ZX4471902"}
 YORK = {"birth_date": "1944-12-21", "city": "York", "identifier": "LM9930017"}
@@ -280,6 +283,95 @@ def test_compare_shows_a_decision_beyond_the_first_page_and_knows_when_it_cannot
     page.route("**/v1/decisions?ticket=*", lambda route: route.fulfill(status=next(statuses), json={"detail": "No."}))
     page.get_by_role("button", name="Same").click()
     expect(page.get_by_text("It may or may not be saved")).to_be_visible()
+
+
+def test_a_decision_that_is_revoked_on_a_later_page_shows_as_revoked(
+    page: Page, service: Service, client: Client
+) -> None:
+    ids = [f"paged{n}" for n in range(22)]
+    client.ingest([Mention(id, "person", f"Paged {id}") for id in ids], wait=True)
+    for other in ids[1:]:
+        client.decide("different", ids[0], other, note=f"about {other}.")
+    eventually(lambda: len(list(client.decisions(mention=ids[0]))) == 21)
+    sign_in(page, service, "decisions")
+    page.get_by_role("link", name="Next").click()
+    expect(page.get_by_role("link", name="Previous")).to_be_visible()
+    row = page.locator("tr", has_text="about paged1.")
+    row.get_by_role("button", name="Revoke").click()
+    expect(row).to_contain_text("revokedby Ana")
+    page.reload()
+    expect(row).to_contain_text("revokedby Ana")
+
+
+def test_a_mention_that_a_decision_keeps_out_says_so_among_many_namesakes(
+    page: Page, service: Service, client: Client
+) -> None:
+    def filing(id: str, n: int) -> Mention:
+        attrs = {"birth_date": f"19{20 + 9 * n}-0{n + 1}-1{n}", "identifier": f"{7919 * (n + 3) ** 5}"}
+        return Mention(id, "person", "Oswin Thackeray", attrs)
+
+    client.ingest([filing("kept", 0), filing("out", 0), *(filing(f"other{n}", n) for n in range(1, 8))], wait=True)
+    assert client.mention("kept").entity == client.mention("out").entity
+    client.decide("different", "kept", "out")
+    eventually(lambda: client.mention("kept").entity != client.mention("out").entity)
+    sign_in(page, service, "mention?id=out")
+    why = page.locator("section", has_text="Why it stands alone")
+    expect(why).to_contain_text("decision keeps it out of Oswin Thackeray")
+    expect(why.get_by_role("link")).to_have_attribute("href", f"#/entity?id={client.mention('kept').entity}")
+
+
+def test_signing_out_ends_the_session_in_every_tab(page: Page, service: Service) -> None:
+    page.goto(service.url)
+    page.get_by_label("Stay signed in").check()
+    page.get_by_label("Your name").focus()
+    fill_in(page, "Ana", service.token)
+    expect(page.get_by_role("searchbox")).to_be_visible()
+    second = page.context.new_page()
+    second.goto(f"{service.url}/#/search?name=Perpetua+Wainscott")
+    expect(second.get_by_text("1944-12-21").first).to_be_visible()
+
+    page.get_by_role("button", name="Sign out").click()
+    expect(second.get_by_role("heading", name="Sign in")).to_be_visible()
+    second.goto(f"{service.url}/#/decisions")
+    expect(second.get_by_role("heading", name="Sign in")).to_be_visible()
+
+
+def test_one_node_of_three_that_stays_down_is_named_and_explained(page: Page, tmp_path: Path) -> None:
+    with started(tmp_path, nodes=3, options=("--lost-after", 5)) as first:
+        Client(first.url, first.token, retry_for=300).ingest(
+            [Mention(id, "person", "Ann Lee") for id in "ab"], wait=True
+        )
+        leader = json.loads(first.run("status", "--json").stdout)["distributor"]["leader"]
+        nodes = {node["id"]: node for node in json.loads((tmp_path / "cluster.json").read_text())["nodes"]}
+        os.killpg(nodes.pop(leader)["pid"], signal.SIGKILL)
+        survivor = next(iter(nodes.values()))
+        service = Service(survivor["url"], first.token)
+        eventually(lambda: any("no longer a member" in log.read_text() for log in tmp_path.glob("*/logs/voter*.log")))
+
+        sign_in(page, service, "compare?a=a&b=b")
+        page.get_by_role("button", name="Different").click()
+        expect(page.get_by_role("alert")).to_have_text(
+            "The service cannot take decisions just now. Nothing was saved. Try again later."
+        )
+
+        def during_an_election(route: Route) -> None:
+            response = route.fetch()
+            route.fulfill(response=response, json=response.json() | {"distributor": None})
+
+        page.route("**/v1/status", during_an_election)
+        page.get_by_role("link", name="Operations").click()
+        expect(page.get_by_role("heading", name="3 nodes")).to_be_visible()
+        expect(page.get_by_role("row", name=re.compile(f"^{leader} .* down"))).to_be_visible()
+        expect(page.locator("main")).to_contain_text(re.compile(f"Down: {leader}.*start the node again.*are refused"))
+        expect(page.locator("main")).not_to_contain_text(re.compile("Ingest and queries go on|until they are rebuilt"))
+        page.unroute_all(behavior="wait")
+        assert re.search(f"NODES DOWN +{leader}", service.run("status").stdout)
+        refused = coref("cluster", "drain", "--dir", survivor["data"], "--id", leader, expect=2)
+        assert "Add a node first" in refused.stderr
+
+        coref("cluster", "up", "--dir", tmp_path)
+        expect(page.get_by_role("row", name=re.compile(r"^node\d.* up "))).to_have_count(3)
+        assert not list(Client(service.url, service.token, retry_for=300).decisions())
 
 
 def test_an_id_of_dots_can_be_opened(page: Page, service: Service, client: Client) -> None:

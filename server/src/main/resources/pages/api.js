@@ -81,7 +81,10 @@ export async function firstFilled(resource, query, field) {
 
 /** Makes or revokes a decision. Each try has the same ticket, so a late one undoes nothing that came after it. */
 export async function rule(method, resource, { body, query }) {
-  const { ticket } = await call("POST", "tickets/decisions", {});
+  const { ticket } = await call("POST", "tickets/decisions", {}).catch((problem) => {
+    problem.unknown = false; // The decision itself has not been sent.
+    throw problem;
+  });
   return call(method, resource, { body, query: { ...query, ticket } });
 }
 

@@ -12,7 +12,8 @@ const TONES = { held: "good", contradicted: "danger", revoked: "plain" };
 export async function decisions(parameters) {
   if (parameters.id) return oneDecision(parameters.id);
   const { status, cursor } = parameters;
-  const page = await firstFilled("decisions", { status, cursor, limit: PAGE }, "decisions");
+  const listed = await firstFilled("decisions", { status, cursor, limit: PAGE }, "decisions");
+  const page = cursor ? await upToDate(listed) : listed;
   const choices = [["", "All"], ...Object.keys(TONES).map((name) => [name, label(name)])];
   const content = [
     heading("Decisions", "Where analysts have overruled the model, the newest first."),
@@ -26,6 +27,13 @@ export async function decisions(parameters) {
       : empty(`No ${status ?? ""} decisions`, "To make one, press “Compare…” on a mention, and choose a second."),
   ];
   return { title: "Decisions", epoch: page.epoch, content };
+}
+
+/** A cursor holds a list at its first page's epoch, but a decision may have been revoked since. */
+async function upToDate(page) {
+  const found = await Promise.all(page.decisions.map(({ id }) => find(path`decisions/${id}`)));
+  const decisions = found.filter(Boolean);
+  return { ...page, decisions, epoch: decisions[0]?.epoch ?? page.epoch };
 }
 
 /** With those that it contradicts. */
@@ -111,9 +119,7 @@ export async function takeEffect(send, isShown, outcome) {
   try {
     ({ id } = await send());
   } catch (problem) {
-    const { unknown } = problem;
-    const advice = unknown ? " It may or may not be saved; sending it again does no harm." : " Nothing was saved.";
-    fill(outcome, notice("danger", problem.message, advice));
+    fill(outcome, notice("danger", failure(problem)));
     return;
   }
   fill(outcome, notice("good", "Saved. It takes effect with the next snapshot; you need not wait here."));
@@ -122,4 +128,11 @@ export async function takeEffect(send, isShown, outcome) {
     if (decision && isShown(decision) && outcome.isConnected) return refresh();
     await pause(wait);
   }
+}
+
+/** The cause of an outage is for operators, whose page has it. */
+function failure({ status, message, unknown }) {
+  const cause = status >= 500 ? "The service cannot take decisions just now." : message;
+  if (unknown) return `${cause} It may or may not be saved; sending it again does no harm.`;
+  return `${cause} Nothing was saved.${status === 0 || status >= 500 ? " Try again later." : ""}`;
 }

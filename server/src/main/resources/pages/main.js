@@ -25,16 +25,17 @@ const TROUBLES = {
 };
 
 const main = document.getElementById("view");
+const signOuts = new BroadcastChannel("coref.sign-out"); // Each tab keeps the token in its own memory.
 let asked = 0;
 let reload;
 
 /** A reload is not the user's doing, so it leaves the focus and the scroll where they are. */
-async function show(isReload) {
+async function show(isReload, instead) {
   const mine = ++asked;
   clearTimeout(reload);
   const [, name, query] = location.hash.match(/^#?\/?([^?]*)\??(.*)$/s);
   main.ariaBusy = !isReload;
-  const view = await load(name || "search", Object.fromEntries(new URLSearchParams(query)));
+  const view = instead ?? (await load(name || "search", Object.fromEntries(new URLSearchParams(query))));
   if (mine !== asked) return;
 
   const focused = document.activeElement.id;
@@ -133,8 +134,14 @@ document.getElementById("skip").addEventListener("click", () => main.focus());
 document.getElementById("sign-out").addEventListener("click", () => {
   const behindProxy = !user().token;
   signOut();
+  signOuts.postMessage(null);
   // The proxy holds the session, and ends it at this address.
   if (behindProxy) location.assign("sign-out");
   else refresh();
+});
+signOuts.addEventListener("message", () => {
+  const behindProxy = user() && !user().token;
+  signOut();
+  show(false, behindProxy ? sessionEnded({ message: "You have signed out in another tab." }) : signInView());
 });
 show(false);

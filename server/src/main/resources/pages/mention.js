@@ -50,19 +50,47 @@ function explanation(id) {
 }
 
 /** The score would count an overruled "same", but the search never acts on one. */
-function gainInForce({ gain, terms }) {
-  return gain - (terms.find(({ name }) => name === "overruled")?.score ?? 0);
+function gainInForce(fit) {
+  return fit.gain - term(fit, "overruled");
 }
 
-function reasons({ gain, terms, alternatives }, entity) {
+function term({ terms }, wanted) {
+  return terms.find(({ name }) => name === wanted)?.score ?? 0;
+}
+
+function evidence(fit) {
+  return gainInForce(fit) - term(fit, "decisions");
+}
+
+function byEvidence(fits) {
+  return [...fits].sort((a, b) => evidence(b) - evidence(a));
+}
+
+/** Names the entity that the evidence favours most, if only a "different" keeps the mention out of it. */
+function exclusion({ gain, alternatives }) {
+  const favoured = byEvidence(alternatives).find((other) => term(other, "decisions") < 0 && evidence(other) > gain);
+  if (!favoured) return null;
+  return h(
+    "p",
+    {},
+    "An analyst's decision keeps it out of ",
+    entityLink(favoured.entity, favoured.name),
+    ` (${count(favoured.size, "mention")}), where the evidence alone would put it.`,
+  );
+}
+
+function reasons(why, entity) {
+  const { gain, terms, alternatives } = why;
+  const excluded = exclusion(why);
   if (entity.size === 1) {
     const reason = alternatives.some((other) => gainInForce(other) > gain)
       ? "The search has not moved it yet, though an entity would fit it better."
-      : "No entity was found that fits it better than standing alone.";
-    return card("Why it stands alone", h("p", { class: "muted" }, reason));
+      : `No ${excluded ? "other " : ""}entity was found that fits it better than standing alone.`;
+    return card("Why it stands alone", excluded, h("p", { class: "muted" }, reason));
   }
   return card(
     ["Why it is here", badge(...firmness(gain))],
+    excluded,
     waterfall(terms, gain),
     h(
       "p",
@@ -105,7 +133,7 @@ function alternatives(id, { gain, alternatives: entities }) {
   return card(
     "The nearest that it did not join",
     entities.length
-      ? h("ol", { class: "rows" }, entities.map(row))
+      ? h("ol", { class: "rows" }, byEvidence(entities).map(row))
       : h("p", { class: "muted" }, "No other entity shares a name, an address or another key with it."),
   );
 }

@@ -56,29 +56,37 @@ function findings({ snapshot, epochs, lost, nodes, storage, distributor, warning
     `${count(snapshot.quarantined, "mention")} in quarantine, since epochs failed on them: see /v1/quarantine.`,
   );
   if (nodes) {
-    const down = nodes.filter(({ live }) => !live).map(({ id }) => id);
+    const down = nodes.filter(({ live, draining }) => !live && !draining).map(({ id }) => id);
     const unwritable = nodes.filter((node) => lacksBookie(node, storage)).map(({ id }) => id);
-    note(storage.bookies.length < 3, "danger", "Fewer than three bookies can write: ingest is refused.");
-    note(!distributor, "danger", "No distributor is elected: epochs wait. Ingest and queries go on.");
-    note(down.length, "warning", `Down: ${down.join(", ")}.`);
+    const canWrite = storage.bookies.length >= 3;
+    const up = nodes.filter(({ live }) => live).length;
+    note(
+      down.length,
+      canWrite ? "warning" : "danger",
+      `Down: ${down.join(", ")}. Read the end of node.log there, and start the node again. If one is gone for good, ` +
+        "add a new node, and remove the old one with: coref cluster drain --dir DIR --id NAME",
+    );
+    note(
+      !canWrite,
+      "danger",
+      "Fewer than three bookies can write: ingest and decisions are refused, and epochs wait. Queries go on.",
+    );
+    note(!distributor && canWrite, "danger", "No distributor is elected: epochs wait. Ingest and queries go on.");
     note(unwritable.length, "warning", `Bookie down or full: ${unwritable.join(", ")}.`);
     note(
       storage.short_of_copies,
       "warning",
-      `${number(storage.short_of_copies)} ledgers and shards lack a copy. Take no node down until they are rebuilt.`,
+      `${number(storage.short_of_copies)} ledgers and shards lack a copy. ` +
+        (canWrite ? "Take no node down until they are rebuilt." : "Rebuilding them takes a third node that can write."),
     );
     note(unpurged.length, "warning", `A purge waits for: ${unpurged.join(", ")}.`);
     note(storage.refilling.length, "warning", `Refilling: ${storage.refilling.join(", ")}.`);
     for (const warning of warnings) note(true, "warning", warning);
-    note(
-      storage.voters.length < Math.min(5, nodes.length),
-      "warning",
-      `Only ${count(storage.voters.length, "voter")}.`,
-    );
+    note(storage.voters.length < Math.min(5, up), "warning", `Only ${count(storage.voters.length, "voter")}.`);
     note(
       found.length === 0,
       "good",
-      `The cluster has its full margin: ${nodes.length} nodes are up, and no copy is missing.`,
+      `The cluster has its full margin: ${up} nodes are up, and no copy is missing.`,
     );
   } else {
     note(true, "plain", "This is one process, with one fsynced copy of the data. A cluster keeps three.");

@@ -1,18 +1,16 @@
 package coref.cli;
 
-import java.util.HashMap;
-import coref.server.node.NodeServer;
-import coref.cluster.config.NodeConfig;
-import static org.assertj.core.api.Assertions.assertThatCode;
 import static coref.server.client.CorefClient.encode;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.stream.Collectors.groupingBy;
 import static java.util.stream.Collectors.toMap;
 import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatCode;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cli.options.NodeOptions;
+import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.process.JvmOptions;
 import coref.model.mentions.Mention;
@@ -20,6 +18,7 @@ import coref.model.mentions.MentionFiles;
 import coref.model.mentions.MentionJson;
 import coref.server.client.CorefClient;
 import coref.server.client.IngestClient;
+import coref.server.node.NodeServer;
 import coref.store.local.LocalStorage;
 import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.CorpusPart;
@@ -35,6 +34,7 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
@@ -197,7 +197,8 @@ class ServeTest {
     assertFails(
         inProcess("cluster", "up", "--dir", cluster, "--set", "plain-http=no"), 2, "on or off");
 
-    for (Map<String, String> word : List.of(Map.of("tls-cert", "a.pem"), Map.of("plain-http", "on"))) {
+    for (Map<String, String> word :
+        List.of(Map.of("tls-cert", "a.pem"), Map.of("plain-http", "on"))) {
       NodeOptions options = new NodeOptions();
       options.settings = new HashMap<>(Map.of("plain-http", "off"));
       options.settings.putAll(word);

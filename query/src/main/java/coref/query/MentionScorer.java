@@ -201,9 +201,20 @@ public final class MentionScorer {
             .findAny()
             .orElseThrow();
     others.remove(held);
-    return CompletableFutures.all(
-            others.stream().limit(ALTERNATIVES).map(this::withMention).toList())
+    // An entity that only a decision keeps the mention out of has the lowest gain, yet is the
+    // answer.
+    List<EntityScore> nearest =
+        others.stream()
+            .sorted(Comparator.comparingLong(MentionScorer::gainIfAllowed).reversed())
+            .limit(ALTERNATIVES)
+            .toList();
+    others.retainAll(nearest);
+    return CompletableFutures.all(others.stream().map(this::withMention).toList())
         .thenApply(alternatives -> new Explanation(held, alternatives));
+  }
+
+  private static long gainIfAllowed(EntityScore fit) {
+    return fit.gain() - Math.min(0, fit.terms().get("decisions"));
   }
 
   private CompletableFuture<Alternative> withMention(EntityScore entityScore) {

@@ -113,15 +113,24 @@ public final class StatusCommand implements Callable<Integer> {
 
   private static void printDown(JsonNode status, PrintWriter out) {
     List<String> down =
-        status.path("nodes").valueStream()
+        status
+            .path("nodes")
+            .valueStream()
             .filter(node -> !node.path("live").asBoolean() && !node.path("draining").asBoolean())
             .map(node -> node.path("id").asText())
             .toList();
     if (!down.isEmpty()) {
-      row(out, "NODES DOWN", String.join(", ", down) + ". Start each again. If one is gone for good, replace it, and run coref cluster drain --dir DIR --id NAME");
+      row(
+          out,
+          "NODES DOWN",
+          String.join(", ", down)
+              + ". Start each again. If one is gone for good, replace it, and run coref cluster drain --dir DIR --id NAME");
     }
     if (status.at("/storage/bookies").size() < status.path("copies").asInt()) {
-      row(out, "READ ONLY", "too few nodes can write: ingest and decisions are refused, and no copy can be rebuilt");
+      row(
+          out,
+          "READ ONLY",
+          "too few nodes can write: ingest and decisions are refused, and no copy can be rebuilt");
     }
   }
 

@@ -59,7 +59,8 @@ public final class ServeCommand implements Callable<Integer> {
   @Option(names = "--tls-key", paramLabel = "PEM", description = "Its private key.")
   Path key;
 
-  // Lets a proxy on another machine end TLS. Off, since tokens and records then cross the network in
+  // Lets a proxy on another machine end TLS. Off, since tokens and records then cross the network
+  // in
   // clear. Turn it on only if nobody else can read that network. See journal/plain-http.md.
   @Option(names = "--plain-http", description = "Allows HTTP without TLS beyond loopback.")
   boolean plainHttp;

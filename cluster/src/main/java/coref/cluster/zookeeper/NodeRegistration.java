@@ -167,7 +167,8 @@ public final class NodeRegistration implements AutoCloseable {
         curator.create().withMode(CreateMode.EPHEMERAL).forPath(MembershipCache.LIVE + znode);
       }
       ZooKeeperClients.ensure(curator, MembershipCache.MEMBERS + znode);
-      LostNodes.removeIf(curator, lost -> lost.id().equals(node.id()) || lost.address().equals(node.address()));
+      LostNodes.removeIf(
+          curator, lost -> lost.id().equals(node.id()) || lost.address().equals(node.address()));
       registeredSession = session;
     }
     boolean down = serverDown;

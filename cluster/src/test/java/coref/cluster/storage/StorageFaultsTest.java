@@ -1,7 +1,5 @@
 package coref.cluster.storage;
 
-import coref.cluster.zookeeper.ClusterMember;
-import coref.cluster.zookeeper.LostNodes;
 import static coref.store.StorageContract.batch;
 import static coref.store.StorageContract.idsBetween;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -23,6 +21,8 @@ import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.placement.ShardPlacement;
 import coref.cluster.placement.ZoneWarnings;
 import coref.cluster.rpc.StatusClient;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.LostNodes;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.VoterEnsemble;

@@ -486,10 +486,14 @@ class AnalystEndpointsTest {
     String born = ",{\"pid\":\"dob\",\"v\":\"1907-08-23\"}";
     for (String properties : List.of("", home, home + born)) {
       JsonNode best =
-          reconcile("{\"query\":\"Ysolde Quennevais Marchenwald\",\"properties\":[%s]}".formatted(properties))
+          reconcile(
+                  "{\"query\":\"Ysolde Quennevais Marchenwald\",\"properties\":[%s]}"
+                      .formatted(properties))
               .at("/q/result/0");
       assertThat(best.path("id").asText()).isEqualTo(assignments("latest").get("rare1"));
-      assertThat(best.path("match").asBoolean()).as(properties).isEqualTo(properties.endsWith(born));
+      assertThat(best.path("match").asBoolean())
+          .as(properties)
+          .isEqualTo(properties.endsWith(born));
       assertThat(best.path("score").asDouble() >= 99).isEqualTo(properties.endsWith(born));
     }
   }
@@ -497,7 +501,8 @@ class AnalystEndpointsTest {
   @Test
   void reconciliationRefusesWhatItCannotAnswerAndPassesOverAnEmptyRow() throws Exception {
     String byNumber = "{\"properties\":[{\"pid\":\"identifier\",\"v\":42886869}]}";
-    assertThat(reconcile(byNumber).path("detail").asText()).contains("\"q\" has properties but no name");
+    assertThat(reconcile(byNumber).path("detail").asText())
+        .contains("\"q\" has properties but no name");
     String byId = "{\"query\":\"Apex\",\"properties\":[{\"pid\":\"org\",\"v\":[{\"id\":\"Q1\"}]}]}";
     assertThat(reconcile(byId).path("detail").asText()).contains("an \"id\" but no \"name\"");
     assertThat(reconcile("{\"query\":\" \"}").required("q").required("result")).isEmpty();

@@ -57,7 +57,11 @@ public final class HealthMetrics implements AutoCloseable {
         "How often in a row the next step of a purge has failed",
         () -> last.erasures.stream().mapToDouble(Pending::failures).findAny());
     gauge(metrics, "nodes_up", "Nodes in touch with ZooKeeper", ClusterHealth::nodesUp);
-    gauge(metrics, "nodes_down", "Nodes that are away, until they return or are drained", ClusterHealth::nodesDown);
+    gauge(
+        metrics,
+        "nodes_down",
+        "Nodes that are away, until they return or are drained",
+        ClusterHealth::nodesDown);
     gauge(metrics, "writable_bookies", "Bookies that take entries", ClusterHealth::writableBookies);
     gauge(metrics, "refilling_bookies", "Bookies that catch up", ClusterHealth::refillingBookies);
     gauge(

@@ -74,8 +74,7 @@ final class ReconciliationQueryParser {
     Map<String, List<String>> attrs = new TreeMap<>();
     values.forEach((key, distinct) -> attrs.put(key, List.copyOf(distinct)));
     int limit = Math.max(0, Math.min(query.path("limit").asInt(LIMIT), Reconciler.MAX_CANDIDATES));
-    return new ReconciliationRow(
-        types(query.path("type")), name, attrs, limit);
+    return new ReconciliationRow(types(query.path("type")), name, attrs, limit);
   }
 
   /** A value that is an entity counts by its name, since its id may be any other service's. */
