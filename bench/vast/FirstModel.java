@@ -1,5 +1,7 @@
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
+import coref.inference.pass.PassKind;
+import coref.inference.pass.PassSpec;
 import coref.inference.schema.EntityIds;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.fitting.ModelFitter;
@@ -76,7 +78,9 @@ public final class FirstModel {
     try (InMemoryResolver resolver = new InMemoryResolver(SHARDS, THREADS, settings, null)) {
       for (int epoch = 0; epoch < EPOCHS; epoch++) {
         MentionInput cut = mentions(0, base * epoch / EPOCHS, base * (epoch + 1) / EPOCHS);
-        resolver.advance(epoch == 0 ? cut.beginningLoad(ahead * base / EPOCHS) : cut, false);
+        resolver.advance(
+            PassSpec.of(
+                cut, epoch == 0 ? new PassKind.LoadStart(ahead * base / EPOCHS) : PassKind.ORDINARY));
       }
       resolver.resolve(mentions(0, 0, 0));
       addDays(resolver);

@@ -5,11 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.fail;
 
-import coref.inference.EpochResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
+import coref.inference.pass.PassResult;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
@@ -224,10 +224,10 @@ final class EpochBuilderTest {
             local.workers,
             search,
             models ->
-                (workers, epoch, pass, previous, input, refit) -> {
-                  rooms.add(models.diskSpaceForRefit());
+                (workers, epoch, pass, previous, spec) -> {
+                  rooms.add(spec.refitAllowance().diskSpace().get());
                   return EpochBuilder.inference(models, search)
-                      .resolve(workers, epoch, pass, previous, input, refit);
+                      .resolve(workers, epoch, pass, previous, spec);
                 });
     build(80, i -> company("m" + i, i, 0));
     assertThat(rooms).containsExactly(RefitDiskSpace.NOT_YET, RefitDiskSpace.ENOUGH);
@@ -508,11 +508,11 @@ final class EpochBuilderTest {
             local.workers,
             search,
             models ->
-                (workers, epoch, pass, previous, input, refit) -> {
-                  EpochResolver.Result result =
+                (workers, epoch, pass, previous, spec) -> {
+                  PassResult result =
                       EpochBuilder.inference(models, search)
-                          .resolve(workers, epoch, pass, previous, input, refit);
-                  if (input.recovery() == null) {
+                          .resolve(workers, epoch, pass, previous, spec);
+                  if (!spec.isRecovery()) {
                     workers.run(markAll);
                   }
                   return result;

@@ -5,10 +5,11 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.distributor.disk.GarbageCollector;
-import coref.inference.EpochResolver;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Table;
 import coref.inference.dataflow.Workers;
+import coref.inference.pass.PassResult;
+import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ShardLookup;
@@ -96,14 +97,10 @@ final class EpochLoopTest {
     return local.storage.pointer();
   }
 
-  private EpochResolver.Result storeIds(
-      Workers workers,
-      long epoch,
-      PassPosition pass,
-      ResolutionState previous,
-      MentionInput input,
-      boolean refit) {
-    refits.add(refit);
+  private PassResult storeIds(
+      Workers workers, long epoch, PassPosition pass, ResolutionState previous, PassSpec spec) {
+    MentionInput input = spec.mentions();
+    refits.add(spec.refitRequested());
     duringAnEpoch.run();
     workers.run(
         (shard, exchange, counters) ->
@@ -140,7 +137,7 @@ final class EpochLoopTest {
             null,
             0,
             null);
-    return new EpochResolver.Result(next, totals, List.of());
+    return new PassResult(next, totals, List.of());
   }
 
   private EpochBuilder builder() {

@@ -175,10 +175,10 @@ final class PassPlanTest {
             local.workers,
             SEARCH,
             models ->
-                (workers, epoch, pass, previous, source, refit) -> {
+                (workers, epoch, pass, previous, spec) -> {
                   refits.add(previous.refit());
                   return EpochBuilder.inference(models, SEARCH)
-                      .resolve(workers, epoch, pass, previous, source, refit);
+                      .resolve(workers, epoch, pass, previous, spec);
                 });
     sendEachCompanyOnce();
     snapshot = builder.build(snapshot, cut(), 0);
@@ -202,10 +202,10 @@ final class PassPlanTest {
             local.workers,
             SEARCH,
             models ->
-                (workers, epoch, pass, previous, source, refit) -> {
+                (workers, epoch, pass, previous, spec) -> {
                   var outcome =
                       EpochBuilder.inference(models, SEARCH)
-                          .resolve(workers, epoch, pass, previous, source, refit);
+                          .resolve(workers, epoch, pass, previous, spec);
                   if (runs.incrementAndGet() == 4) {
                     throw new IllegalStateException("a node has died");
                   }

@@ -8,7 +8,9 @@
  * stages.admission  new mentions are stored, once each
  * stages.attach     they join old entities, or are sampled into new ones
  * stages.rounds     entities that share a blocking key are sampled together, round after round
+ * stages.erasure    erased mentions leave their entities
  * stages.decisions  the entities are made to obey the analysts' decisions
+ * stages.ids        the largest part of each entity keeps its id
  * stages.refit      the model is fitted again, and entities rescored, when that is due
  * </pre>
  *

@@ -7,6 +7,7 @@ import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RecoveryPass;
 import coref.inference.dataflow.KeyRange;
+import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.fitting.ModelFitter;
@@ -71,9 +72,9 @@ final class CommonValuesTest {
     RecoveryPass isolated =
         new RecoveryPass(RecoveryPass.RecoveryAction.RESOLVE, KeyRange.ALL, null);
 
-    resolver.advance(send(numbered).during(isolated), false);
-    resolver.advance(send(named).during(isolated), false);
-    resolver.resolve(source(List.of()).endingRecovery());
+    resolver.advance(PassSpec.of(send(numbered), isolated));
+    resolver.advance(PassSpec.of(send(named), isolated));
+    resolver.resolve(PassSpec.of(source(List.of())).endingRecovery());
 
     assertThat(resolver.model().commonValues().size()).isEqualTo(2);
     assertThat(entitiesOf(numbered)).isGreaterThan(190);

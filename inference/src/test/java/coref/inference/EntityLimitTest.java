@@ -7,17 +7,17 @@ import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
-import coref.inference.context.ModelStore;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.KeyRange;
+import coref.inference.pass.PassSpec;
+import coref.inference.pass.RefitAllowance;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.stages.admission.MentionInput;
-import coref.model.Model;
 import coref.model.mentions.Mention;
 import coref.model.mentions.Mention.Type;
 import java.util.ArrayList;
@@ -127,9 +127,8 @@ final class EntityLimitTest {
 
   private InMemoryResolver withOneFiler(
       Supplier<RefitDiskSpace> room, InferenceSettings settings, int others) {
-    ModelStore models = new FullDisks(new InMemoryModelStore(), room);
-    InMemoryResolver resolver =
-        new InMemoryResolver(new InMemoryWorkers(2, 2), models, settings, null);
+    InMemoryResolver resolver = new InMemoryResolver(2, 2, settings, null);
+    resolver.limitRefits(new RefitAllowance(room, /* atOnce= */ false));
     resolver.limitTaskBytes(2 << 20);
     List<Mention> base =
         new ArrayList<>(new TestPopulation(1).mentions("m", others, others * 7 / 30));
@@ -137,28 +136,6 @@ final class EntityLimitTest {
     resolver.advance(send(base), false);
     assertThat(resolver.model().hasProlificEntities()).isFalse();
     return resolver;
-  }
-
-  private record FullDisks(ModelStore models, Supplier<RefitDiskSpace> room) implements ModelStore {
-    @Override
-    public RefitDiskSpace diskSpaceForRefit() {
-      return room.get();
-    }
-
-    @Override
-    public String save(Model model) {
-      return models.save(model);
-    }
-
-    @Override
-    public Model load(String address) {
-      return models.load(address);
-    }
-
-    @Override
-    public boolean mayRefitImmediately() {
-      return false;
-    }
   }
 
   @Test
@@ -186,7 +163,9 @@ final class EntityLimitTest {
   void aMergeInStepsGoesOnAfterAnEpochThatHasKeptFailing(RecoveryAction action) {
     try (InMemoryResolver resolver = beginMergeInSteps()) {
       RecoveryPass pass = new RecoveryPass(action, KeyRange.ALL, "killed");
-      resolver.advance(send(List.of()).during(pass), action == RecoveryAction.ABANDON_REFIT);
+      resolver.advance(
+          PassSpec.of(send(List.of()), pass)
+              .withRefitRequested(action == RecoveryAction.ABANDON_REFIT));
 
       assertThat(resolver.resolution().settled()).isFalse();
       assertThat(resolver.resolve(send(List.of())).entities()).isOne();
@@ -198,7 +177,7 @@ final class EntityLimitTest {
   void aSearchThatFailsWithNoOtherWorkIsDropped() {
     try (InMemoryResolver resolver = beginMergeInSteps()) {
       RecoveryPass pass = new RecoveryPass(RecoveryAction.ABANDON_REFIT, KeyRange.NONE, "a bug");
-      resolver.advance(send(List.of()).during(pass), false);
+      resolver.advance(PassSpec.of(send(List.of()), pass));
 
       assertThat(resolver.resolution().settled()).isTrue();
       assertThat(resolver.resolve(send(List.of())).entities()).isEqualTo(2);
@@ -215,7 +194,7 @@ final class EntityLimitTest {
       resolver.limitTaskBytes(8 << 10);
       resolver.advance(send(links()), false);
       RecoveryPass pass = new RecoveryPass(RecoveryAction.ABANDON_REFIT, KeyRange.NONE, "killed");
-      resolver.advance(send(List.of()).during(pass), false);
+      resolver.advance(PassSpec.of(send(List.of()), pass));
       assertThat(resolver.resolve(send(List.of())).model().refitGivenUp()).isNotNull();
       assertThat(entitiesOf("a", resolver)).isNotEqualTo(entitiesOf("b", resolver));
 
@@ -244,7 +223,7 @@ final class EntityLimitTest {
       String first = resolver.model().version();
       resolver.intercept(
           stage -> stage.then((shard, exchange, sums) -> sums.add(CounterNames.OUTGROWN, 1)));
-      resolver.advance(send(new TestPopulation(1).mentions("n", 30, 70)).during(ISOLATED), false);
+      resolver.advance(PassSpec.of(send(new TestPopulation(1).mentions("n", 30, 70)), ISOLATED));
       resolver.intercept(stage -> stage);
 
       resolver.resolve(send(List.of()));
@@ -256,8 +235,8 @@ final class EntityLimitTest {
   @Test
   void aLoadInIsolatedPassesEndsInItsRefit() {
     try (InMemoryResolver resolver = new InMemoryResolver(2, 1, InferenceSettings.STANDARD, null)) {
-      resolver.advance(send(new TestPopulation(1).mentions("m", 300, 70)).during(ISOLATED), false);
-      resolver.advance(send(new TestPopulation(1).mentions("n", 280, 70)).during(ISOLATED), false);
+      resolver.advance(PassSpec.of(send(new TestPopulation(1).mentions("m", 300, 70)), ISOLATED));
+      resolver.advance(PassSpec.of(send(new TestPopulation(1).mentions("n", 280, 70)), ISOLATED));
 
       assertThat(resolver.resolve(send(List.of())).model().corpusSize()).isEqualTo(580);
     }
@@ -508,7 +487,7 @@ final class EntityLimitTest {
         FusingWorkers pipeline = new FusingWorkers(workers);
         resolution =
             resolver
-                .runEpoch(pipeline, resolution, TestPopulation.source(mentions), false)
+                .runEpoch(pipeline, resolution, PassSpec.of(TestPopulation.source(mentions)))
                 .resolution();
         pipeline.flush();
         workers.endEpoch();

@@ -18,6 +18,9 @@ import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
+import coref.inference.pass.PassKind;
+import coref.inference.pass.PassSpec;
+import coref.inference.pass.RefitAllowance;
 import coref.inference.sampler.SamplerSettings;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ResolutionState;
@@ -54,6 +57,7 @@ import org.junit.jupiter.params.provider.EnumSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class EpochResolverTest {
+  private RefitAllowance refitAllowance = RefitAllowance.UNLIMITED;
   private final long seed = TestPopulation.seed();
   private final TestPopulation people = new TestPopulation(seed);
   private final Random random = new Random(seed);
@@ -91,24 +95,9 @@ final class EpochResolverTest {
 
   @Test
   void aRefitThatHasNoRoomIsLeftOutAndTheSearchSettles() {
-    record Cramped(ModelStore models) implements ModelStore {
-      @Override
-      public String save(Model model) {
-        return models.save(model);
-      }
-
-      @Override
-      public Model load(String address) {
-        return models.load(address);
-      }
-
-      @Override
-      public RefitDiskSpace diskSpaceForRefit() {
-        return RefitDiskSpace.NONE;
-      }
-    }
+    refitAllowance = new RefitAllowance(() -> RefitDiskSpace.NONE, true);
     EpochResolver resolver =
-        new EpochResolver(new Cramped(new InMemoryModelStore()), InferenceSettings.STANDARD, null);
+        new EpochResolver(new InMemoryModelStore(), InferenceSettings.STANDARD, null);
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 2)) {
       List<Mention> base = people.mentions("base", 11_000, 2500);
       ResolutionState first = advance(resolver, workers, ResolutionState.EMPTY, base, false);
@@ -153,7 +142,9 @@ final class EpochResolverTest {
   @ValueSource(ints = {1, 4})
   void aLoadEndsWithAModelThatWasFittedToAllOfIt(int epochs) {
     try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
-      resolver.advance(send(people.mentions("first", 5500, 80_000)).beginningLoad(64_000), false);
+      resolver.advance(
+          PassSpec.of(
+              send(people.mentions("first", 5500, 80_000)), new PassKind.LoadStart(64_000)));
       ModelRef first = resolver.resolution().model();
       for (int epoch = 1; epoch < epochs; epoch++) {
         resolver.advance(send(people.mentions(epoch + "-", 6000, 80_000)), false);
@@ -167,7 +158,8 @@ final class EpochResolverTest {
   void aLoadThatIsRecognisedLateIsRefittedAtOnceAlthoughTheCorpusHasNotDoubled() {
     try (InMemoryResolver resolver = new InMemoryResolver(2, 2, InferenceSettings.STANDARD, null)) {
       resolver.advance(send(people.mentions("first", 10_500, 80_000)), false);
-      resolver.advance(send(people.mentions("more", 2000, 80_000)).beginningLoad(50_000), false);
+      resolver.advance(
+          PassSpec.of(send(people.mentions("more", 2000, 80_000)), new PassKind.LoadStart(50_000)));
       assertThat(resolver.resolution().model().madeFor()).isBetween(50_000L, 50_010L);
       InvariantChecker.of(resolver, corpus);
     }
@@ -204,7 +196,13 @@ final class EpochResolverTest {
       List<Mention> sent,
       boolean refit) {
     FusingWorkers pipeline = new FusingWorkers(workers);
-    ResolutionState next = resolver.runEpoch(pipeline, from, send(sent), refit).resolution();
+    ResolutionState next =
+        resolver
+            .runEpoch(
+                pipeline,
+                from,
+                PassSpec.of(send(sent)).withRefitRequested(refit).with(refitAllowance))
+            .resolution();
     pipeline.flush();
     workers.endEpoch();
     return next;
@@ -317,8 +315,7 @@ final class EpochResolverTest {
           .runEpoch(
               new FusingWorkers(watched),
               ResolutionState.EMPTY,
-              source(people.mentions("m", 3000, 500)),
-              false);
+              PassSpec.of(source(people.mentions("m", 3000, 500))));
     }
     assertThat(visits.get()).isGreaterThan(100);
   }

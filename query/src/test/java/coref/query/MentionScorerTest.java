@@ -12,6 +12,7 @@ import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Table;
+import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;
 import coref.model.Model;
@@ -84,7 +85,7 @@ final class MentionScorerTest {
     FusingWorkers pipeline = new FusingWorkers(workers);
     ResolutionState resolution =
         new EpochResolver(models, InferenceSettings.STANDARD, null)
-            .runEpoch(pipeline, ResolutionState.EMPTY, input, false)
+            .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
             .resolution();
     QueryIndex.update(pipeline, resolution, 1, PassPosition.ONLY);
     pipeline.flush();

@@ -5,7 +5,6 @@ import static java.util.stream.Collectors.toSet;
 import coref.distributor.disk.DiskBudget;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
-import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
@@ -62,7 +61,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
     this.base = base;
     this.stacks = base.segments();
     this.published = blobsOf(stacks);
-    models.startEpoch(base, () -> RefitDiskSpace.ENOUGH, true);
+    models.startEpoch(base);
   }
 
   ModelStore models() {

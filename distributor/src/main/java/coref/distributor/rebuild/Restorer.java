@@ -12,7 +12,7 @@ import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.rebuild.BodyImporter;
 import coref.inference.stages.rebuild.DerivedTableRebuild;
-import coref.inference.stages.refit.RefitController.CorpusSize;
+import coref.inference.stages.refit.CorpusSize;
 import coref.model.Model;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.BadInputException;

@@ -10,6 +10,9 @@ import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
+import coref.inference.pass.PassResult;
+import coref.inference.pass.PassSpec;
+import coref.inference.pass.RefitAllowance;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.Slice;
@@ -31,8 +34,6 @@ import java.util.function.UnaryOperator;
  * the mentions, the settings and the number of shards, and not on where the stages run.
  */
 public class BatchJob {
-  private static final MentionInput NOTHING = (part, parts, consumer) -> {};
-
   private final BatchWorkers workers;
   private final ModelStore models;
   private final InferenceSettings settings;
@@ -41,6 +42,7 @@ public class BatchJob {
   private final List<Counters> rounds = new ArrayList<>();
   private EpochResolver resolver;
   private UnaryOperator<Stage> interceptor = stage -> stage;
+  private RefitAllowance refitAllowance = RefitAllowance.UNLIMITED;
   private ResolutionState resolution = ResolutionState.EMPTY;
 
   /** With a null model, one is fitted. */
@@ -73,9 +75,19 @@ public class BatchJob {
     this.interceptor = interceptor;
   }
 
+  /** Limits the refits of all later epochs, as a service's disks and passes do. */
+  public void limitRefits(RefitAllowance allowance) {
+    refitAllowance = allowance;
+  }
+
   /** Adds the mentions, and runs epochs until the search has settled. */
   public ResolutionState resolve(MentionInput input) {
-    advance(input, false);
+    return resolve(PassSpec.of(input));
+  }
+
+  /** The same, beginning with this pass. */
+  public ResolutionState resolve(PassSpec first) {
+    advance(first);
     while (!resolution.settled()) {
       advance();
     }
@@ -84,7 +96,7 @@ public class BatchJob {
 
   /** Runs one epoch without new mentions. */
   public ResolutionState advance() {
-    return advance(NOTHING, false);
+    return advance(MentionInput.NOTHING, false);
   }
 
   /** One epoch. */
@@ -95,12 +107,17 @@ public class BatchJob {
   /** The same. With the last epoch's sizes it also settles the ids, as a service does. */
   public ResolutionState advance(
       MentionInput input, boolean refit, SettleIds.PublishedSizes published) {
+    return advance(PassSpec.of(input).withRefitRequested(refit).withPublished(published));
+  }
+
+  /** One epoch, which begins with this pass. */
+  public ResolutionState advance(PassSpec first) {
     ResolutionState base = resolution;
     long steps = totals.get(DecisionStages.UNFINISHED);
-    epoch(pipeline -> resolver.runEpoch(pipeline, base, input, refit, published));
+    epoch(pipeline -> resolver.runEpoch(pipeline, base, first.with(refitAllowance)));
     for (; steps < totals.get(DecisionStages.UNFINISHED); steps++) {
-      MentionInput step = NOTHING.during(RecoveryPass.STEP);
-      epoch(pipeline -> resolver.runEpoch(pipeline, resolution.atSameEpoch(base), step, false));
+      PassSpec step = PassSpec.of(MentionInput.NOTHING, RecoveryPass.STEP).with(refitAllowance);
+      epoch(pipeline -> resolver.runEpoch(pipeline, resolution.atSameEpoch(base), step));
     }
     return resolution;
   }
@@ -114,7 +131,7 @@ public class BatchJob {
     return resolution;
   }
 
-  private ResolutionState epoch(Function<FusingWorkers, EpochResolver.Result> stages) {
+  private ResolutionState epoch(Function<FusingWorkers, PassResult> stages) {
     Workers observed =
         new Workers() {
           @Override
@@ -128,7 +145,7 @@ public class BatchJob {
           }
         };
     FusingWorkers pipeline = new FusingWorkers(observed);
-    EpochResolver.Result outcome = stages.apply(pipeline);
+    PassResult outcome = stages.apply(pipeline);
     totals.add(pipeline.flush());
     workers.endEpoch();
     totals.add(outcome.totals());

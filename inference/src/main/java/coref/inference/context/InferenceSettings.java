@@ -12,6 +12,8 @@ import java.io.Serializable;
  * @param taskBytes how much one task may hold in memory; see {@link ShardOverflowException}
  * @param fitBytes how much of the distributor's heap a fit may take. Its sample shrinks to suit
  * @param workerHeapBytes how much of its heap a worker has for a task that cannot be divided
+ * @param idSalt zero if the tables know every entity id that was ever served. Otherwise a number
+ *     that sets the ids of this history apart from those of the one that was lost
  */
 public record InferenceSettings(
     long seed,
@@ -22,7 +24,8 @@ public record InferenceSettings(
     long fullMentions,
     long taskBytes,
     long fitBytes,
-    long workerHeapBytes)
+    long workerHeapBytes,
+    long idSalt)
     implements Serializable {
 
   /** Sampling an entity takes about this many times the bytes of its row. */
@@ -62,7 +65,8 @@ public record InferenceSettings(
         Integer.MAX_VALUE,
         taskBytes,
         Long.MAX_VALUE,
-        Long.MAX_VALUE);
+        Long.MAX_VALUE,
+        0);
   }
 
   /**
@@ -132,7 +136,8 @@ public record InferenceSettings(
         fullMentions,
         taskBytes,
         fitBytes,
-        workerHeapBytes);
+        workerHeapBytes,
+        idSalt);
   }
 
   public InferenceSettings withSliceMentions(long sliceMentions) {
@@ -145,7 +150,8 @@ public record InferenceSettings(
         fullMentions,
         taskBytes,
         fitBytes,
-        workerHeapBytes);
+        workerHeapBytes,
+        idSalt);
   }
 
   public InferenceSettings withTaskBytes(long taskBytes) {
@@ -158,7 +164,8 @@ public record InferenceSettings(
         fullMentions,
         taskBytes,
         fitBytes,
-        workerHeapBytes);
+        workerHeapBytes,
+        idSalt);
   }
 
   public InferenceSettings withFitBytes(long fitBytes) {
@@ -171,7 +178,8 @@ public record InferenceSettings(
         fullMentions,
         taskBytes,
         fitBytes,
-        workerHeapBytes);
+        workerHeapBytes,
+        idSalt);
   }
 
   public InferenceSettings withWorkerHeapBytes(long workerHeapBytes) {
@@ -184,7 +192,8 @@ public record InferenceSettings(
         fullMentions,
         taskBytes,
         fitBytes,
-        workerHeapBytes);
+        workerHeapBytes,
+        idSalt);
   }
 
   public InferenceSettings withSamplerSettings(SamplerSettings samplerSettings) {
@@ -197,7 +206,22 @@ public record InferenceSettings(
         fullMentions,
         taskBytes,
         fitBytes,
-        workerHeapBytes);
+        workerHeapBytes,
+        idSalt);
+  }
+
+  public InferenceSettings withIdSalt(long idSalt) {
+    return new InferenceSettings(
+        seed,
+        samplerSettings,
+        placement,
+        rounds,
+        sliceMentions,
+        fullMentions,
+        taskBytes,
+        fitBytes,
+        workerHeapBytes,
+        idSalt);
   }
 
   public InferenceSettings withSeed(long seed) {
@@ -210,6 +234,7 @@ public record InferenceSettings(
         fullMentions,
         taskBytes,
         fitBytes,
-        workerHeapBytes);
+        workerHeapBytes,
+        idSalt);
   }
 }

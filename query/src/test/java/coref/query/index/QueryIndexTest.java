@@ -7,6 +7,7 @@ import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.pass.PassSpec;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.admission.MentionInput;
 import coref.model.mentions.Mention;
@@ -54,7 +55,10 @@ class QueryIndexTest {
       for (int epoch = 1; epoch <= 8 || !resolution.settled(); epoch++) {
         MentionInput input = epoch <= 8 ? batch(random, epoch) : (part, parts, consumer) -> {};
         FusingWorkers pipeline = new FusingWorkers(workers);
-        resolution = resolver.runEpoch(pipeline, resolution, input, epoch == 5).resolution();
+        resolution =
+            resolver
+                .runEpoch(pipeline, resolution, PassSpec.of(input).withRefitRequested(epoch == 5))
+                .resolution();
         QueryIndex.update(pipeline, resolution, epoch, PassPosition.ONLY);
         pipeline.flush();
         workers.endEpoch();

@@ -3,7 +3,6 @@ package coref.store.worker;
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
 import coref.inference.context.ModelStore;
-import coref.inference.context.RefitDiskSpace;
 import coref.model.Model;
 import coref.store.BlobStore;
 import coref.store.snapshot.Manifest;
@@ -11,7 +10,6 @@ import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.util.function.Supplier;
 
 /**
  * Models as blobs. An address is {@code blob:version}, so it names the same model in any storage
@@ -27,37 +25,12 @@ public final class BlobModelStore implements ModelStore {
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(CACHED).build();
 
   private long epoch;
-  private transient Supplier<RefitDiskSpace> diskSpace;
-  private boolean refitImmediately;
-  private long idSalt;
 
   public BlobModelStore() {}
 
   /** Names the snapshot whose successor is being built, and owns the models saved from now on. */
-  public void startEpoch(
-      Manifest base, Supplier<RefitDiskSpace> diskSpace, boolean refitImmediately) {
-    this.refitImmediately = refitImmediately;
+  public void startEpoch(Manifest base) {
     this.epoch = base.epoch() + 1;
-    this.diskSpace = diskSpace;
-  }
-
-  public void setIdSalt(long idSalt) {
-    this.idSalt = idSalt;
-  }
-
-  @Override
-  public long idSalt() {
-    return idSalt;
-  }
-
-  @Override
-  public RefitDiskSpace diskSpaceForRefit() {
-    return diskSpace.get();
-  }
-
-  @Override
-  public boolean mayRefitImmediately() {
-    return refitImmediately;
   }
 
   @Override

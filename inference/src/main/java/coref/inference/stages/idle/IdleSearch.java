@@ -1,6 +1,5 @@
 package coref.inference.stages.idle;
 
-import coref.inference.EpochResolver.Result;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
@@ -8,6 +7,7 @@ import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.Stage;
+import coref.inference.pass.PassResult;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.rounds.Rounds;
@@ -31,7 +31,7 @@ public final class IdleSearch {
    *
    * @param pass each number draws other random choices
    */
-  public static Result run(
+  public static PassResult run(
       FusingWorkers workers,
       ModelStore models,
       InferenceSettings settings,
@@ -52,7 +52,7 @@ public final class IdleSearch {
         Rounds.runOneRound(workers, context, scan, new ScoreBlocksStage(context));
     Counters totals = new Counters();
     rounds.forEach(totals::add);
-    return new Result(
+    return new PassResult(
         previous.afterMoves(totals.get(CounterNames.GAIN), totals.get(CounterNames.ENTITIES)),
         totals,
         rounds);

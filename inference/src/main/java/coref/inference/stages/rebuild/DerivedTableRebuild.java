@@ -26,7 +26,7 @@ import coref.inference.stages.fitting.FindProlificEntitiesStage;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.inference.stages.fitting.NewSourceDetector;
 import coref.inference.stages.refit.ClearGenerationStage;
-import coref.inference.stages.refit.RefitController.CorpusSize;
+import coref.inference.stages.refit.CorpusSize;
 import coref.inference.stages.refit.RescoreEntitiesStage;
 import coref.inference.stages.rounds.BlockingStage;
 import coref.model.Model;

@@ -12,6 +12,9 @@ import coref.inference.context.RefitDiskSpace;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.KeyRange;
+import coref.inference.dataflow.Workers;
+import coref.inference.pass.PassSpec;
+import coref.inference.pass.RefitAllowance;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.ModelRef;
 import coref.inference.schema.ResolutionState.RefitPhase;
@@ -20,30 +23,45 @@ import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.inference.stages.fitting.RefitTrial;
-import coref.inference.stages.refit.RefitController.CorpusSize;
-import coref.inference.stages.refit.RefitController.ModelState;
 import coref.model.Model;
+import coref.model.TrainingSampleBySource;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.function.BiFunction;
 import java.util.function.LongFunction;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
-class RefitControllerTest {
+class RefitRunnerTest {
+  /** What a distributor keeps from one pass to the next. */
+  private record Refits(ModelStore models, InferenceSettings settings, BackgroundFit fit) {
+    Refits(
+        ModelStore models,
+        InferenceSettings settings,
+        BiFunction<Model, TrainingSampleBySource, RefitTrial> fitter) {
+      this(models, settings, new BackgroundFit(fitter));
+    }
+
+    RefitRunner in(Workers workers, ResolutionState previous) {
+      return new RefitRunner(
+          workers, models, settings, fit, previous, PassSpec.of(MentionInput.NOTHING));
+    }
+  }
+
   /** The fit here needs 2 KiB for each mention of its sample. */
   @ParameterizedTest
   @ValueSource(ints = {1, 8})
   void aPurgesRefitTakesASampleThatTheHeapHasRoomFor(int mebibytes) {
     InferenceSettings settings = InferenceSettings.STANDARD.withFitBytes(mebibytes << 20);
     InMemoryModelStore models = new InMemoryModelStore();
-    RefitController refits =
-        new RefitController(
+    Refits refits =
+        new Refits(
             models,
             settings,
             (old, sample) -> {
@@ -58,14 +76,14 @@ class RefitControllerTest {
       MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 5000, 1200));
       ResolutionState stored =
           new EpochResolver(models, settings, TestPopulation.MODEL)
-              .runEpoch(pipeline, ResolutionState.EMPTY, input, false)
+              .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
               .resolution();
       pipeline.flush();
       workers.endEpoch();
 
       ModelState state = new ModelState(stored.model(), 0, stored.score(), RefitProgress.FOR_PURGE);
       while (state.isFitting()) {
-        state = refits.afterSearch(workers, stored, state, new CorpusSize(5000, 0), false);
+        state = refits.in(workers, stored).advance(state, new CorpusSize(5000, 0), false);
       }
 
       assertThat(state.model().refitGivenUp()).isNull();
@@ -77,8 +95,8 @@ class RefitControllerTest {
   void aPassThatIsThrownAwayLeavesItsFitToTheSameEpochAndToNoOther() {
     InMemoryModelStore models = new InMemoryModelStore();
     AtomicInteger fits = new AtomicInteger();
-    RefitController refits =
-        new RefitController(
+    Refits refits =
+        new Refits(
             models,
             InferenceSettings.STANDARD,
             (old, sample) -> {
@@ -91,8 +109,8 @@ class RefitControllerTest {
           new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL);
       MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
       ResolutionState stored =
-          resolver.runEpoch(pipeline, ResolutionState.EMPTY, input, false).resolution();
-      ResolutionState later = resolver.runEpoch(pipeline, stored, input, false).resolution();
+          resolver.runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input)).resolution();
+      ResolutionState later = resolver.runEpoch(pipeline, stored, PassSpec.of(input)).resolution();
       pipeline.flush();
       workers.endEpoch();
 
@@ -102,7 +120,7 @@ class RefitControllerTest {
       for (ResolutionState previous : List.of(stored, stored, later)) {
         ModelState state = fitting;
         while (state.isFitting()) {
-          state = refits.afterSearch(workers, previous, state, new CorpusSize(500, 0), false);
+          state = refits.in(workers, previous).advance(state, new CorpusSize(500, 0), false);
         }
         workers.run(new ClearGenerationStage(1));
         counts.add(fits.get());
@@ -116,23 +134,23 @@ class RefitControllerTest {
   @ValueSource(ints = {400, 200})
   void aPurgesRefitHasAReviewIfOneWasDueAndElseLeavesGrowthCounted(int fittedTo) {
     InMemoryModelStore models = new InMemoryModelStore();
-    RefitController refits = new RefitController(models, InferenceSettings.STANDARD);
+    Refits refits = new Refits(models, InferenceSettings.STANDARD, RefitTrial::of);
     try (InMemoryWorkers workers = new InMemoryWorkers(2, 1)) {
       FusingWorkers pipeline = new FusingWorkers(workers);
       MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
       ResolutionState stored =
           new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL)
-              .runEpoch(pipeline, ResolutionState.EMPTY, input, false)
+              .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
               .resolution();
       pipeline.flush();
       workers.endEpoch();
 
-      var earlier = refits.save(TestPopulation.MODEL, new CorpusSize(fittedTo, 0));
+      var earlier = new CorpusSize(fittedTo, 0).save(TestPopulation.MODEL, models);
       earlier = new ModelRef(earlier.version(), earlier.address(), fittedTo, 0, fittedTo);
       earlier = earlier.withArrived(Map.of(Model.UNFAMILIAR, 8L));
       ModelState state = new ModelState(earlier, 0, stored.score(), RefitProgress.FOR_PURGE);
       while (state.isFitting()) {
-        state = refits.afterSearch(workers, stored, state, new CorpusSize(500, 0), false);
+        state = refits.in(workers, stored).advance(state, new CorpusSize(500, 0), false);
       }
 
       assertThat(state.generation()).isOne();
@@ -140,7 +158,7 @@ class RefitControllerTest {
           .as("they may have come after the sample")
           .containsEntry(Model.UNFAMILIAR, 8L);
       boolean due = fittedTo == 200;
-      assertThat(refits.review(state, true) != null).isEqualTo(due);
+      assertThat(refits.in(workers, stored).sliceToReview(state, true) != null).isEqualTo(due);
       assertThat(state.model().corpusSize()).isEqualTo(due ? 500 : fittedTo);
     }
   }
@@ -159,8 +177,8 @@ class RefitControllerTest {
       int kind, long atSample, long meanwhile, long atEnd, long left) {
     InMemoryModelStore models = new InMemoryModelStore();
     CompletableFuture<Double> regret = new CompletableFuture<>();
-    RefitController refits =
-        new RefitController(
+    Refits refits =
+        new Refits(
             models,
             InferenceSettings.STANDARD,
             (old, sample) -> new RefitTrial(ModelFitter.fit(sample), regret.join()));
@@ -169,7 +187,7 @@ class RefitControllerTest {
       MentionInput input = TestPopulation.source(new TestPopulation(1).mentions("m", 500, 120));
       ResolutionState stored =
           new EpochResolver(models, InferenceSettings.STANDARD, TestPopulation.MODEL)
-              .runEpoch(pipeline, ResolutionState.EMPTY, input, false)
+              .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(input))
               .resolution();
       pipeline.flush();
       workers.endEpoch();
@@ -179,14 +197,14 @@ class RefitControllerTest {
           sum -> new ModelState(old.withArrived(Map.of(kind, sum)), 0, stored.score(), trying);
 
       // An epoch that adds a mention does not wait for the fit.
-      refits.afterSearch(workers, stored, counting.apply(atSample), new CorpusSize(501, 0), false);
-      refits.afterSearch(workers, stored, counting.apply(meanwhile), new CorpusSize(501, 0), false);
+      refits.in(workers, stored).advance(counting.apply(atSample), new CorpusSize(501, 0), false);
+      refits.in(workers, stored).advance(counting.apply(meanwhile), new CorpusSize(501, 0), false);
       regret.complete(0.0);
       CorpusSize size = new CorpusSize(500, 0);
-      ModelState state = refits.afterSearch(workers, stored, counting.apply(atEnd), size, false);
+      ModelState state = refits.in(workers, stored).advance(counting.apply(atEnd), size, false);
       if (kind == Model.UNFAMILIAR) {
-        state = RefitController.reviewed(state, refits.review(state, true));
-        state = refits.afterSearch(workers, stored, state, size, false);
+        state = state.reviewed(refits.in(workers, stored).sliceToReview(state, true));
+        state = refits.in(workers, stored).advance(state, size, false);
       }
 
       assertThat(state.model().arrived().getOrDefault(kind, 0L)).isEqualTo(left);
@@ -199,7 +217,7 @@ class RefitControllerTest {
   @ValueSource(ints = {2000, 280})
   void aLesserSourceThatDoublesDuringARefitCallsForAnother(int arriving) {
     InMemoryModelStore models = new InMemoryModelStore();
-    RefitController refits = new RefitController(models, InferenceSettings.STANDARD);
+    Refits refits = new Refits(models, InferenceSettings.STANDARD, RefitTrial::of);
     TestPopulation people = new TestPopulation(1);
     List<Mention> corpus = new ArrayList<>(people.mentions("m", 1500, 300));
     for (Mention m : people.mentions("n", 600, 150)) {
@@ -210,7 +228,7 @@ class RefitControllerTest {
       FusingWorkers pipeline = new FusingWorkers(workers);
       ResolutionState stored =
           new EpochResolver(models, InferenceSettings.STANDARD, null)
-              .runEpoch(pipeline, ResolutionState.EMPTY, TestPopulation.source(corpus), false)
+              .runEpoch(pipeline, ResolutionState.EMPTY, PassSpec.of(TestPopulation.source(corpus)))
               .resolution();
       pipeline.flush();
       workers.endEpoch();
@@ -222,9 +240,9 @@ class RefitControllerTest {
       ModelRef old = stored.model().withArrived(Map.of(kind, (long) arriving));
       CorpusSize size = new CorpusSize(corpus.size(), 0);
       ModelState state = new ModelState(old, 0, stored.score(), rescoring);
-      state = refits.afterSearch(workers, stored, state, size, false);
-      state = RefitController.reviewed(state, refits.review(state, true));
-      state = refits.afterSearch(workers, stored, state, size, false);
+      state = refits.in(workers, stored).advance(state, size, false);
+      state = state.reviewed(refits.in(workers, stored).sliceToReview(state, true));
+      state = refits.in(workers, stored).advance(state, size, false);
 
       assertThat(state.is(RefitPhase.DUE)).isEqualTo(arriving > 600);
     }
@@ -248,7 +266,10 @@ class RefitControllerTest {
       for (int epoch = 0; epoch < 20 && state.generation() == 0; epoch++) {
         FusingWorkers pipeline = new FusingWorkers(workers);
         MentionInput input = TestPopulation.source(corpus.subList(0, epoch == 0 ? 199 : 200));
-        state = resolver.runEpoch(pipeline, state, input, epoch == 1).resolution();
+        state =
+            resolver
+                .runEpoch(pipeline, state, PassSpec.of(input).withRefitRequested(epoch == 1))
+                .resolution();
         pipeline.flush();
         workers.endEpoch();
         epochsOnTheOldTables += 1 - state.generation();
@@ -261,32 +282,25 @@ class RefitControllerTest {
 
   @Test
   void aRecoveryPassGivesUpARescoringThatHasNoRoom() {
-    record FullDisks(ModelStore models) implements ModelStore {
-      @Override
-      public String save(Model model) {
-        return models.save(model);
-      }
-
-      @Override
-      public Model load(String address) {
-        return models.load(address);
-      }
-
-      @Override
-      public RefitDiskSpace diskSpaceForRefit() {
-        return RefitDiskSpace.NONE;
-      }
-    }
-    RefitController refits =
-        new RefitController(new FullDisks(new InMemoryModelStore()), InferenceSettings.STANDARD);
+    InMemoryModelStore models = new InMemoryModelStore();
     CorpusSize size = new CorpusSize(100, 0);
-    ModelRef model = refits.save(TestPopulation.MODEL, size);
+    ModelRef model = size.save(TestPopulation.MODEL, models);
     RefitProgress rescoring = new RefitProgress(RefitPhase.RESCORING, model, new Slice(1, 2), 0);
     RecoveryPass pass = new RecoveryPass(RecoveryPass.RecoveryAction.RESOLVE, KeyRange.ALL, null);
 
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
+      PassSpec spec =
+          PassSpec.of(MentionInput.NOTHING, pass)
+              .with(new RefitAllowance(() -> RefitDiskSpace.NONE, true));
       ModelState state =
-          refits.duringRecovery(workers, new ModelState(model, 0, 0, rescoring), size, 2, pass);
+          new RefitRunner(
+                  workers,
+                  models,
+                  InferenceSettings.STANDARD,
+                  new BackgroundFit(),
+                  ResolutionState.EMPTY,
+                  spec)
+              .duringRecovery(new ModelState(model, 0, 0, rescoring), size, false);
 
       assertThat(state.refit()).isNull();
       assertThat(state.model().refitGivenUp()).contains("no room");
@@ -295,25 +309,26 @@ class RefitControllerTest {
 
   @Test
   void aFitThatOutgrowsTheHeapIsGivenUpAndNotBegunAgain() {
-    RefitController refits =
-        new RefitController(
-            new InMemoryModelStore(),
+    InMemoryModelStore models = new InMemoryModelStore();
+    Refits refits =
+        new Refits(
+            models,
             InferenceSettings.STANDARD,
             (old, sample) -> {
               throw new OutOfMemoryError("Java heap space");
             });
     ModelState state =
-        new ModelState(refits.save(TestPopulation.MODEL, new CorpusSize(100, 0)), 0, 0, null);
+        new ModelState(new CorpusSize(100, 0).save(TestPopulation.MODEL, models), 0, 0, null);
     CorpusSize outgrown = new CorpusSize(3000, 0);
     ResolutionState previous =
         new ResolutionState(1, 3000, 0, 0, 0, state.model(), 0, 0, null, 0, 0, 0, 0, null, 0, null);
 
     try (InMemoryWorkers workers = new InMemoryWorkers(1, 1)) {
-      state = refits.afterSearch(workers, previous, state, outgrown, true);
+      state = refits.in(workers, previous).advance(state, outgrown, true);
       assertThat(state.refit()).isNull();
       assertThat(state.model().refitGivenUp()).contains("memory");
 
-      assertThat(refits.afterSearch(workers, previous, state, outgrown, false)).isEqualTo(state);
+      assertThat(refits.in(workers, previous).advance(state, outgrown, false)).isEqualTo(state);
     }
   }
 }

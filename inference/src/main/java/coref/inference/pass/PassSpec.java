@@ -1,0 +1,117 @@
+package coref.inference.pass;
+
+import coref.inference.context.RecoveryPass;
+import coref.inference.context.RecoveryPass.RecoveryAction;
+import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.ids.SettleIds.PublishedSizes;
+
+/**
+ * All that is asked of one pass.
+ *
+ * @param endsRecovery whether it makes up for earlier passes of its epoch, which left the model as
+ *     it was
+ * @param refitRequested whether to begin a refit although the corpus has not outgrown its model
+ * @param published the entities' sizes in the last snapshot, by which ids are settled. It is null
+ *     unless a snapshot is going to show the outcome of this pass
+ * @param idSalt see {@link coref.inference.context.InferenceSettings#idSalt}
+ */
+public record PassSpec(
+    MentionInput mentions,
+    PassKind kind,
+    boolean endsRecovery,
+    boolean refitRequested,
+    RefitAllowance refitAllowance,
+    PublishedSizes published,
+    long idSalt) {
+
+  /** An ordinary pass, with no limits and no snapshot. */
+  public static PassSpec of(MentionInput mentions) {
+    return of(mentions, PassKind.ORDINARY);
+  }
+
+  public static PassSpec of(MentionInput mentions, RecoveryPass recovery) {
+    return of(mentions, new PassKind.Recovery(recovery));
+  }
+
+  public static PassSpec of(MentionInput mentions, PassKind kind) {
+    return new PassSpec(mentions, kind, false, false, RefitAllowance.UNLIMITED, null, 0);
+  }
+
+  /** A pass that ends a recovery begins no load, since the epoch has had other passes. */
+  public PassSpec endingRecovery() {
+    PassKind ending = kind instanceof PassKind.LoadStart ? PassKind.ORDINARY : kind;
+    return new PassSpec(mentions, ending, true, refitRequested, refitAllowance, published, idSalt);
+  }
+
+  public PassSpec withRefitRequested(boolean requested) {
+    return new PassSpec(mentions, kind, endsRecovery, requested, refitAllowance, published, idSalt);
+  }
+
+  public PassSpec with(RefitAllowance allowance) {
+    return new PassSpec(mentions, kind, endsRecovery, refitRequested, allowance, published, idSalt);
+  }
+
+  public PassSpec withPublished(PublishedSizes sizes) {
+    return new PassSpec(
+        mentions, kind, endsRecovery, refitRequested, refitAllowance, sizes, idSalt);
+  }
+
+  public PassSpec withIdSalt(long salt) {
+    return new PassSpec(
+        mentions, kind, endsRecovery, refitRequested, refitAllowance, published, salt);
+  }
+
+  /** Null unless it is a {@link PassKind.Recovery}. */
+  public RecoveryPass recovery() {
+    return kind instanceof PassKind.Recovery recovery ? recovery.pass() : null;
+  }
+
+  /** Null unless it takes some names only. */
+  public PassKind.ByName byName() {
+    return kind instanceof PassKind.ByName byName ? byName : null;
+  }
+
+  public boolean isRecovery() {
+    return kind instanceof PassKind.Recovery;
+  }
+
+  public boolean is(RecoveryAction action) {
+    return isRecovery() && recovery().action() == action;
+  }
+
+  /** Whether its mentions are new ones that get an entity as usual. */
+  public boolean resolvesMentions() {
+    return !isRecovery() || is(RecoveryAction.RESOLVE);
+  }
+
+  public boolean quarantines() {
+    return isRecovery() && recovery().quarantines();
+  }
+
+  /** Whether it takes up the search that earlier passes have left. */
+  public boolean resumesSearch() {
+    return !isRecovery() && !(kind instanceof PassKind.AfterSteps);
+  }
+
+  /** The number of mentions that a model is to be made for, or 0 if that is what is stored. */
+  public long expectedCorpus() {
+    return kind instanceof PassKind.LoadStart load ? load.expectedCorpus() : 0;
+  }
+
+  /** What later passes take, if a fit is to see that too; otherwise null. */
+  public MentionInput unread() {
+    return byName() == null ? null : byName().unread();
+  }
+
+  /** Whether it begins with a fit, whatever the model in use. */
+  public boolean beginsLoad() {
+    return expectedCorpus() > 0 || unread() != null;
+  }
+
+  /**
+   * Whether the corpus has more of some names than of others after it, which would mislead a fit.
+   */
+  public boolean leavesOutNames() {
+    return byName() != null && !byName().last();
+  }
+}
