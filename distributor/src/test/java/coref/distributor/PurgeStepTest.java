@@ -16,6 +16,7 @@ import coref.model.mentions.Mention;
 import coref.store.BlobStore;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
+import coref.store.snapshot.EpochPin;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.ErasureState.PurgePhase;
@@ -48,6 +49,7 @@ final class PurgeStepTest {
   private EpochPointer pointer;
   private EpochBuilder builder;
   private GarbageCollector collector;
+  private List<EpochPin> pins = List.of();
 
   @BeforeEach
   void open(@TempDir Path folder) throws IOException {
@@ -149,6 +151,41 @@ final class PurgeStepTest {
     assertThat(pointer.at(1)).isEmpty();
   }
 
+  @Test
+  void aPinnedEpochKeepsAllItsBlobsUntilThePinIsGone() throws Exception {
+    List<Long> blobs = publish(ErasureState.NONE).blobs().boxed().toList();
+    pins = List.of(new EpochPin("a job", 1));
+    for (int i = 0; i < 20; i++) {
+      publish(ErasureState.NONE);
+      collectAfter(RETENTION);
+    }
+    collector = new GarbageCollector(local.storage, RETENTION, clock::get);
+    collector.onPublished(pointer.latest());
+    collectAfter(RETENTION);
+    assertThat(pointer.at(1)).isPresent();
+    assertThat(pointer.at(2)).isEmpty();
+    assertThat(storedBlobsOf(1)).containsAll(blobs);
+
+    pins = List.of();
+    publish(ErasureState.NONE);
+    collectAfter(RETENTION);
+    assertThat(pointer.at(1)).isEmpty();
+    assertThat(pointer.latest().blobs().boxed()).containsAll(storedBlobsOf(1));
+  }
+
+  @Test
+  void aPurgeTakesAPinnedEpochToo() throws Exception {
+    publish(ERASED);
+    pins = List.of(new EpochPin("a job", 1));
+    publish(ERASED);
+    collectAfter(RETENTION);
+
+    publish(ERASED.afterEpoch(0, 1, 1, 0).afterPurge(REWRITING, 3));
+    collectAfter(Duration.ofSeconds(5));
+    assertThat(pointer.at(1)).isEmpty();
+    assertThat(pointer.latest().blobs().boxed()).containsAll(storedBlobsOf(1));
+  }
+
   private List<Long> storedBlobsOf(long epoch) throws IOException {
     return local.storage.blobs().list().stream()
         .filter(blob -> blob.epoch() == epoch)
@@ -167,7 +204,7 @@ final class PurgeStepTest {
         new Mention("m" + base.epoch(), null, Mention.Type.PERSON, "Ann Lee", Map.of(), null);
     local.storage.log().appender().append(LogEntry.of(List.of(mention)).get(0)).join();
     Manifest built = builder.build(base, local.storage.log().cut(base.cut()), 0);
-    Manifest next = built.with(built.provenance().with(erasures));
+    Manifest next = built.with(built.provenance().with(erasures).withPins(pins));
     pointer.publish(next);
     collector.onPublished(next);
     return next;

@@ -171,6 +171,29 @@ final class SnapshotRebuilderTest {
     assertThat(next.resolution().settled()).isTrue();
   }
 
+  @Test
+  void anUpgradeOfTheRecordAloneKeepsTheDerivedTablesAndQueriesGoOn() throws IOException {
+    FormatVersions now = FormatVersions.CURRENT;
+    Manifest old =
+        withFormat(
+            new FormatVersions(
+                now.record() - 1,
+                now.tables(),
+                now.model(),
+                now.words(),
+                now.generations(),
+                now.directory()));
+
+    Manifest upgraded = builder.rebuilder().jobFor(old, false).orElseThrow().run();
+
+    assertThat(old.needsRebuild()).isFalse();
+    assertThat(upgraded.needsUpgrade()).isFalse();
+    assertThat(upgraded.blobs().boxed()).containsAll(derivedBlobs());
+    assertThat(upgraded.segments().get(0))
+        .doesNotContainAnyElementsOf(Segment.recordOf(original.segments().get(0)));
+    assertThat(answers(upgraded)).isEqualTo(answers(original));
+  }
+
   /** Version 0.1 left entities for the next epoch's search in snapshots that it called settled. */
   @Test
   void aSettledSnapshotOwesNoSearchAfterItsUpgrade() throws IOException {

@@ -37,13 +37,13 @@ final class ShardsRdd extends RDD<ShardRunner> {
     this.attempt = attempt;
   }
 
-  private record StoredShard(int index, int shards, long attempt, byte[] segments)
+  private record StoredShard(int index, Sharding sharding, long attempt, byte[] segments)
       implements Partition, ShardRunner {
     @Override
     public Result run(Stage stage, List<byte[]> earlierWrites, List<Packet> received)
         throws IOException {
       List<Segment> base = Segment.read(new ByteReader(segments));
-      ShardTask task = new ShardTask(stage, new Sharding(shards), index, base);
+      ShardTask task = new ShardTask(stage, sharding, index, base);
       return NodeExecutor.ofThisProcess().run(task, attempt, earlierWrites, received);
     }
   }
@@ -54,7 +54,7 @@ final class ShardsRdd extends RDD<ShardRunner> {
     for (int shard = 0; shard < partitions.length; shard++) {
       ByteWriter segments = new ByteWriter();
       Segment.write(base.segments().get(shard), segments);
-      partitions[shard] = new StoredShard(shard, partitions.length, attempt, segments.toBytes());
+      partitions[shard] = new StoredShard(shard, base.sharding(), attempt, segments.toBytes());
     }
     return partitions;
   }

@@ -176,7 +176,8 @@ public final class GarbageCollector implements AutoCloseable {
     if (expired > retired && storage.pointer().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
       expired = retired; // A salvage finds rows of a lost segment in the snapshot before it.
     }
-    Set<Long> leased = held.leasedEpochs(storage.pointer().leases()).tailSet(roomNeededBefore);
+    Set<Long> leased =
+        held.wantedEpochs(storage.pointer().leases(), latest).tailSet(roomNeededBefore);
     boolean released = !held.areAllIn(leased);
     if (expired > retired || dated > stripped || !unread.isEmpty() || released) {
       long oldest = storage.pointer().oldest();
@@ -311,7 +312,7 @@ public final class GarbageCollector implements AutoCloseable {
     // Another distributor may have retired even `latest`, whose blobs live on in snapshots not seen
     // here.
     long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
-    held.update(storage.pointer());
+    held.update(storage.pointer(), latest);
     for (long epoch = Math.max(oldest, indexed + 1); epoch <= latest.epoch(); epoch++) {
       unread.add(epoch);
       indexed = epoch;

@@ -1,12 +1,17 @@
 package coref.distributor.disk;
 
+import static java.util.stream.Collectors.toCollection;
+
 import coref.store.BlobStore;
 import coref.store.snapshot.EpochLeases;
+import coref.store.snapshot.EpochPin;
 import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.Map;
 import java.util.NavigableSet;
 import java.util.Set;
@@ -17,7 +22,8 @@ import org.slf4j.LoggerFactory;
 
 /**
  * The snapshots that {@link EpochLeases} keep beyond the retention. Each keeps only the blobs that
- * an export reads, and the epochs after it are retired as usual.
+ * an export reads, and the epochs after it are retired as usual. A snapshot that has an {@link
+ * EpochPin} keeps all of its blobs.
  */
 final class HeldSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(HeldSnapshots.class);
@@ -40,12 +46,20 @@ final class HeldSnapshots {
     this.agedAt = clock.getAsLong();
   }
 
-  /** Ends the leases that have fallen silent, and returns the epochs of the others. */
-  NavigableSet<Long> leasedEpochs(EpochLeases leases) throws IOException {
+  /** Ends the leases that have fallen silent. Returns the epochs of the others, and of the pins. */
+  NavigableSet<Long> wantedEpochs(EpochLeases leases, Manifest newest) throws IOException {
     long now = clock.getAsLong();
     long elapsed = Math.min(now - agedAt, MAX_STEP.toNanos());
     agedAt = now;
-    return new TreeSet<>(leases.age(elapsed, idleLimitNanos));
+    NavigableSet<Long> wanted = pinnedBy(newest);
+    wanted.addAll(leases.age(elapsed, idleLimitNanos));
+    return wanted;
+  }
+
+  private static NavigableSet<Long> pinnedBy(Manifest newest) {
+    return newest.provenance().pins().stream()
+        .map(EpochPin::epoch)
+        .collect(toCollection(TreeSet::new));
   }
 
   /** Whether every snapshot that is held is among these. */
@@ -57,8 +71,11 @@ final class HeldSnapshots {
    * Learns which snapshots are held. Call it after reading the oldest epoch, so that one which
    * becomes held meanwhile is not missed by both.
    */
-  void update(EpochPointer pointer) throws IOException {
-    Set<Long> held = pointer.held();
+  void update(EpochPointer pointer, Manifest newest) throws IOException {
+    NavigableSet<Long> pinned = pinnedBy(newest);
+    // A pinned snapshot is kept whole from the start, but not once a purge has retired it.
+    Set<Long> held = new HashSet<>(pinned.tailSet(pointer.oldest()));
+    held.addAll(pointer.held());
     blobsByEpoch.keySet().retainAll(held);
     unread.clear();
     for (long epoch : held) {
@@ -66,7 +83,9 @@ final class HeldSnapshots {
         if (!blobsByEpoch.containsKey(epoch)) {
           ReferencedBlobs blobs = new ReferencedBlobs();
           pointer.at(epoch).ifPresent(blobs::add);
-          blobs.stripBefore(Long.MAX_VALUE, 0);
+          if (!pinned.contains(epoch)) {
+            blobs.stripBefore(Long.MAX_VALUE, 0);
+          }
           blobsByEpoch.put(epoch, blobs);
         }
       } catch (IOException | UncheckedIOException e) {

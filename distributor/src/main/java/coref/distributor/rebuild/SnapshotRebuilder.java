@@ -110,12 +110,18 @@ public final class SnapshotRebuilder {
 
   private Manifest upgrade(Manifest published) throws IOException {
     LOG.info(
-        "epoch {}: upgrading {} mentions from format {} to {}",
+        "epoch {}: upgrading {} mentions from format {} to {}, which changes {}",
         published.epoch() + 1,
         published.resolution().mentions(),
         published.provenance().format().label(),
-        FormatVersions.CURRENT.label());
-    return rebuildMakingRoom(published, blob -> false);
+        FormatVersions.CURRENT.label(),
+        published.provenance().format().outdated());
+    if (published.needsRebuild()) {
+      return rebuildMakingRoom(published, blob -> false);
+    }
+    RebuildPassExecutor passes = new RebuildPassExecutor(environment, workers, settings, published);
+    passes.rewriteRecord();
+    return passes.result(published.resolution(), published.provenance().upgraded());
   }
 
   private Manifest restore(Manifest empty, RestoreStaging.StagingState staged) throws IOException {
@@ -203,9 +209,9 @@ public final class SnapshotRebuilder {
     }
     ResolutionState rebuilt =
         new DerivedTableRebuild(passes.models(), settings, passes).run(base.resolution(), model);
-    if (base.provenance().format().record() < FormatVersions.CURRENT.record()) {
-      passes
-          .rewriteRecord(); // An older segment has no landmarks, and so is lost with its last byte.
+    if (base.provenance().format().outdated().contains(TableFamily.RECORD)) {
+      // A salvage reads an older segment less well: it may lack landmarks, and it has no salt.
+      passes.rewriteRecord();
     }
     return passes.result(rebuilt, base.provenance().upgraded());
   }

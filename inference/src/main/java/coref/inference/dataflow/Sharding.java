@@ -5,12 +5,18 @@ import java.io.Serializable;
 /**
  * Which shard holds a key. A key is a non-negative long whose top 16 bits are its bucket, and a
  * shard is a range of buckets. So a shard can be divided without rewriting a key.
+ *
+ * @param keyParts over how many keys the name index spreads a word, which may have more names than
+ *     one shard can hold. Stored keys depend on it, so it stays when the shards are divided
  */
-public record Sharding(int shards) implements Serializable {
+public record Sharding(int shards, int keyParts) implements Serializable {
   public static final int BUCKETS = 1 << 16;
 
   /** A key is short if this many of its lowest bits are zero. Files store it in fewer bytes. */
   public static final int SHORT_KEY_ZEROS = 24;
+
+  /** A new service has one key part for each so many shards. */
+  public static final int SHARDS_PER_KEY_PART = 512;
 
   private static final int LOW_BITS = 47;
   private static final long LOW = (1L << LOW_BITS) - 1;
@@ -19,6 +25,11 @@ public record Sharding(int shards) implements Serializable {
     if (shards < 1 || shards > BUCKETS) {
       throw new IllegalArgumentException("shards is " + shards + "; expected 1 to " + BUCKETS);
     }
+  }
+
+  /** As for a new service. */
+  public Sharding(int shards) {
+    this(shards, (shards - 1) / SHARDS_PER_KEY_PART + 1);
   }
 
   /** The key for a hash. */

@@ -6,6 +6,7 @@ import static coref.query.ScriptedCorpus.entity;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
@@ -499,7 +500,7 @@ class EntitySearchTest {
 
   @Test
   void aLargeClusterSpreadsTheNamesThatShareAWord() {
-    try (ScriptedCorpus large = new ScriptedCorpus(4 * NameIndexKey.SHARDS_PER_PART)) {
+    try (ScriptedCorpus large = new ScriptedCorpus(4 * Sharding.SHARDS_PER_KEY_PART)) {
       for (int i = 0; i < 800; i++) {
         String name = "Acme" + i / 16 * 111 + " Services";
         large.put(new Mention("m" + i, null, COMPANY, name, Map.of("n", "" + i), null), entity(i));

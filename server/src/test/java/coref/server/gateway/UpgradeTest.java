@@ -236,7 +236,8 @@ class UpgradeTest {
         int length = bytes.length - lastBytes.applyAsInt(bytes);
         Path cut = Files.write(folder.resolve("cut"), Arrays.copyOf(bytes, length));
         try (DamagedSegment left =
-            new DamagedSegment(new FileBytes(cut), segment.firstKey(), segment.lastKey())) {
+            new DamagedSegment(
+                new FileBytes(cut), segment.salt(), segment.firstKey(), segment.lastKey())) {
           assertThat(left.holes(InferenceTables.MENTIONS.id())).isEmpty();
         }
       }

@@ -87,6 +87,11 @@ final class LocalSegment implements SegmentBytes {
   }
 
   @Override
+  public int salt() {
+    return segment.salt();
+  }
+
+  @Override
   public void read(long from, int count, byte[] target) {
     file.read(from, count, target);
   }

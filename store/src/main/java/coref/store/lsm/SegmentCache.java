@@ -9,6 +9,7 @@ import coref.store.DurableFiles;
 import coref.store.ThreadPools;
 import coref.store.segment.DamagedSegment;
 import coref.store.segment.Layer;
+import coref.store.segment.SegmentSalt;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
@@ -161,9 +162,10 @@ public final class SegmentCache implements AutoCloseable {
       writing.add(file);
     }
     try {
+      int salt = SegmentSalt.draw();
       int checksum;
       try (OutputStream out = DiskReserve.guard(folder, Files.newOutputStream(file))) {
-        SegmentWriter writer = new SegmentWriter(out, true);
+        SegmentWriter writer = new SegmentWriter(out, true, salt);
         if (family == TableFamily.RECORD) {
           writer.addLandmarks();
         }
@@ -173,9 +175,9 @@ public final class SegmentCache implements AutoCloseable {
         }
         checksum = writer.finish();
       }
+      long blob = blobs.put(file, epoch, shard);
       Segment segment =
-          new Segment(
-              family, blobs.put(file, epoch, shard), Files.size(file), checksum, firstKey, lastKey);
+          new Segment(family, blob, Files.size(file), checksum, salt, firstKey, lastKey, List.of());
       if (!LocalSegment.seemsHere(segment, blobs)) {
         Files.move(file, fileOf(segment), StandardCopyOption.ATOMIC_MOVE);
       }

@@ -6,6 +6,7 @@ import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.DamagedSegment;
 import coref.store.segment.FileBytes;
 import coref.store.segment.SegmentBytes;
+import coref.store.segment.SegmentSalt;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -28,8 +29,8 @@ import java.util.zip.CRC32C;
  * over each copy. Whatever then passes a check in that copy is sound too. This is repeated until
  * nothing is gained, since one copy's index may lead to another's blocks.
  *
- * <p>A block's check does not name its segment, so a file that shows itself to be another segment's
- * is left out.
+ * <p>A segment from before the {@link SegmentSalt} has checks that do not name it. There, a file
+ * that shows itself to be another segment's is left out.
  */
 final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   private static final int COPY_BYTES = 64 << 10;
@@ -109,7 +110,9 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
     }
     if (!isWhole()) {
       List<Copy> usable = new ArrayList<>(copies);
-      usable.removeIf(this::isAnotherSegment);
+      if (segment.salt() == SegmentSalt.NONE) {
+        usable.removeIf(this::isAnotherSegment);
+      }
       // It has zeros where nothing is sound, which may serve better than any copy's noise.
       Copy blank = new Copy(new FileBytes(path), segment.bytes());
       copies.add(blank);
@@ -118,7 +121,7 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
     }
     FileBytes file = new FileBytes(path);
     try {
-      return new DamagedSegment(file, segment.firstKey(), segment.lastKey());
+      return new DamagedSegment(file, segment.salt(), segment.firstKey(), segment.lastKey());
     } catch (RuntimeException e) {
       file.close();
       throw e;
@@ -252,6 +255,11 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
     @Override
     public long length() {
       return segment.bytes();
+    }
+
+    @Override
+    public int salt() {
+      return segment.salt();
     }
 
     private void readOwn(long from, int count, byte[] target) {

@@ -12,10 +12,16 @@ final class ChecksummedOutput {
   private final OutputStream stream;
   private final ByteWriter buffer = new ByteWriter();
   private final CRC32C crc = new CRC32C();
+  private final int salt;
   private long flushed;
 
-  ChecksummedOutput(OutputStream stream) {
+  ChecksummedOutput(OutputStream stream, int salt) {
     this.stream = stream;
+    this.salt = salt;
+  }
+
+  int salt() {
+    return salt;
   }
 
   long position() {

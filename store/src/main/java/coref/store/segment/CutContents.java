@@ -71,7 +71,8 @@ final class CutContents {
     if (in.fixed32() != list.length) {
       return allButLast(cleared, headers);
     }
-    byte[] checksum = new ByteWriter().fixed32(SegmentReader.checksum(list, version)).toBytes();
+    byte[] checksum =
+        new ByteWriter().fixed32(SegmentReader.checksum(list, version, file.salt())).toBytes();
     int differs = Arrays.mismatch(checksum, 0, 4, tail, in.position(), in.position() + 4);
     // Otherwise it is damaged, and nobody knows where.
     boolean isCut =

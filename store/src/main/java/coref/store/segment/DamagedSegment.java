@@ -17,8 +17,9 @@ import java.util.stream.Stream;
  * is not known what the segment said. Without its list of tables, its {@link Landmarks} stand in,
  * or its {@link CutContents}, and a table of which they do not tell is one hole.
  *
- * <p>No block names its segment. Only the list of tables at its end, or landmarks that add up to
- * its length, <em>identify</em> the file. Otherwise its rows may be another segment's.
+ * <p>With a {@link SegmentSalt}, whatever passes a check is this segment's. An older file is
+ * <em>identified</em> only by the list of tables at its end, or by landmarks that add up to its
+ * length. Otherwise its rows may be another segment's.
  */
 public final class DamagedSegment implements Layer, AutoCloseable {
   private static final BiConsumer<Long, Long> IGNORED = (from, end) -> {};
@@ -34,8 +35,8 @@ public final class DamagedSegment implements Layer, AutoCloseable {
   private final boolean isIdentified;
 
   /** Reads the whole file, which it closes in the end. Only these keys count. */
-  public DamagedSegment(FileBytes file, long firstKey, long lastKey) {
-    this(file, file::close, firstKey, lastKey, IGNORED);
+  public DamagedSegment(FileBytes file, int salt, long firstKey, long lastKey) {
+    this(file.withSalt(salt), file::close, firstKey, lastKey, IGNORED);
   }
 
   private DamagedSegment(
@@ -48,16 +49,19 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     this.firstKey = firstKey;
     this.lastKey = lastKey;
     SegmentReader listed = open(file);
-    boolean hasForeignParts = listed != null && !listed.agreesWith(Landmarks.find(file, IGNORED));
+    boolean isSalted = file.salt() != SegmentSalt.NONE;
+    boolean hasForeignParts =
+        !isSalted && listed != null && !listed.agreesWith(Landmarks.find(file, IGNORED));
     if (listed != null) {
       reader = listed;
       isIdentified = true;
       sound.accept(SegmentReader.startOfContents(file), file.length());
     } else {
       Landmarks marks = Landmarks.find(file, sound);
-      Landmarks found = marks.headers().isEmpty() ? CutContents.find(file).orElse(marks) : marks;
+      Landmarks found =
+          !isSalted && marks.headers().isEmpty() ? CutContents.find(file).orElse(marks) : marks;
       reader = new SegmentReader(file, found);
-      isIdentified = marks.fileLength().equals(OptionalLong.of(file.length()));
+      isIdentified = isSalted || marks.fileLength().equals(OptionalLong.of(file.length()));
       for (int table = 0; table < Table.MAX_TABLES; table++) {
         if ((found.unknown() & 1L << table) != 0) {
           holes.put(table, new TreeMap<>(Map.of(firstKey, lastKey)));
@@ -125,7 +129,9 @@ public final class DamagedSegment implements Layer, AutoCloseable {
    * version.
    */
   private static SegmentReader open(SegmentBytes file) {
-    for (int version = SegmentWriter.VERSION; version >= SegmentReader.OLDEST_VERSION; version--) {
+    for (int version = SegmentWriter.versionFor(file.salt());
+        version >= SegmentReader.OLDEST_VERSION;
+        version--) {
       try {
         return new SegmentReader(file, version);
       } catch (CorruptSegmentException e) {

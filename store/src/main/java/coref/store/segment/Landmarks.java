@@ -45,7 +45,7 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown, Optional
     ByteWriter body = new ByteWriter().fixed64(cleared).fixed64(bitsOf(finished));
     header.ifPresent(it -> it.writeTo(body));
     byte[] bytes = body.toBytes();
-    int checksum = checksum(bytes, out.position());
+    int checksum = checksum(bytes, out.position(), out.salt());
     out.next().fixed64(MAGIC).fixed32(bytes.length).fixed32(checksum);
     out.write(bytes);
   }
@@ -111,14 +111,16 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown, Optional
     try {
       ByteReader frame = new ByteReader(file.copy(at, FRAME_BYTES)).seek(Long.BYTES);
       byte[] body = file.copy(at + FRAME_BYTES, Math.min(frame.fixed32(), MAX_BYTES));
-      return body.length > 0 && checksum(body, at) == frame.fixed32() ? new ByteReader(body) : null;
+      return body.length > 0 && checksum(body, at, file.salt()) == frame.fixed32()
+          ? new ByteReader(body)
+          : null;
     } catch (CorruptSegmentException cutShort) {
       return null;
     }
   }
 
-  private static int checksum(byte[] body, long offset) {
-    return RowBlock.crc(body, 0, body.length) ^ (int) offset;
+  private static int checksum(byte[] body, long offset, int salt) {
+    return RowBlock.crc(body, 0, body.length) ^ (int) offset ^ SegmentSalt.mask(salt, offset);
   }
 
   static long bitsOf(List<TableHeader> headers) {

@@ -15,6 +15,7 @@ public final class LargeRowReader implements Iterator<byte[]> {
 
   private final SegmentBytes bytes;
   private final long checksumOffset;
+  private final int mask;
   private final CRC32C crc = new CRC32C();
   private long offset;
 
@@ -22,6 +23,7 @@ public final class LargeRowReader implements Iterator<byte[]> {
   LargeRowReader(SegmentBytes bytes, long start, long end) {
     this.bytes = bytes;
     this.offset = start;
+    this.mask = SegmentSalt.mask(bytes.salt(), start);
     this.checksumOffset = end - Integer.BYTES;
   }
 
@@ -42,7 +44,7 @@ public final class LargeRowReader implements Iterator<byte[]> {
   private void requireIntact() {
     forEachRemaining(chunk -> {});
     int checksum = new ByteReader(bytes.copy(checksumOffset, Integer.BYTES)).fixed32();
-    if (checksum != (int) crc.getValue()) {
+    if (checksum != ((int) crc.getValue() ^ mask)) {
       throw new CorruptSegmentException("the block before " + checksumOffset + " fails its check");
     }
   }

@@ -64,8 +64,8 @@ final class RowBlock implements LayerRow {
   }
 
   /** Whether a stored block is followed by its checksum. */
-  static boolean isIntact(byte[] stored, int start, int end) {
-    return crc(stored, start, end)
+  static boolean isIntact(byte[] stored, int start, int end, int mask) {
+    return (crc(stored, start, end) ^ mask)
         == ByteBuffer.wrap(stored).order(ByteOrder.LITTLE_ENDIAN).getInt(end);
   }
 

@@ -4,6 +4,32 @@ package coref.store.segment;
 public interface SegmentBytes {
   long length();
 
+  /** The {@link SegmentSalt} of the segment that these bytes are expected to be. */
+  default int salt() {
+    return SegmentSalt.NONE;
+  }
+
+  /** The same bytes, expected to be the segment with this salt. */
+  default SegmentBytes withSalt(int salt) {
+    SegmentBytes bytes = this;
+    return new SegmentBytes() {
+      @Override
+      public long length() {
+        return bytes.length();
+      }
+
+      @Override
+      public int salt() {
+        return salt;
+      }
+
+      @Override
+      public void read(long from, int count, byte[] target) {
+        bytes.read(from, count, target);
+      }
+    };
+  }
+
   /**
    * Fills the start of the target. A copy cannot change between being checked and being used.
    *

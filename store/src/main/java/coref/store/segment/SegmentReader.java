@@ -53,8 +53,13 @@ public final class SegmentReader implements Layer {
     found.headers().forEach(it -> readers[it.table().id()] = new TableReader(bytes, it));
   }
 
+  /** Takes the salt from the bytes, so it does not check which segment they are. */
   public static SegmentReader of(byte[] segment) {
-    return new SegmentReader(SegmentBytes.wrap(segment));
+    SegmentBytes bytes = SegmentBytes.wrap(segment);
+    return new SegmentReader(
+        version(bytes) == SegmentWriter.VERSION
+            ? bytes.withSalt(new ByteReader(bytes.copy(HEADER_BYTES, Integer.BYTES)).fixed32())
+            : bytes);
   }
 
   static int version(SegmentBytes bytes) {
@@ -76,7 +81,7 @@ public final class SegmentReader implements Layer {
     ByteReader footer = new ByteReader(bytes.copy(end, FOOTER_BYTES));
     int length = footer.fixed32();
     byte[] contents = bytes.copy(end - length, length);
-    if (length == 0 || checksum(contents, version) != footer.fixed32()) {
+    if (length == 0 || checksum(contents, version, bytes.salt()) != footer.fixed32()) {
       throw new CorruptSegmentException("its list of tables fails its check");
     }
     return contents;
@@ -90,8 +95,10 @@ public final class SegmentReader implements Layer {
   }
 
   /** It covers the version too, or one wrong bit could make a file pass for an older one. */
-  static int checksum(byte[] contents, int version) {
-    return RowBlock.crc(contents, 0, contents.length) ^ (version - OLDEST_VERSION);
+  static int checksum(byte[] contents, int version, int salt) {
+    return RowBlock.crc(contents, 0, contents.length)
+        ^ (version - OLDEST_VERSION)
+        ^ SegmentSalt.mask(salt, 0);
   }
 
   @Override

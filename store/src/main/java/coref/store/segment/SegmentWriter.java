@@ -11,10 +11,10 @@ import java.util.Map;
 import java.util.Optional;
 
 /**
- * Writes a segment, table by table. The same rows give the same bytes.
+ * Writes a segment, table by table. The same rows and salt give the same bytes.
  *
  * <pre>
- * segment  = magic version table* landmark? contents contents-length contents-checksum
+ * segment  = magic version salt? table* landmark? contents contents-length contents-checksum
  * table    = landmark? (block check)* index filter landmark?
  * contents = cleared-tables count header*
  * </pre>
@@ -25,7 +25,10 @@ public final class SegmentWriter {
   /** "corefseg". */
   static final long MAGIC = 0x6765_7366_6572_6F63L;
 
-  static final int VERSION = 7;
+  static final int VERSION = 8;
+
+  /** The same layout, without a {@link SegmentSalt}. */
+  static final int UNSALTED_VERSION = 7;
 
   private final ChecksummedOutput out;
   private final boolean compressText;
@@ -34,11 +37,22 @@ public final class SegmentWriter {
   private long cleared;
   private boolean hasLandmarks;
 
-  /** Text is not worth compressing in a segment that lives for one epoch only. */
+  /** Without a salt. Text is not worth compressing in a segment that lives for one epoch only. */
   public SegmentWriter(OutputStream stream, boolean compressText) throws IOException {
-    this.out = new ChecksummedOutput(stream);
+    this(stream, compressText, SegmentSalt.NONE);
+  }
+
+  public SegmentWriter(OutputStream stream, boolean compressText, int salt) throws IOException {
+    this.out = new ChecksummedOutput(stream, salt);
     this.compressText = compressText;
-    out.next().fixed64(MAGIC).fixed32(VERSION);
+    out.next().fixed64(MAGIC).fixed32(versionFor(salt));
+    if (salt != SegmentSalt.NONE) {
+      out.next().fixed32(salt);
+    }
+  }
+
+  static int versionFor(int salt) {
+    return salt == SegmentSalt.NONE ? UNSALTED_VERSION : VERSION;
   }
 
   /**
@@ -94,7 +108,8 @@ public final class SegmentWriter {
     mark(Optional.empty());
     byte[] bytes = contents(cleared, headers);
     out.write(bytes);
-    out.next().fixed32(bytes.length).fixed32(SegmentReader.checksum(bytes, VERSION));
+    int checksum = SegmentReader.checksum(bytes, versionFor(out.salt()), out.salt());
+    out.next().fixed32(bytes.length).fixed32(checksum);
     return out.finish();
   }
 

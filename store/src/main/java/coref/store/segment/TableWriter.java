@@ -137,8 +137,9 @@ final class TableWriter implements AutoCloseable {
     }
     for (FullBlock fullBlock : waiting) {
       byte[] stored = compressed ? compressor.compress(fullBlock.bytes) : fullBlock.bytes;
+      int mask = SegmentSalt.mask(out.salt(), out.position());
       out.write(stored);
-      out.next().fixed32(RowBlock.crc(stored, 0, stored.length));
+      out.next().fixed32(RowBlock.crc(stored, 0, stored.length) ^ mask);
       index.fixed64(fullBlock.last).fixed32(stored.length + Integer.BYTES);
       blocks++;
     }

@@ -3,6 +3,8 @@ package coref.store.snapshot;
 import coref.model.Model;
 import java.io.IOException;
 import java.io.Serializable;
+import java.util.Arrays;
+import java.util.List;
 
 /**
  * The versions of all that a snapshot stores. A build rebuilds the derived tables of any snapshot
@@ -10,25 +12,56 @@ import java.io.Serializable;
  *
  * @param record of the log, the segment files and the tables of {@link TableFamily#RECORD}. These
  *     are never derived again, so a build has to read every older version of them
- * @param tables of the layout and meaning of the derived tables
+ * @param tables of the layout and meaning of the derived tables: the higher of {@code generations}
+ *     and {@code directory}
  * @param model of the model's bytes, features, summaries and keys
  * @param words a fingerprint of the normal form under which the query index files names and values
+ * @param generations what {@code tables} was raised to when the summaries or the blocking index
+ *     last changed
+ * @param directory the same for {@link TableFamily#DIRECTORY}
  */
-public record FormatVersions(int record, int tables, int model, long words)
+public record FormatVersions(
+    int record, int tables, int model, long words, int generations, int directory)
     implements Serializable {
-  private static final int RECORD = 5;
+  private static final int RECORD = 6;
 
-  /** Raise it whenever a derived table changes. Nothing else is needed. */
-  private static final int TABLES = 5;
+  // When a derived table changes, set its family's number to one above the higher of these two.
+  private static final int GENERATIONS = 6;
+  private static final int DIRECTORY = 6;
 
   /** {@code SearchTokenizerTest} keeps it true. It changes with ICU's transliterations, too. */
   private static final long WORDS = 7853130475712086787L;
 
   public static final FormatVersions CURRENT =
-      new FormatVersions(RECORD, TABLES, Model.format(), WORDS);
+      new FormatVersions(
+          RECORD, Math.max(GENERATIONS, DIRECTORY), Model.format(), WORDS, GENERATIONS, DIRECTORY);
 
   /** That of the snapshots which name none. They have the history of changes in the directory. */
   public static final FormatVersions FIRST = new FormatVersions(1, 0, 0, 0);
+
+  /** A manifest before version 5 has one number for all derived tables. */
+  public FormatVersions {
+    generations = generations == 0 ? tables : generations;
+    directory = directory == 0 ? tables : directory;
+  }
+
+  public FormatVersions(int record, int tables, int model, long words) {
+    this(record, tables, model, words, tables, tables);
+  }
+
+  /** The families that this build writes otherwise. */
+  public List<TableFamily> outdated() {
+    return Arrays.stream(TableFamily.values()).filter(family -> !isCurrent(family)).toList();
+  }
+
+  private boolean isCurrent(TableFamily family) {
+    return switch (family) {
+      case RECORD -> record == CURRENT.record;
+      case GENERATION_0, GENERATION_1 ->
+          generations == CURRENT.generations && model == CURRENT.model;
+      case DIRECTORY -> directory == CURRENT.directory && words == CURRENT.words;
+    };
+  }
 
   /** The data was written by a newer build. */
   public static final class FormatTooNewException extends IOException {

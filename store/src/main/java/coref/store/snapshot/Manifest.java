@@ -1,28 +1,12 @@
 package coref.store.snapshot;
 
-import com.fasterxml.jackson.databind.DeserializationFeature;
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.inference.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
-import coref.model.codec.ByteReader;
-import coref.model.codec.ByteWriter;
 import coref.store.log.Cut;
-import java.io.ByteArrayInputStream;
-import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.OutputStream;
-import java.io.UncheckedIOException;
 import java.util.Collections;
 import java.util.List;
-import java.util.function.Consumer;
-import java.util.function.Function;
-import java.util.stream.IntStream;
 import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.util.zip.GZIPInputStream;
-import java.util.zip.GZIPOutputStream;
 
 /**
  * One snapshot: the cut that it covers and the segments that hold it.
@@ -41,23 +25,15 @@ public record Manifest(
     EpochReport report,
     Provenance provenance) {
 
-  private static final int VERSION = 4;
+  /** Among so many consecutive {@linkplain #toDelta deltas}, each shard is once written in full. */
+  public static final int DELTA_CYCLE = 64;
 
-  /** The oldest that is read. Its head has no provenance. */
-  private static final int FIRST_VERSION = 3;
-
-  private static final ObjectMapper JSON =
-      new ObjectMapper().disable(DeserializationFeature.FAIL_ON_UNKNOWN_PROPERTIES);
-
-  /** All but the segments, which are too many for JSON. */
-  private record Header(
-      long epoch,
-      long publishedAt,
-      Cut cut,
-      ResolutionState resolution,
-      long refitRequests,
-      EpochReport report,
-      Provenance provenance) {}
+  /** Unless the provenance has the number of key parts, it is what the shards call for. */
+  public Manifest {
+    if (provenance.keyParts() == 0) {
+      provenance = provenance.withKeyParts(new Sharding(stacks.shards()).keyParts());
+    }
+  }
 
   /** A snapshot before which nobody has asked for a refit. */
   public Manifest(
@@ -85,7 +61,7 @@ public record Manifest(
   }
 
   public Sharding sharding() {
-    return new Sharding(stacks.shards());
+    return new Sharding(stacks.shards(), provenance.keyParts());
   }
 
   /** Whether the service has never held anything, so that it can take a restore. */
@@ -113,9 +89,15 @@ public record Manifest(
         provenance);
   }
 
-  /** Whether its derived tables are of another format, and so have to be rebuilt to be read. */
+  /** Whether any family is of another format. */
   public boolean needsUpgrade() {
     return resolution.mentions() > 0 && !provenance.format().equals(FormatVersions.CURRENT);
+  }
+
+  /** Whether derived tables are of another format, and so have to be rebuilt to be read. */
+  public boolean needsRebuild() {
+    return resolution.mentions() > 0
+        && provenance.format().outdated().stream().anyMatch(it -> it != TableFamily.RECORD);
   }
 
   /** The epoch that this one replaces as the newest. Only a restore skips numbers. */
@@ -142,80 +124,37 @@ public record Manifest(
 
   /** Compact, and with a checksum: see docs/storage-format.md. */
   public byte[] toBytes() {
-    return pack(out -> segments().forEach(stack -> Segment.write(stack, out)));
+    return ManifestCodec.whole(this);
   }
 
   /** The same with only the name of each stack. */
   public byte[] toOutline() {
-    return pack(
-        out -> IntStream.range(0, stacks.shards()).forEach(s -> out.fixed64(stacks.name(s))));
+    return ManifestCodec.outline(this);
   }
 
-  private byte[] pack(Consumer<ByteWriter> ofShards) {
-    ByteArrayOutputStream packed = new ByteArrayOutputStream();
-    try (OutputStream gzip = new GZIPOutputStream(packed)) {
-      Header head =
-          new Header(epoch, publishedAt, cut, resolution, refitRequests, report, provenance);
-      ByteWriter out = new ByteWriter().varint(VERSION).bytes(JSON.writeValueAsBytes(head));
-      ofShards.accept(out.varint(stacks.shards()));
-      gzip.write(out.toBytes());
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
-    return packed.toByteArray();
+  /**
+   * The same with only the changes to each stack. It is whole after a restore or a change in the
+   * number of shards.
+   */
+  public byte[] toDelta(Manifest previous) {
+    return ManifestCodec.delta(this, previous);
   }
 
   public static Manifest fromBytes(byte[] bytes) throws IOException {
-    return unpack(
-        bytes,
-        in ->
-            new SegmentStacks(Stream.generate(() -> Segment.read(in)).limit(in.count()).toList()));
+    return ManifestCodec.read(List.of(bytes));
   }
 
   /** A manifest whose segments are fetched when they are first asked for. */
   public static Manifest fromOutline(byte[] bytes, SegmentStacks.SegmentFetcher segments)
       throws IOException {
-    return unpack(
-        bytes,
-        in ->
-            new SegmentStacks(
-                LongStream.generate(in::fixed64).limit(in.count()).toArray(), segments));
+    return ManifestCodec.readOutline(bytes, segments);
   }
 
-  private static Manifest unpack(byte[] bytes, Function<ByteReader, SegmentStacks> ofShards)
-      throws IOException {
-    ByteReader in;
-    try (InputStream gzip = new GZIPInputStream(new ByteArrayInputStream(bytes))) {
-      in = new ByteReader(gzip.readAllBytes());
-    }
-    long version = in.varint();
-    if (version > VERSION) {
-      throw new FormatVersions.FormatTooNewException(
-          "of manifests " + version, Integer.toString(VERSION));
-    }
-    if (version < FIRST_VERSION) {
-      throw new IOException(
-          "the manifest has version "
-              + version
-              + ", which is too old to upgrade. Export with the build that wrote it, and restore that");
-    }
-    JsonNode json = JSON.readTree(in.bytes());
-    FormatVersions format =
-        version == FIRST_VERSION
-            ? FormatVersions.FIRST
-            : JSON.treeToValue(json.path("provenance").path("format"), FormatVersions.class);
-    format.requireReadable();
-    Header head = JSON.treeToValue(json, Header.class);
-    Provenance provenance =
-        version == FIRST_VERSION ? new Provenance(format, null) : head.provenance;
-    return new Manifest(
-        head.epoch,
-        head.publishedAt,
-        head.cut,
-        head.resolution,
-        head.refitRequests,
-        ofShards.apply(in),
-        head.report,
-        provenance);
+  /**
+   * The manifest of the last of these consecutive epochs. It takes {@link #DELTA_CYCLE} deltas, or
+   * a whole manifest and the deltas since.
+   */
+  public static Manifest fromDeltas(List<byte[]> oldestFirst) throws IOException {
+    return ManifestCodec.read(oldestFirst);
   }
 }

@@ -5,17 +5,21 @@ import java.security.SecureRandom;
 import java.util.List;
 
 /**
- * Where a snapshot's data comes from, and what was taken out of it.
+ * Where a snapshot's data comes from, what was taken out of it, and what else each epoch hands on
+ * to the next.
  *
  * @param restore the one that filled the service, or null
  * @param salvage the last one, or null
+ * @param keyParts as in {@link coref.inference.dataflow.Sharding}, or 0 until a manifest sets it
  */
 public record Provenance(
     FormatVersions format,
     RestoreInfo restore,
     SalvageInfo salvage,
     ErasureState erasures,
-    RecentOrders orders) {
+    RecentOrders orders,
+    int keyParts,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EpochPin> pins) {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
 
@@ -91,26 +95,35 @@ public record Provenance(
       long decisions,
       long salt) {}
 
-  /** A manifest of an older version has no erasures and no orders. */
+  /** A manifest of an older version has no erasures, orders or pins. */
   public Provenance {
     erasures = erasures == null ? ErasureState.NONE : erasures;
     orders = orders == null ? RecentOrders.NONE : orders;
+    pins = pins == null ? List.of() : List.copyOf(pins);
   }
 
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, restore, null, null, null);
+    this(format, restore, null, null, null, 0, null);
   }
 
   public Provenance after(SalvageInfo last) {
-    return new Provenance(format, restore, last, erasures, orders);
+    return new Provenance(format, restore, last, erasures, orders, keyParts, pins);
   }
 
   public Provenance with(ErasureState state) {
-    return new Provenance(format, restore, salvage, state, orders);
+    return new Provenance(format, restore, salvage, state, orders, keyParts, pins);
   }
 
   public Provenance with(RecentOrders newest) {
-    return new Provenance(format, restore, salvage, erasures, newest);
+    return new Provenance(format, restore, salvage, erasures, newest, keyParts, pins);
+  }
+
+  Provenance withKeyParts(int parts) {
+    return new Provenance(format, restore, salvage, erasures, orders, parts, pins);
+  }
+
+  public Provenance withPins(List<EpochPin> others) {
+    return new Provenance(format, restore, salvage, erasures, orders, keyParts, others);
   }
 
   /** The epoch that this one replaces as the newest. */
@@ -145,6 +158,7 @@ public record Provenance(
 
   /** The same, once this build has written the derived tables. */
   public Provenance upgraded() {
-    return new Provenance(FormatVersions.CURRENT, restore, salvage, erasures, orders);
+    return new Provenance(
+        FormatVersions.CURRENT, restore, salvage, erasures, orders, keyParts, pins);
   }
 }

@@ -2,29 +2,59 @@ package coref.store.snapshot;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.store.segment.SegmentSalt;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.stream.Collectors;
+import java.util.stream.Stream;
 
 /**
  * Names one immutable file of a shard's rows in one family of tables, and the keys for which it
  * counts. Compaction replaces a large file piece by piece, so the file may hold more.
+ *
+ * @param salt its {@link SegmentSalt}
+ * @param replicas the addresses of the nodes that hold the file. Empty if the blob store keeps
+ *     track of them itself
  */
 public record Segment(
-    TableFamily family, long blob, long bytes, int checksum, long firstKey, long lastKey)
+    TableFamily family,
+    long blob,
+    long bytes,
+    int checksum,
+    int salt,
+    long firstKey,
+    long lastKey,
+    List<String> replicas)
     implements Serializable {
+
+  /** An entry's first number has the family's code in these bits, and above them the flags. */
+  private static final int FAMILY_BITS = 15;
+
+  private static final int HAS_SALT = 16;
+  private static final int HAS_OTHER_REPLICAS = 32;
+
+  /** An entry as the manifests before version 5 had it. */
+  public Segment(
+      TableFamily family, long blob, long bytes, int checksum, long firstKey, long lastKey) {
+    this(family, blob, bytes, checksum, SegmentSalt.NONE, firstKey, lastKey, List.of());
+  }
 
   /** What is left, in up to two pieces, when the keys from first to last no longer count. */
   public List<Segment> without(long first, long last) {
     List<Segment> left = new ArrayList<>();
     if (firstKey < first) {
-      left.add(new Segment(family, blob, bytes, checksum, firstKey, Math.min(lastKey, first - 1)));
+      left.add(forKeys(firstKey, Math.min(lastKey, first - 1)));
     }
     if (lastKey > last) {
-      left.add(new Segment(family, blob, bytes, checksum, Math.max(firstKey, last + 1), lastKey));
+      left.add(forKeys(Math.max(firstKey, last + 1), lastKey));
     }
     return left;
+  }
+
+  /** The same file, counting for these keys. */
+  public Segment forKeys(long first, long last) {
+    return new Segment(family, blob, bytes, checksum, salt, first, last, replicas);
   }
 
   /** The segments that an export reads. They outlast the others in an old snapshot. */
@@ -42,12 +72,30 @@ public record Segment(
         .sum();
   }
 
+  /**
+   * An entry without a salt or replicas has the bytes that it had in version 4 of the manifest, so
+   * the stacks in an older outline keep their {@linkplain SegmentStacks#nameOf names}.
+   */
   public static void write(List<Segment> stack, ByteWriter out) {
     out.varint(stack.size());
     long previous = 0;
+    List<String> replicas = List.of();
     for (Segment segment : stack) {
-      out.varint(segment.family.code());
+      boolean hasSalt = segment.salt != SegmentSalt.NONE;
+      boolean hasOtherReplicas = !segment.replicas.equals(replicas);
+      out.varint(
+          segment.family.code()
+              | (hasSalt ? HAS_SALT : 0)
+              | (hasOtherReplicas ? HAS_OTHER_REPLICAS : 0));
+      if (hasOtherReplicas) {
+        replicas = segment.replicas;
+        out.varint(replicas.size());
+        replicas.forEach(out::string);
+      }
       out.signed(segment.blob - previous).varint(segment.bytes).fixed32(segment.checksum);
+      if (hasSalt) {
+        out.fixed32(segment.salt);
+      }
       // The bounds are round binary numbers, and so are short when written backwards.
       out.varint(Long.reverse(segment.firstKey)).varint(Long.reverse(segment.lastKey + 1));
       previous = segment.blob;
@@ -57,17 +105,23 @@ public record Segment(
   public static List<Segment> read(ByteReader in) {
     List<Segment> stack = new ArrayList<>();
     long blob = 0;
+    List<String> replicas = List.of();
     for (int left = in.count(); left > 0; left--) {
-      TableFamily family = TableFamily.withCode(in.count());
+      int kind = in.count();
+      if ((kind & HAS_OTHER_REPLICAS) != 0) {
+        replicas = Stream.generate(in::string).limit(in.count()).toList();
+      }
       blob += in.signed();
       stack.add(
           new Segment(
-              family,
+              TableFamily.withCode(kind & FAMILY_BITS),
               blob,
               in.varint(),
               in.fixed32(),
+              (kind & HAS_SALT) != 0 ? in.fixed32() : SegmentSalt.NONE,
               Long.reverse(in.varint()),
-              Long.reverse(in.varint()) - 1));
+              Long.reverse(in.varint()) - 1,
+              replicas));
     }
     return List.copyOf(stack);
   }

@@ -1,11 +1,14 @@
 package coref.store.snapshot;
 
+import static java.util.stream.Collectors.groupingBy;
+
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
 import java.util.List;
+import java.util.Map;
 
 /**
  * Each shard's stack of segments in one snapshot, and a short name for each stack.
@@ -27,14 +30,18 @@ public final class SegmentStacks {
   private final SegmentFetcher source;
   private volatile List<List<Segment>> segments;
 
+  /** By the code of the family. Null until it is asked for, unless an outline has told it. */
+  private volatile long[] familyBytes;
+
   /** For each shard: family by family, and in each the oldest first. */
   public SegmentStacks(List<List<Segment>> segments) {
-    this(segments.stream().mapToLong(SegmentStacks::nameOf).toArray(), null);
+    this(segments.stream().mapToLong(SegmentStacks::nameOf).toArray(), null, null);
     this.segments = List.copyOf(segments);
   }
 
-  SegmentStacks(long[] names, SegmentFetcher source) {
+  SegmentStacks(long[] names, long[] familyBytes, SegmentFetcher source) {
     this.names = names;
+    this.familyBytes = familyBytes;
     this.source = source;
   }
 
@@ -51,6 +58,24 @@ public final class SegmentStacks {
 
   public long name(int shard) {
     return names[shard];
+  }
+
+  /** What one copy of the family's files takes. It is 0 in an outline from before version 5. */
+  public long bytes(TableFamily family) {
+    if (familyBytes == null) {
+      Map<TableFamily, List<Segment>> all =
+          segments.stream().flatMap(List::stream).collect(groupingBy(Segment::family));
+      familyBytes =
+          Arrays.stream(TableFamily.values())
+              .mapToLong(it -> Segment.bytesOf(all.getOrDefault(it, List.of())))
+              .toArray();
+    }
+    return family.code() < familyBytes.length ? familyBytes[family.code()] : 0;
+  }
+
+  /** A hash of all the names. */
+  public long digest() {
+    return Arrays.stream(names).reduce(names.length, Hashes::of);
   }
 
   /** The first call may wait for the storage, and fails if the snapshot is no longer retained. */

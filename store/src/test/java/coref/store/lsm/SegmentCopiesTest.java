@@ -3,10 +3,12 @@ package coref.store.lsm;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
+import static org.junit.jupiter.api.Assumptions.assumeTrue;
 
 import coref.inference.dataflow.Table;
 import coref.store.BlobStore;
 import coref.store.segment.DamagedSegment;
+import coref.store.segment.SegmentSalt;
 import coref.store.segment.SegmentTest;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Segment;
@@ -25,8 +27,13 @@ import java.util.stream.IntStream;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.Parameter;
+import org.junit.jupiter.params.ParameterizedClass;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A salvage's view of a segment of which every copy is damaged. */
+@ParameterizedClass
+@ValueSource(booleans = {true, false})
 final class SegmentCopiesTest {
   private static final Table TABLE = new Table(8, "verdicts", Table.Kind.PACKED);
   private static final int ROWS = 1_000;
@@ -36,7 +43,11 @@ final class SegmentCopiesTest {
   /** A byte of the index, counted from the end. */
   private static final int INDEX = -500;
 
+  /** Segments have had no salt before version 8. */
+  @Parameter boolean salted;
+
   @TempDir Path dir;
+  private int written;
   private byte[] whole;
   private Segment segment;
 
@@ -45,7 +56,16 @@ final class SegmentCopiesTest {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     int checksum = write(out, ROWS, "row");
     whole = out.toByteArray();
-    segment = new Segment(TableFamily.RECORD, 1, whole.length, checksum, 0, Long.MAX_VALUE);
+    segment =
+        new Segment(
+            TableFamily.RECORD,
+            1,
+            whole.length,
+            checksum,
+            lastSalt(),
+            0,
+            Long.MAX_VALUE,
+            List.of());
   }
 
   @Test
@@ -115,15 +135,16 @@ final class SegmentCopiesTest {
     assertThat(lost(other, Arrays.copyOf(flipped(0), whole.length - 200))).isZero();
   }
 
-  /** A known issue, which is expected to fail: no block names its segment. */
   @Test
   void norDoesADamagedOneOfTheSameLength() throws IOException {
+    assumeTrue(salted);
     ByteArrayOutputStream out = new ByteArrayOutputStream();
     write(out, ROWS, "foe");
     byte[] other = out.toByteArray();
     assertThat(other).hasSameSizeAs(whole);
     other[5_000] ^= 1;
-    assertThatThrownBy(() -> lost(null, other)).isInstanceOf(AssertionError.class);
+    assertThat(lost(null, other)).isEqualTo(ROWS);
+    assertThat(lost(other)).isEqualTo(ROWS);
   }
 
   @Test
@@ -159,14 +180,26 @@ final class SegmentCopiesTest {
     }
   }
 
-  /** A known issue, which is expected to fail: it looks like the start of a longer segment. */
   @Test
-  void butNotOnABookieIfALittleNoiseHasTakenItsLastLandmark() throws IOException {
+  void anOrdinaryReaderRefusesAnIntactOneOfTheSameLength() throws IOException {
+    assumeTrue(salted);
+    ByteArrayOutputStream other = new ByteArrayOutputStream();
+    write(other, ROWS, "foe");
+    try (SegmentCache cache = new SegmentCache(dir, new Bookies())) {
+      Files.write(cache.fileOf(segment), other.toByteArray());
+      assertThatThrownBy(() -> cache.open(List.of(segment)))
+          .isInstanceOf(BlobStore.UnreadableBlobException.class);
+    }
+  }
+
+  /** Without a salt, it looks like the start of a longer segment. */
+  @Test
+  void alsoOnABookieIfALittleNoiseHasTakenItsLastLandmark() throws IOException {
+    assumeTrue(salted);
     byte[] copy = Arrays.copyOf(whole, whole.length + 700);
     Arrays.fill(copy, whole.length - 80, copy.length, (byte) 0x55);
-    int lost = lost(null, copy);
     assertThat(lost(copy)).as("in the cache").isZero();
-    assertThatThrownBy(() -> assertThat(lost).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(lost(null, copy)).isZero();
   }
 
   @Test
@@ -188,7 +221,7 @@ final class SegmentCopiesTest {
   }
 
   /** Its blocks lie where the lost one's do, and have other keys. */
-  private static byte[] another(int count) throws IOException {
+  private byte[] another(int count) throws IOException {
     NavigableMap<Long, byte[]> rows = new TreeMap<>();
     IntStream.range(0, count).forEach(key -> rows.put(2L * key + 1, row("foe", key)));
     ByteArrayOutputStream out = new ByteArrayOutputStream();
@@ -208,18 +241,22 @@ final class SegmentCopiesTest {
     }
   }
 
-  private static int write(ByteArrayOutputStream out, int count, String text) throws IOException {
+  private int write(ByteArrayOutputStream out, int count, String text) throws IOException {
     NavigableMap<Long, byte[]> rows = new TreeMap<>();
     IntStream.range(0, count).forEach(key -> rows.put((long) key, row(text, key)));
     return write(out, rows);
   }
 
-  private static int write(ByteArrayOutputStream out, NavigableMap<Long, byte[]> rows)
-      throws IOException {
-    SegmentWriter writer = new SegmentWriter(out, true);
+  private int write(ByteArrayOutputStream out, NavigableMap<Long, byte[]> rows) throws IOException {
+    written++;
+    SegmentWriter writer = new SegmentWriter(out, true, lastSalt());
     writer.addLandmarks();
     writer.write(TABLE, SegmentTest.cursor(rows));
     return writer.finish();
+  }
+
+  private int lastSalt() {
+    return salted ? written : SegmentSalt.NONE;
   }
 
   private static byte[] row(String text, int key) {

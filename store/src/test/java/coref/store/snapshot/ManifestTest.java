@@ -3,20 +3,29 @@ package coref.store.snapshot;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.inference.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.store.log.Cut;
 import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
+import java.util.Random;
 import java.util.concurrent.atomic.AtomicInteger;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 
 class ManifestTest {
+  private static final Path OLD = Path.of("src/test/resources/manifests");
+
   private final Manifest whole = withChecksum(1);
 
   private static Manifest withChecksum(int checksum) {
     Segment segment = new Segment(TableFamily.RECORD, 7, 100, checksum, 0, Long.MAX_VALUE);
     List<List<Segment>> stacks = List.of(List.of(), List.of(segment));
-    return new Manifest(1, 0, Cut.EMPTY, ResolutionState.EMPTY, stacks, EpochReport.NONE);
+    return of(1, stacks);
   }
 
   @Test
@@ -33,11 +42,132 @@ class ManifestTest {
     assertThat(outline).isEqualTo(whole);
     assertThat(outline.stacks().name(0)).isEqualTo(SegmentStacks.EMPTY);
     assertThat(outline.stacks().name(1)).isEqualTo(SegmentStacks.nameOf(whole.segments().get(1)));
+    assertThat(outline.stacks().bytes(TableFamily.RECORD)).isEqualTo(100);
+    assertThat(outline.stacks().bytes(TableFamily.DIRECTORY)).isZero();
     assertThat(fetches).hasValue(0);
 
     assertThat(outline.segments()).isEqualTo(whole.segments());
     assertThat(outline.toBytes()).isEqualTo(whole.toBytes());
     assertThat(fetches).hasValue(1);
+  }
+
+  @Test
+  void everyFieldComesBack() throws IOException {
+    List<String> owners = List.of("10.0.0.1:7700", "10.0.0.2:7700", "10.0.0.3:7700");
+    List<String> substituted = List.of("10.0.0.1:7700", "10.0.0.2:7700", "spare.example:7700");
+    List<Segment> stack = new ArrayList<>();
+    for (List<String> replicas : List.of(owners, owners, substituted, List.<String>of(), owners)) {
+      int salt = stack.size() - 1;
+      stack.add(new Segment(TableFamily.DIRECTORY, 9 - salt, 100, -5, salt, 0, 7, replicas));
+    }
+    Provenance provenance =
+        new Provenance(new FormatVersions(5, 4, 30, -1, 3, 4), null)
+            .withKeyParts(7)
+            .withPins(List.of(new EpochPin("backup", 3)));
+    Manifest manifest = of(4, List.of(stack)).with(provenance);
+
+    Manifest read = Manifest.fromBytes(manifest.toBytes());
+
+    assertThat(read.segments()).containsExactly(stack);
+    assertThat(read.provenance()).isEqualTo(provenance);
+    assertThat(Manifest.fromOutline(manifest.toOutline(), manifest::stacks)).isEqualTo(manifest);
+  }
+
+  @Test
+  void theKeyPartsStayWhenTheShardsAreDivided() throws IOException {
+    Manifest divided = Manifest.empty(512, 0).withSegments(Collections.nCopies(1024, List.of()));
+
+    assertThat(Manifest.fromBytes(divided.toBytes()).sharding()).isEqualTo(new Sharding(1024, 1));
+    assertThat(Manifest.empty(1024, 0).sharding()).isEqualTo(new Sharding(1024, 2));
+  }
+
+  @Test
+  void eachFamilyHasItsOwnVersion() {
+    FormatVersions now = FormatVersions.CURRENT;
+    int record = now.record();
+    int tables = now.tables();
+
+    assertThat(now.outdated()).isEmpty();
+    assertThat(
+            new FormatVersions(record, tables, now.model(), now.words(), 1, now.directory())
+                .outdated())
+        .containsExactly(TableFamily.GENERATION_0, TableFamily.GENERATION_1);
+    assertThat(
+            new FormatVersions(record, tables, now.model(), now.words(), now.generations(), 1)
+                .outdated())
+        .containsExactly(TableFamily.DIRECTORY);
+  }
+
+  @Test
+  void anyCycleOfDeltasGivesItsLastManifestAndSoDoesAWholeOneWithTheDeltasSince()
+      throws IOException {
+    Random random = new Random(1);
+    List<Segment> first = Stream.generate(() -> segment(random)).limit(40).toList();
+    Manifest manifest = of(0, Collections.nCopies(70, first));
+    List<byte[]> chain = new ArrayList<>(List.of(manifest.toBytes()));
+    while (chain.size() < Manifest.DELTA_CYCLE + 10) {
+      Manifest previous = manifest;
+      manifest =
+          of(chain.size(), previous.segments().stream().map(it -> changed(it, random)).toList());
+      chain.add(manifest.toDelta(previous));
+
+      List<byte[]> newest =
+          chain.subList(Math.max(0, chain.size() - Manifest.DELTA_CYCLE), chain.size());
+      assertThat(Manifest.fromDeltas(newest).segments()).isEqualTo(manifest.segments());
+    }
+    assertThat(chain.get(chain.size() - 1)).hasSizeLessThan(manifest.toBytes().length / 4);
+    assertThatThrownBy(() -> Manifest.fromBytes(chain.get(5))).hasMessageContaining("is a delta");
+    assertThatThrownBy(() -> Manifest.fromDeltas(List.of(chain.get(0), chain.get(2))))
+        .hasMessageContaining("is a delta");
+  }
+
+  @Test
+  void aDeltaRefusesAnotherManifestOfItsPreviousEpoch() {
+    byte[] delta = of(2, whole.segments()).toDelta(whole);
+
+    assertThatThrownBy(() -> Manifest.fromDeltas(List.of(withChecksum(2).toBytes(), delta)))
+        .hasMessageContaining("the stacks are not those");
+  }
+
+  @Test
+  void aDeltaIsWholeAfterARestoreOrADivision() throws IOException {
+    for (Manifest next : List.of(of(9, whole.segments()), of(2, whole.segments().subList(1, 2)))) {
+      assertThat(Manifest.fromBytes(next.toDelta(whole))).isEqualTo(next);
+    }
+  }
+
+  /** Those of the release before, whose cluster has them in ZooKeeper when it is upgraded. */
+  @Test
+  void aManifestAndAnOutlineOfVersion4StillAgree() throws IOException {
+    Manifest old = Manifest.fromBytes(Files.readAllBytes(OLD.resolve("version-4.manifest")));
+    Manifest outline =
+        Manifest.fromOutline(Files.readAllBytes(OLD.resolve("version-4.outline")), old::stacks);
+
+    assertThat(outline.segments()).isEqualTo(whole.segments());
+    assertThat(outline.sharding()).isEqualTo(new Sharding(2, 1));
+    assertThat(outline.provenance().format().directory()).isEqualTo(5);
+  }
+
+  private static Manifest of(long epoch, List<List<Segment>> stacks) {
+    return new Manifest(epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, stacks, EpochReport.NONE);
+  }
+
+  private static Segment segment(Random random) {
+    return new Segment(
+        TableFamily.RECORD, random.nextInt(1 << 30), 700, random.nextInt(), 0, Long.MAX_VALUE);
+  }
+
+  /** One entry is added, and one is removed, moved or clipped. */
+  private static List<Segment> changed(List<Segment> stack, Random random) {
+    List<Segment> next = new ArrayList<>(stack);
+    Segment taken = next.remove(random.nextInt(next.size()));
+    switch (random.nextInt(4)) {
+      case 0 -> next.add(taken);
+      case 1 -> next.addAll(0, taken.without(1L << 60, 1L << 61));
+      default -> {}
+    }
+    next.add(random.nextInt(next.size()), segment(random));
+    return next;
   }
 
   @Test
