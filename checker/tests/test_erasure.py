@@ -30,8 +30,12 @@ class Erasure(AnalysisTest):
         record.stream("erasures 5", "erasures", 5, ndjson({"id": "b"}, {"id": "c"}))
         record.read("conflicts 5", "conflicts", 5, listing="conflicts 5", body={"conflicts": [], "next": None})
         change = {"epoch": 5, "kind": "erased", "entity": "e2", "mentions": 1, "into": []}
-        for op in ("changes", "merges"):
-            record.read(op, op, 5, listing=op, body={"from": 4, "to": 5, "changes": [change], "next": None})
+        gone = [
+            change | {"kind": "mention_erased", "entity": "e1", "mention": "b"},
+            change | {"kind": "mention_erased", "mention": "c"},
+        ]
+        for op, changes in (("changes", [change, *gone]), ("merges", [change])):
+            record.read(op, op, 5, listing=op, body={"from": 4, "to": 5, "changes": changes, "next": None})
         record.exchange("decide again", "decide", 410, ruling=("same", "a", "b"))
         record["last"]["epoch"] = 5
 

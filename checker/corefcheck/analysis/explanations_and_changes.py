@@ -64,7 +64,7 @@ def whole_changes(pages):
 
 def _told(change):
     into = sorted((share["entity"], share["mentions"]) for share in change["into"])
-    return change["kind"], change["entity"], change["mentions"], tuple(into)
+    return change["kind"], change["entity"], change.get("mention", change["mentions"]), tuple(into)
 
 
 def _shown(before, after):
@@ -73,6 +73,8 @@ def _shown(before, after):
         yield "created", entity, len(after[entity]), ()
     for entity, members in before.items():
         staying = members & now_in.keys()  # `each_epoch_holds_the_one_before` judges whether the rest were erased.
+        for mention in members - staying:
+            yield "mention_erased", entity, mention, ()
         if not staying and entity not in after:
             yield "erased", entity, len(members), ()
         elif left := collections.Counter(now_in[mention] for mention in staying - after.get(entity, set())):

@@ -5,7 +5,7 @@
 
 from .batch import resolve
 from .client import Client
-from .errors import BadInput, CorefError, Erased, Expired, NotFound, Refused, Unavailable
+from .errors import BadInput, CorefError, Erased, Expired, Forked, NotFound, Refused, Unavailable
 from .records import (
     Alternative,
     AuditEntry,
@@ -34,6 +34,7 @@ __all__ = [
     "Erased",
     "Expired",
     "Explanation",
+    "Forked",
     "Mention",
     "NotFound",
     "Refused",

@@ -147,9 +147,12 @@ class Client:
         items = self._items("/v1/decisions", "decisions", mention=mention, status=status)
         return (parse(Decision, item) for item in items)
 
-    def changes(self, after: int, up_to: int | None = None) -> Iterator[Change]:
-        """The entities that were created, merged, split and erased between two epochs."""
-        items = self._items("/v1/changes", "changes", **{"from": after, "to": up_to})
+    def changes(self, after: int, up_to: int | None = None, *, history: str | None = None) -> Iterator[Change]:
+        """The entities that were created, merged, split and erased between two epochs, and the erased mentions.
+
+        `history` is that of the snapshot `after`. Raises `Forked` if the changes do not lead on from that snapshot.
+        """
+        items = self._items("/v1/changes", "changes", **{"from": after, "to": up_to, "history": history})
         return (parse(Change, item) for item in items)
 
     def me(self) -> Caller:

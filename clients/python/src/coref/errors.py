@@ -35,5 +35,9 @@ class Expired(Refused):
     """The epoch, or the cursor's, is no longer retained. Start again at the newest."""
 
 
+class Forked(Expired):
+    """The service was restored or founded anew, so its changes do not lead on from your epoch. Read a snapshot."""
+
+
 class Erased(Refused):
     """The mention was erased, and its id cannot be used again."""

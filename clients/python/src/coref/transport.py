@@ -9,7 +9,7 @@ from collections.abc import Mapping, Sequence
 from dataclasses import dataclass
 from urllib.parse import urlencode, urlsplit
 
-from .errors import BadInput, Erased, Expired, NotFound, Refused, Unavailable
+from .errors import BadInput, Erased, Expired, Forked, NotFound, Refused, Unavailable
 from .records import Json
 
 _SILENCE_SECONDS = 30
@@ -128,5 +128,6 @@ def _unless_refused(answer: Answer) -> Answer:
     if answer.status < 300:
         return answer
     problem = answer.json()
-    refusal = Erased if problem.get("erased") else _REFUSALS.get(answer.status, Refused)
+    flagged = Erased if problem.get("erased") else Forked if problem.get("forked") else None
+    refusal = flagged or _REFUSALS.get(answer.status, Refused)
     raise refusal(str(problem.get("detail", problem)), answer.status, problem)

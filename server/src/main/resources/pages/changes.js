@@ -7,7 +7,7 @@ import { badge, card, code, empty, entityLink, field, heading, pager, table, tab
 
 const PAGE = 20;
 const PARTS_SHOWN = 3;
-const TONES = { created: "good", merged: "accent", split: "warning", erased: "danger" };
+const TONES = { created: "good", merged: "accent", split: "warning", erased: "danger", mention_erased: "danger" };
 
 export async function changes(given) {
   const from = given.from ?? Math.max(0, (given.to ?? (await get("backlog")).epoch) - 1);
@@ -23,9 +23,13 @@ export async function changes(given) {
     h("div", { class: "toolbar" }, tabs("changes", parameters, "kind", choices), rangeForm(parameters)),
     page.changes.length
       ? card(null, await changeTable(page.changes), pager("changes", parameters, page.changes.length, page.next))
-      : empty(`No entity was ${kind ?? "created, merged or split"}`, "Try an earlier epoch to begin after."),
+      : empty(nothingWas(kind), "Try an earlier epoch to begin after."),
   ];
   return { title: "Changes", epoch: page.epoch, content };
+}
+
+function nothingWas(kind = "created, merged or split") {
+  return kind === "mention_erased" ? "No mention was erased" : `No entity was ${kind}`;
 }
 
 function rangeForm({ from, to, kind }) {
@@ -46,9 +50,9 @@ async function changeTable(list) {
   const found = await Promise.all(ids.map((id) => find(path`entities/${id}`, { limit: 1 })));
   const names = new Map(found.filter(Boolean).map(({ id, name }) => [id, name]));
   const named = (id) => (names.has(id) ? [entityLink(id, names.get(id)), " ", code(id)] : entityLink(id, code(id)));
-  const row = ({ epoch, kind, entity, mentions, into }) => [
-    badge(TONES[kind], kind),
-    named(entity),
+  const row = ({ epoch, kind, entity, mention, mentions, into }) => [
+    badge(TONES[kind], kind.replace("_", " ")),
+    mention ? [code(mention), " of ", named(entity)] : named(entity),
     [
       into
         .slice(0, PARTS_SHOWN)

@@ -208,7 +208,7 @@ final class EpochBuilderTest {
     assertThat(Stream.of(id, renamed).map(one -> reader.entity(one, 1, null).join().orElseThrow()))
         .extracting(listing -> listing.entity().name() + " " + listing.entity().size())
         .containsExactly("Vantrix 130", "Northgate Ltd 100");
-    assertThat(reader.changes(ChangeFeed.of(1, 2, EntityChange.KINDS), 10).join().items())
+    assertThat(reader.changes(ChangeFeed.of(0, 1, 2, EntityChange.KINDS), 10).join().items())
         .extracting(change -> change.kind() + " " + change.mentions())
         .containsExactlyInAnyOrder("CREATED 100", "SPLIT 100");
     scan(IndexTables.POSTPONED_MOVES, row -> fail("the index is behind"));
@@ -701,7 +701,7 @@ final class EpochBuilderTest {
   }
 
   private List<EntityChange> created() {
-    ChangeFeed feed = ChangeFeed.of(0, 1, List.of(EntityChange.Kind.CREATED));
+    ChangeFeed feed = ChangeFeed.of(0, 0, 1, List.of(EntityChange.Kind.CREATED));
     return local.reader(snapshot).changes(feed, SnapshotReader.MAX_LIMIT).join().items();
   }
 

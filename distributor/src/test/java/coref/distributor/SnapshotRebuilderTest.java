@@ -299,7 +299,7 @@ final class SnapshotRebuilderTest {
     assertThat(next.resolution().entities()).isEqualTo(Set.copyOf(after.values()).size());
     assertThat(next.resolution().score()).isEqualTo(scoreFromText(next));
     ChangeFeed splits =
-        ChangeFeed.of(original.epoch(), next.epoch(), List.of(EntityChange.Kind.SPLIT));
+        ChangeFeed.of(0, original.epoch(), next.epoch(), List.of(EntityChange.Kind.SPLIT));
     assertThat(reader(next).changes(splits, 10).join().items())
         .extracting(change -> EntityIds.format(change.entity()))
         .contains(after.get("m31"), after.get("large0"));
@@ -579,7 +579,7 @@ final class SnapshotRebuilderTest {
       assignments.append(new String(chunk.lines(), StandardCharsets.UTF_8));
       rest = chunk.rest();
     }
-    ChangeFeed feed = ChangeFeed.of(0, 3, List.of(EntityChange.Kind.values()));
+    ChangeFeed feed = ChangeFeed.of(0, 0, 3, List.of(EntityChange.Kind.values()));
     SearchRequest query = new SearchRequest(mention("", 50).name(), null, Map.of(), 1);
     List<Mention> members =
         reader

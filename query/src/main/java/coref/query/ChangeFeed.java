@@ -27,6 +27,12 @@ public final class ChangeFeed {
   /** A page ends with the change that brings its shares to this many. */
   static final int MAX_PAGE_SHARES = 10 * ChangeHistory.MAX_SHARES;
 
+  /** A cursor has 32 bits for {@code from}, these for the kinds, and the rest for the history. */
+  private static final int KIND_BITS = 5;
+
+  private static final int HISTORY_MASK = (1 << (31 - KIND_BITS)) - 1;
+
+  private final int history;
   private final long from;
   private final long to;
   private final int kinds;
@@ -40,7 +46,8 @@ public final class ChangeFeed {
    */
   private record FeedPosition(long list, int row, int skip) {}
 
-  private ChangeFeed(long from, long to, int kinds, FeedPosition start) {
+  private ChangeFeed(int history, long from, long to, int kinds, FeedPosition start) {
+    this.history = history;
     this.from = from;
     this.to = to;
     this.kinds = kinds;
@@ -48,9 +55,9 @@ public final class ChangeFeed {
   }
 
   /** The changes of these kinds that the epochs after {@code from} made, up to {@code to}. */
-  public static ChangeFeed of(long from, long to, Collection<Kind> kinds) {
+  public static ChangeFeed of(long history, long from, long to, Collection<Kind> kinds) {
     int mask = kinds.stream().distinct().mapToInt(kind -> 1 << kind.code()).sum();
-    return new ChangeFeed(from, to, mask, new FeedPosition(0, 0, 0));
+    return new ChangeFeed((int) history & HISTORY_MASK, from, to, mask, new FeedPosition(0, 0, 0));
   }
 
   /** The rest of the feed that gave the cursor. */
@@ -58,8 +65,9 @@ public final class ChangeFeed {
     // The sign tells it from an entity's id, and the kinds from the other listings.
     long listing = ~cursor.listing();
     long from = listing & 0xFFFF_FFFFL;
-    long kinds = listing >> 32;
-    if (kinds < 1 || kinds >= 1 << KINDS.size() || from > cursor.epoch()) {
+    long kinds = (listing >> 32) & ((1 << KIND_BITS) - 1);
+    int history = (int) (listing >> (32 + KIND_BITS));
+    if (listing < 0 || kinds == 0 || from > cursor.epoch()) {
       throw PageCursor.refused();
     }
     long row = cursor.position() / ChangeHistory.ROW_CHANGES;
@@ -67,13 +75,13 @@ public final class ChangeFeed {
     FeedPosition position =
         new FeedPosition(
             row >> ChangeHistory.ROW_BITS, (int) (row % (1 << ChangeHistory.ROW_BITS)), skip);
-    return new ChangeFeed(from, cursor.epoch(), (int) kinds, position);
+    return new ChangeFeed(history, from, cursor.epoch(), (int) kinds, position);
   }
 
   private PageCursor cursorAt(FeedPosition place) {
     long position =
         (place.list << ChangeHistory.ROW_BITS | place.row) * ChangeHistory.ROW_CHANGES + place.skip;
-    return new PageCursor(to, ~((long) kinds << 32 | from), position);
+    return new PageCursor(to, ~((long) (history << KIND_BITS | kinds) << 32 | from), position);
   }
 
   public long from() {
@@ -84,13 +92,20 @@ public final class ChangeFeed {
     return to;
   }
 
-  CompletableFuture<ResultPage<EntityChange>> read(ShardClient client, int limit) {
-    return new PageReader(client, limit).from(start, 1);
+  /** Whether it was begun in this history, as far as a cursor can tell. */
+  public boolean belongsTo(long otherHistory) {
+    return history == ((int) otherHistory & HISTORY_MASK);
+  }
+
+  /** The epochs before {@code firstEpoch} are passed over, since a restore has skipped them. */
+  CompletableFuture<ResultPage<EntityChange>> read(ShardClient client, long firstEpoch, int limit) {
+    return new PageReader(client, Math.max(firstEpoch, from + 1), limit).from(start, 1);
   }
 
   /** One page. */
   private final class PageReader {
     private final ShardClient client;
+    private final long firstEpoch;
     private final int limit;
     private final int shards;
     private final List<Kind> wanted =
@@ -98,7 +113,8 @@ public final class ChangeFeed {
     private final List<EntityChange> found = new ArrayList<>();
     private int shares;
 
-    PageReader(ShardClient client, int limit) {
+    PageReader(ShardClient client, long firstEpoch, int limit) {
+      this.firstEpoch = firstEpoch;
       this.client = client;
       this.limit = limit;
       this.shards = client.sharding().shards();
@@ -109,7 +125,7 @@ public final class ChangeFeed {
      * long.
      */
     CompletableFuture<ResultPage<EntityChange>> from(FeedPosition position, int lists) {
-      long end = (to - from) * wanted.size() * shards;
+      long end = (to + 1 - firstEpoch) * wanted.size() * shards;
       if (position.list >= end) {
         return completedFuture(new ResultPage<>(found, null));
       }
@@ -155,7 +171,7 @@ public final class ChangeFeed {
     }
 
     private long epochOf(long list) {
-      return from + 1 + list / shards / wanted.size();
+      return firstEpoch + list / shards / wanted.size();
     }
 
     private Kind kindOf(long list) {

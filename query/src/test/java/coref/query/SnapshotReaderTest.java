@@ -286,7 +286,7 @@ class SnapshotReaderTest {
     }
     SnapshotReader reader = corpus.publish();
     ResultPage<EntityChange> first =
-        reader.changes(ChangeFeed.of(1, 2, List.of(Kind.SPLIT)), 100).join();
+        reader.changes(ChangeFeed.of(0, 1, 2, List.of(Kind.SPLIT)), 100).join();
     ResultPage<EntityChange> second = reader.changes(ChangeFeed.after(first.next()), 100).join();
     assertThat(second.next()).isNull();
     List<EntityChange> all = new ArrayList<>(first.items());
@@ -305,7 +305,7 @@ class SnapshotReaderTest {
   }
 
   private static List<EntityChange> changes(long epoch, SnapshotReader reader) {
-    return reader.changes(ChangeFeed.of(epoch - 1, epoch, EntityChange.KINDS), 100).join().items();
+    return reader.changes(ChangeFeed.of(0, epoch - 1, epoch, EntityChange.KINDS), 100).join().items();
   }
 
   @Test

@@ -50,7 +50,7 @@ public final class RestoreCommand implements Callable<Integer> {
       names = "--above",
       paramLabel = "EPOCH",
       description =
-          "Goes on above this epoch too. Give the last that the old service published, if that was after the export.")
+          "The last epoch that the old service published, or any higher number. Without it, the restore skips all numbers that the old service can have used.")
   long above;
 
   // The way out when the epochs' numbers end. Off, since clients then see numbers again that they

@@ -32,7 +32,7 @@ import java.util.TreeMap;
  * good.
  *
  * <p>A row is a run of {@link EntityChange}s of one kind. Its key is the shard's first, plus the
- * epoch, the kind and the row's number.
+ * epoch, the kind and the row's number. The rows of {@link MentionErasures} lie above all others.
  */
 public final class ChangeHistory {
 
@@ -44,6 +44,9 @@ public final class ChangeHistory {
 
   /** A row ends with the change that reaches this. */
   private static final int ROW_BYTES = 16 << 10;
+
+  /** Above an epoch's 28 bits, the two of an entity's kinds and the row's, and within a bucket. */
+  private static final long MENTION_ROWS = 1L << 46;
 
   private final Shard shard;
   private final MentionFlows flows = new MentionFlows();
@@ -71,7 +74,11 @@ public final class ChangeHistory {
       shard.scan(
           IndexTables.HISTORY,
           (key, row) -> {
-            long epochAndKind = (key - shard.sharding().firstKey(shard.index())) >> ROW_BITS;
+            long offset = key - shard.sharding().firstKey(shard.index());
+            if (offset >= MENTION_ROWS) {
+              return false;
+            }
+            long epochAndKind = offset >> ROW_BITS;
             Kind kind = EntityChange.KINDS.get((int) (epochAndKind & 3));
             for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
               EntityChange change = EntityChange.readFrom(epochAndKind >> 2, kind, in);
@@ -135,7 +142,11 @@ public final class ChangeHistory {
   }
 
   public static long keyOf(Sharding sharding, int shard, long epoch, Kind kind, int row) {
-    return sharding.firstKey(shard) + ((epoch << 2 | kind.code()) << ROW_BITS) + row;
+    long list =
+        kind == Kind.MENTION_ERASED
+            ? MENTION_ROWS + (epoch << ROW_BITS)
+            : (epoch << 2 | kind.code()) << ROW_BITS;
+    return sharding.firstKey(shard) + list + row;
   }
 
   /** Takes each entity of this shard whose mentions changed, with how many it had and has. */
@@ -165,11 +176,12 @@ public final class ChangeHistory {
   }
 
   void save() {
-    changes.forEach(this::save);
+    changes.forEach(
+        (kind, all) -> writeRows(shard, keyOf(shard.sharding(), shard.index(), epoch, kind, 0), all));
   }
 
-  private void save(Kind kind, List<EntityChange> all) {
-    long key = keyOf(shard.sharding(), shard.index(), epoch, kind, 0);
+  /** Writes changes of one kind to consecutive keys, from this one on. */
+  static void writeRows(Shard shard, long key, List<EntityChange> all) {
     for (Iterator<EntityChange> left = all.iterator(); left.hasNext(); ) {
       ByteWriter row = new ByteWriter();
       for (int i = 0; i < ROW_CHANGES && row.size() < ROW_BYTES && left.hasNext(); i++) {

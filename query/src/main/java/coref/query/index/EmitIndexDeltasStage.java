@@ -34,7 +34,7 @@ import java.util.Map;
  *
  * @param movableBytes about how much of those values all shards together send to one
  */
-record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass, long movableBytes)
+record EmitIndexDeltasStage(ResolutionState resolution, long epoch, PassPosition pass, long movableBytes)
     implements Stage {
   /** Bounds what one pass writes for mentions that share their few values. */
   private static final int MAX_RESUMED = 1 << 17;
@@ -43,14 +43,16 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass, long 
   public void run(Shard shard, Exchange exchange, Counters counters) {
     ShardLookup lookup = new ShardLookup(shard, resolution);
     ChangeHistory.MentionFlows flows = new ChangeHistory.MentionFlows();
+    MentionErasures erasures = new MentionErasures(shard, epoch);
     long maxTerms = movableBytes / Summary.BYTES_PER_VALUE / shard.sharding().shards();
     DeltaCombiner combiner = new DeltaCombiner(exchange, shard.sharding(), maxTerms);
     shard.scan(
         InferenceTables.CHANGES,
         (handle, row) -> {
-          emit(shard, lookup, handle, MentionChange.fromRow(row), flows, combiner);
+          emit(shard, lookup, handle, MentionChange.fromRow(row), flows, erasures, combiner);
           return true;
         });
+    erasures.save();
     resumeMoves(shard, lookup, combiner, counters);
     combiner.close();
     if (pass == PassPosition.ONLY) {
@@ -64,6 +66,7 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass, long 
       long handle,
       MentionChange change,
       ChangeHistory.MentionFlows flows,
+      MentionErasures erasures,
       DeltaCombiner combiner) {
     Assignment now = lookup.assignment(handle);
     if (change.before() == null) {
@@ -77,6 +80,7 @@ record EmitIndexDeltasStage(ResolutionState resolution, PassPosition pass, long 
       shard.delete(IndexTables.POSTPONED_MOVES, handle);
     }
     if (now == null) { // It was erased.
+      erasures.add(handle, from);
       combiner.add(from, ProfileDelta.removing(change.replaced()), true);
       return;
     }

@@ -12,9 +12,14 @@ import java.util.Locale;
  *
  * @param mentions how many it was created with, or how many left it
  * @param into where those that left went, the largest share first
+ * @param mention the id of the one that was erased, or null for the other kinds
  */
 public record EntityChange(
-    long epoch, Kind kind, long entity, long mentions, List<Destination> into) {
+    long epoch, Kind kind, long entity, long mentions, List<Destination> into, String mention) {
+  public EntityChange(long epoch, Kind kind, long entity, long mentions, List<Destination> into) {
+    this(epoch, kind, entity, mentions, into, null);
+  }
+
   public enum Kind {
     /** The id is new. */
     CREATED,
@@ -23,7 +28,9 @@ public record EntityChange(
     /** The entity lost mentions, and lives on. */
     SPLIT,
     /** All of its mentions were erased. The id is retired, and leads nowhere. */
-    ERASED;
+    ERASED,
+    /** One of its mentions was erased. It may live on. */
+    MENTION_ERASED;
 
     /** The word used in the API. */
     public String label() {
@@ -45,18 +52,21 @@ public record EntityChange(
   void writeTo(ByteWriter out) {
     out.varint(EntityIds.reverseBits(entity)).varint(mentions);
     into.forEach(share -> out.varint(EntityIds.reverseBits(share.entity)).varint(share.mentions));
+    if (kind == Kind.MENTION_ERASED) {
+      out.string(mention);
+    }
   }
 
   public static EntityChange readFrom(long epoch, Kind kind, ByteReader in) {
-    EntityChange change =
-        new EntityChange(
-            epoch, kind, EntityIds.reverseBits(in.varint()), in.varint(), new ArrayList<>(0));
-    for (long left = kind == Kind.CREATED || kind == Kind.ERASED ? 0 : change.mentions;
-        left > 0; ) {
+    long entity = EntityIds.reverseBits(in.varint());
+    long mentions = in.varint();
+    List<Destination> into = new ArrayList<>(0);
+    for (long left = kind == Kind.MERGED || kind == Kind.SPLIT ? mentions : 0; left > 0; ) {
       Destination share = new Destination(EntityIds.reverseBits(in.varint()), in.varint());
-      change.into.add(share);
+      into.add(share);
       left -= share.mentions;
     }
-    return change;
+    String mention = kind == Kind.MENTION_ERASED ? in.string() : null;
+    return new EntityChange(epoch, kind, entity, mentions, into, mention);
   }
 }

@@ -26,6 +26,12 @@ final class MultiPassChanges {
     putIfAbsent(shard, IndexTables.PREVIOUS_SIZES, entity, size);
   }
 
+  /** A mention's entity in the last snapshot, or {@link EntityIds#NONE} if it was not in it. */
+  static long publishedEntity(Shard shard, long handle, long entityBeforePass) {
+    byte[] noted = shard.get(IndexTables.PREVIOUS_ENTITIES, handle);
+    return noted == null ? entityBeforePass : new ByteReader(noted).varint() - 1;
+  }
+
   private static void putIfAbsent(Shard shard, Table table, long key, long number) {
     if (shard.get(table, key) == null) {
       shard.put(table, key, new ByteWriter().varint(number).toBytes());

@@ -227,7 +227,8 @@ public final class RestoreClient {
             List.of(),
             renumber,
             !header.settled(),
-            header.lastFit())
+            header.lastFit(),
+ header.publishedAt())
         .export();
   }
 
@@ -346,7 +347,8 @@ public final class RestoreClient {
                   some,
                   renumber,
                   !header.settled(),
-                  header.lastFit()));
+                  header.lastFit(),
+ header.publishedAt()));
     }
     return complete;
   }

@@ -100,6 +100,19 @@ final class ErasureTest {
   }
 
   @Test
+  void theFeedNamesAnErasedMentionWhoseEntityLivesOn() throws Exception {
+    String entity = entityOf("x");
+    long before = service.client().latest().path("epoch").asLong();
+
+    eraseAndWait("x");
+
+    JsonNode changes = service.client().get("/v1/changes?from=" + before).path("changes");
+    assertThat(changes.findValuesAsText("kind")).containsExactly("mention_erased");
+    assertThat(changes.findValuesAsText("mention")).containsExactly("x");
+    assertThat(changes.findValuesAsText("entity")).containsExactly(entity);
+  }
+
+  @Test
   void anErasureOutlastsRepeatsHigherRevisionsAndARestore() throws Exception {
     eraseAndWait("x");
     assertThat(service.client().delete("/v1/mentions/x").path("status").asText())

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import coref.store.restore.EpochGap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -227,8 +228,8 @@ class RestoreTest {
     String export = staging.state().slices().get(0).export();
     new RestoredAccess(fixture.files)
         .store(
-            staging.claim(export, 1000).orElseThrow(),
-            new Provenance.RestoreInfo(export, 0, 1000, 0, 0));
+            staging.claim(export, 1_000_000).orElseThrow(),
+            new Provenance.RestoreInfo(export, 0, 1_000_000, 0, 0));
     String admin = GatewayFixture.TOKENS.of(TokenRole.ADMIN);
 
     assertThat(GatewayFixture.send(fixture.request("/v1/audit", admin).GET()).status())
@@ -316,11 +317,11 @@ class RestoreTest {
 
   @Test
   void aSliceThatIsSentAgainKeepsTheHigherEpochToGoOnFrom() throws Exception {
-    client().restoreSome(List.of(slices.get(0)), verifier, 900);
+    client().restoreSome(List.of(slices.get(0)), verifier, 900_000);
     client().restoreSome(List.of(slices.get(0)), verifier, 0);
     client().restoreSome(List.of(slices.get(1)), verifier, 0);
 
-    assertThat(fixture.client().latest().path("epoch").asLong()).isGreaterThan(900);
+    assertThat(fixture.client().latest().path("epoch").asLong()).isGreaterThan(900_000);
   }
 
   @Test
@@ -545,7 +546,7 @@ class RestoreTest {
     JsonNode restored = client().restore(List.of(whole.folder()), verifier, 0);
 
     assertRestored();
-    assertThat(restored.path("epoch").asLong()).isEqualTo(whole.epoch() + 1);
+    assertThat(restored.path("epoch").asLong()).isGreaterThan(whole.epoch() + EpochGap.MARGIN);
     assertThat(restored.path("shards").asInt()).isEqualTo(5);
     for (String figure :
         List.of(
@@ -570,23 +571,51 @@ class RestoreTest {
     }
     assertThat(fixture.get("/v1/snapshots/" + whole.epoch()).status()).isEqualTo(410);
     assertThat(fixture.get("/v1/changes?from=0").status()).isEqualTo(410);
-    assertThat(fixture.get("/v1/changes?from=" + whole.epoch()).json().path("changes")).isEmpty();
+    JsonNode fromExport = fixture.get("/v1/changes?from=" + whole.epoch()).json();
+    assertThat(fromExport.path("changes")).isEmpty();
+    assertThat(fromExport.path("next").isNull()).as("no pages for the skipped epochs").isTrue();
+    JsonNode fromLost = fixture.get("/v1/changes?from=" + (whole.epoch() + 3)).json();
+    assertThat(fromLost.path("forked").asBoolean()).isTrue();
     assertThatThrownBy(() -> client().restore(List.of(whole.folder()), verifier, 0))
         .hasMessageContaining("not empty");
   }
 
   @Test
+  void aFollowerOfAnotherHistoryIsToldSoThoughTheEpochsNumberExistsHereToo() throws Exception {
+    fixture.resolve(GatewayFixture.mentions(0, 5));
+    JsonNode page = fixture.get("/v1/changes?from=0&limit=1").json();
+    List<String> follow =
+        List.of(
+            "/v1/changes?from=1&history=" + page.path("history").asText(),
+            "/v1/changes?cursor=" + page.path("next").asText());
+    assertThat(fixture.client().latest().path("history")).isEqualTo(page.path("history"));
+    fixture.close();
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    for (String path : follow) {
+      assertThat(fixture.get(path).status()).as("after a restart").isEqualTo(200);
+    }
+
+    fixture.close();
+    fixture = new GatewayFixture(folder.resolve("founded anew"), GatewayLimits.DEFAULT);
+    fixture.resolve(GatewayFixture.mentions(10, 5));
+    for (String path : follow) {
+      assertThat(fixture.get(path).status()).isEqualTo(410);
+      assertThat(fixture.get(path).json().path("forked").asBoolean()).isTrue();
+    }
+  }
+
+  @Test
   void slicesFromSeveralMachinesArePublishedWhenTheLastHasArrived() throws Exception {
-    assertThat(client().restoreSome(slices.subList(1, 2), verifier, 500)).isEmpty();
+    assertThat(client().restoreSome(slices.subList(1, 2), verifier, 500_000)).isEmpty();
     assertThat(client().restoreSome(slices.subList(1, 2), verifier, 0)).as("a retry").isEmpty();
     assertThat(fixture.client().latest().path("epoch").asLong()).isZero();
     fixture.close();
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
 
-    JsonNode restored = client().restoreSome(slices.subList(0, 1), verifier, 500).orElseThrow();
+    JsonNode restored = client().restoreSome(slices.subList(0, 1), verifier, 500_000).orElseThrow();
 
-    assertThat(restored.path("epoch").asLong()).isEqualTo(501);
-    assertThat(fixture.get("/v1/changes?from=500").status())
+    assertThat(restored.path("epoch").asLong()).isEqualTo(500_001);
+    assertThat(fixture.get("/v1/changes?from=500000").status())
         .as("the lost service's")
         .isEqualTo(410);
     assertRestored();

@@ -123,7 +123,7 @@ class UpgradeTest {
 
     JsonNode restored = restore(old);
 
-    assertThat(restored.path("epoch").asLong()).isEqualTo(old.epoch() + 1);
+    assertThat(restored.path("epoch").asLong()).isGreaterThan(old.epoch());
     assertHolds(old, ExportContents.from(gateway.client(), folder));
     assertGoesOn();
   }

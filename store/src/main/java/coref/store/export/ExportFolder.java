@@ -66,7 +66,8 @@ public record ExportFolder(Path folder) {
       String digest,
       Map<ExportFile, String> digests,
       boolean settled,
-      LastFit lastFit) {
+      LastFit lastFit,
+      String publishedAt) {
     public boolean has(ExportFile kind) {
       return ExportFile.FIRST.contains(kind) || digests.containsKey(kind);
     }
@@ -183,7 +184,8 @@ public record ExportFolder(Path folder) {
           json.path("digest").textValue(),
           digests,
           json.path("settled").asBoolean(true) && !json.hasNonNull("refit_given_up"),
-          LastFit.of(json.path("fit")));
+          LastFit.of(json.path("fit")),
+ json.path("published_at").textValue());
     } catch (JacksonException e) {
       throw new InvalidExportException(
           folder.resolve(SNAPSHOT) + " is not JSON: " + e.getOriginalMessage());

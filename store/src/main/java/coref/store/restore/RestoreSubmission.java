@@ -1,5 +1,9 @@
 package coref.store.restore;
 
+import com.fasterxml.jackson.annotation.JsonProperty;
+import java.time.format.DateTimeParseException;
+import java.time.Duration;
+import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
@@ -17,6 +21,7 @@ import java.util.List;
  * @param renumber whether the export's epoch is disregarded: the way out when the numbers end
  * @param unsettled whether the exported snapshot had work left
  * @param fit null if the export does not say
+ * @param published when the exported snapshot was, in ISO 8601, or null
  */
 public record RestoreSubmission(
     SnapshotClaim snapshot,
@@ -26,7 +31,8 @@ public record RestoreSubmission(
     List<StagedChunk> chunks,
     boolean renumber,
     boolean unsettled,
-    @JsonInclude(JsonInclude.Include.NON_NULL) LastFit fit) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) LastFit fit,
+    @JsonInclude(JsonInclude.Include.NON_NULL) @JsonProperty("published_at") String published) {
   public RestoreSubmission {
     if (snapshot == null || chunks == null || chunks.stream().anyMatch(chunk -> chunk == null)) {
       throw new BadInputException("\"snapshot\" and \"chunks\" are required");
@@ -49,7 +55,7 @@ public record RestoreSubmission(
 
   public RestoreSubmission(
       SnapshotClaim snapshot, int part, int parts, long above, List<StagedChunk> chunks) {
-    this(snapshot, part, parts, above, chunks, false, false, null);
+    this(snapshot, part, parts, above, chunks, false, false, null, null);
   }
 
   List<StagedChunk> chunksOf(String kind) {
@@ -71,7 +77,31 @@ public record RestoreSubmission(
         fuller.chunks,
         renumber,
         unsettled,
-        fit);
+        fit,
+        published);
+  }
+
+  /**
+   * The same, above every epoch that the exported service may have published by now. An operator
+   * who names its last epoch knows better than that estimate.
+   */
+  public RestoreSubmission skippingUsedEpochs(Instant now) {
+    if (renumber || (above > 0 && above >= snapshot.epoch())) {
+ return this;
+}
+    long used = EpochGap.lastPossiblyUsed(snapshot.epoch(), ageAt(now));
+    return new RestoreSubmission(
+        snapshot, part, parts, used, chunks, renumber, unsettled, fit, null);
+  }
+
+  private Duration ageAt(Instant now) {
+    try {
+      return published == null ? Duration.ZERO : Duration.between(Instant.parse(published), now);
+    } catch (DateTimeParseException e) {
+      throw new BadInputException(
+          "\"published_at\" is \"%s\"; expected the time that the export's snapshot.json has"
+              .formatted(published));
+    }
   }
 
   /** The restored epoch is higher than this. */

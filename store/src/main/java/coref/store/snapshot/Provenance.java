@@ -1,5 +1,6 @@
 package coref.store.snapshot;
 
+import coref.model.codec.Hashes;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import java.security.SecureRandom;
 import java.util.List;
@@ -8,12 +9,15 @@ import java.util.List;
  * Where a snapshot's data comes from, what was taken out of it, and what else each epoch hands on
  * to the next.
  *
+ * @param founded when the service was, in milliseconds since 1970, or 0 if an older version did
+ *     that. It only tells one service from another
  * @param restore the one that filled the service, or null
  * @param salvage the last one, or null
  * @param keyParts as in {@link coref.inference.dataflow.Sharding}, or 0 until a manifest sets it
  */
 public record Provenance(
     FormatVersions format,
+    long founded,
     RestoreInfo restore,
     SalvageInfo salvage,
     ErasureState erasures,
@@ -103,27 +107,49 @@ public record Provenance(
   }
 
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, restore, null, null, null, 0, null);
+    this(format, 0, restore, null, null, null, 0, null);
   }
 
   public Provenance after(SalvageInfo last) {
-    return new Provenance(format, restore, last, erasures, orders, keyParts, pins);
+    return new Provenance(format, founded, restore, last, erasures, orders, keyParts, pins);
   }
 
   public Provenance with(ErasureState state) {
-    return new Provenance(format, restore, salvage, state, orders, keyParts, pins);
+    return new Provenance(format, founded, restore, salvage, state, orders, keyParts, pins);
   }
 
   public Provenance with(RecentOrders newest) {
-    return new Provenance(format, restore, salvage, erasures, newest, keyParts, pins);
+    return new Provenance(format, founded, restore, salvage, erasures, newest, keyParts, pins);
   }
 
   Provenance withKeyParts(int parts) {
-    return new Provenance(format, restore, salvage, erasures, orders, parts, pins);
+    return new Provenance(format, founded, restore, salvage, erasures, orders, parts, pins);
   }
 
   public Provenance withPins(List<EpochPin> others) {
-    return new Provenance(format, restore, salvage, erasures, orders, keyParts, others);
+    return new Provenance(format, founded, restore, salvage, erasures, orders, keyParts, others);
+  }
+
+  public static Provenance foundedAt(long now) {
+    return new Provenance(FormatVersions.CURRENT, now, null, null, null, null, 0, null);
+  }
+
+  /**
+   * Names the line of epochs that began with the founding, or with the restore. Within one history,
+   * an epoch's number names one snapshot.
+   */
+  public long history() {
+    return restore == null ? founded : Hashes.of(restore.salt, restore.epoch);
+  }
+
+  /** The {@link #history} as clients see it. */
+  public String historyId() {
+    return "h" + Long.toHexString(history());
+  }
+
+  /** The first epoch of this history that can have changed anything. */
+  public long firstEpoch() {
+    return restore == null ? 1 : restore.epoch;
   }
 
   /** The epoch that this one replaces as the newest. */
@@ -159,6 +185,6 @@ public record Provenance(
   /** The same, once this build has written the derived tables. */
   public Provenance upgraded() {
     return new Provenance(
-        FormatVersions.CURRENT, restore, salvage, erasures, orders, keyParts, pins);
+        FormatVersions.CURRENT, founded, restore, salvage, erasures, orders, keyParts, pins);
   }
 }

@@ -23,32 +23,47 @@ import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
-/** The feed of entities that were created, merged, split and erased. */
+/** The feed of entities that were created, merged, split and erased, and of erased mentions. */
 public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries) {
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
     int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     return epochs.readLatest(
         snapshot -> {
           ChangeFeed feed = feed(request, snapshot);
+          Provenance provenance = snapshot.provenance();
+          String history = request.parameter("history");
+          if (!feed.belongsTo(provenance.history())
+              || (history != null && !history.equals(provenance.historyId()))) {
+            return forked(
+                provenance,
+                "This service has been restored or founded anew since you last read from it, so its epochs are not those that you know.");
+          }
           long last = Math.max(feed.from(), feed.to());
           if (last > snapshot.epoch()) {
             return SnapshotSelector.unpublished(last).apply(snapshot);
           }
-          if (!snapshot.provenance().hasHistoryFrom(feed.from())) {
-            Provenance.RestoreInfo restore = snapshot.provenance().restore();
-            String detail =
-                "This service was restored from an export (%s) as epoch %d. It has the changes after those two and after later epochs only; begin again from a snapshot."
-                    .formatted(restore.export(), restore.epoch());
-            return completedFuture(new ProblemException(410, detail).toReply());
+          if (!provenance.hasHistoryFrom(feed.from())) {
+            Provenance.RestoreInfo restore = provenance.restore();
+            return forked(provenance,
+                "This service was restored from an export (%s) as epoch %d. It has the changes after those two and after later epochs only."
+                    .formatted(restore.export(), restore.epoch()));
           }
           return queries
               .reading(
                   request,
                   limit,
                   reader -> reader.changes(feed, limit).thenApply(Optional::of),
-                  (page, json) -> write(feed, page, json))
+                  (page, json) -> write(provenance, feed, page, json))
               .apply(snapshot);
         });
+  }
+
+  private static CompletableFuture<ApiResponse> forked(Provenance provenance, String reason) {
+    return completedFuture(
+        new ProblemException(410, reason + " History has forked; begin again from a snapshot.")
+            .member("forked", true)
+            .member("history", provenance.historyId())
+            .toReply());
   }
 
   private static ChangeFeed feed(ApiRequest request, Manifest newest) {
@@ -67,6 +82,7 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
     }
     String kinds = request.parameter("kind");
     return ChangeFeed.of(
+        newest.provenance().history(),
         from,
         to,
         kinds == null
@@ -83,11 +99,12 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
     throw new BadInputException(
         "\"kind\" has \""
             + label
-            + "\"; expected \"created\", \"merged\", \"split\" or \"erased\"");
+            + "\"; expected \"created\", \"merged\", \"split\", \"erased\" or \"mention_erased\"");
   }
 
-  private static void write(ChangeFeed feed, ResultPage<EntityChange> page, JsonGenerator json)
+  private static void write(Provenance provenance, ChangeFeed feed, ResultPage<EntityChange> page, JsonGenerator json)
       throws IOException {
+    json.writeStringField("history", provenance.historyId());
     json.writeNumberField("from", feed.from());
     json.writeNumberField("to", feed.to());
     json.writeArrayFieldStart("changes");
@@ -96,6 +113,9 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
       json.writeNumberField("epoch", change.epoch());
       json.writeStringField("kind", change.kind().label());
       writeShare(change.entity(), change.mentions(), json);
+      if (change.mention() != null) {
+        json.writeStringField("mention", change.mention());
+      }
       json.writeArrayFieldStart("into");
       for (EntityChange.Destination share : change.into()) {
         json.writeStartObject();

@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -134,7 +135,7 @@ public final class RestoreEndpoints implements AutoCloseable {
     return withBody(
         request,
         body -> {
-          RestoreSubmission slice = RestoreStaging.parse(body.readAllBytes());
+          RestoreSubmission slice = RestoreStaging.parse(body.readAllBytes()).skippingUsedEpochs(Instant.now());
           RestoreStaging.StagingState before = staging.state();
           if (before.isComplete() && !before.slices().get(0).export().equals(slice.export())) {
             throw new ProblemException(

@@ -1,0 +1,44 @@
+package coref.query.index;
+
+import coref.inference.schema.EntityIds;
+import coref.inference.dataflow.Shard;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.query.index.EntityChange.Kind;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Adds the mentions that one pass has erased to the {@link ChangeHistory}, on their own shard.
+ * Whoever has copied a mention has to hear of that, also if its entity lives on.
+ */
+final class MentionErasures {
+  private final Shard shard;
+  private final long epoch;
+  private final List<EntityChange> erased = new ArrayList<>();
+
+  MentionErasures(Shard shard, long epoch) {
+    this.shard = shard;
+    this.epoch = epoch;
+  }
+
+  /** Takes the mention's entity before this pass, which an earlier pass may have changed. */
+  void add(long handle, long entityBeforePass) {
+    long entity = MultiPassChanges.publishedEntity(shard, handle, entityBeforePass);
+    if (entity != EntityIds.NONE) {
+      String id = ShardLookup.idOf(shard.get(InferenceTables.ERASED, handle));
+      erased.add(new EntityChange(epoch, Kind.MENTION_ERASED, entity, 1, List.of(), id));
+    }
+  }
+
+  /** Writes them after those of the epoch's earlier passes. */
+  void save() {
+    long key = ChangeHistory.keyOf(shard.sharding(), shard.index(), epoch, Kind.MENTION_ERASED, 0);
+    while (!erased.isEmpty() && shard.get(IndexTables.HISTORY, key) != null) {
+      key++;
+    }
+    ChangeHistory.writeRows(shard, key, erased);
+  }
+}
