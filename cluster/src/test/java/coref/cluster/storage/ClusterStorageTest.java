@@ -321,8 +321,55 @@ class ClusterStorageTest extends StorageContract {
     }
     StorageTestCluster.await("the last full archive", () -> !store.archive());
 
-    assertThat(curator.getChildren().forPath(ClusterAccessStore.RECORDS)).hasSizeLessThan(128);
+    assertThat(auditFolders().numbers(0)).hasSizeLessThan(128);
     assertThat(auditTrail(fixture.storage(2).access())).containsExactlyElementsOf(expected);
+  }
+
+  @Test
+  void auditRecordsGoOnInANewFolderBeforeTheCounterEndsAndStayInOrder() throws Exception {
+    curator.create().forPath("/folders-test");
+    AuditRecordFolders folders = new AuditRecordFolders(curator, "/folders-test", 5);
+    List<Long> appended = new ArrayList<>();
+    for (int round = 0; round < 6; round++) {
+      List<FutureTask<Long>> writers = new ArrayList<>();
+      for (int i = 0; i < 8; i++) {
+        writers.add(new FutureTask<>(() -> folders.append(new byte[1], List.of())));
+        new Thread(writers.get(i)).start();
+      }
+      List<Long> numbers = new ArrayList<>();
+      for (FutureTask<Long> writer : writers) {
+        numbers.add(writer.get());
+      }
+      Collections.sort(numbers);
+      assertThat(folders.numbers(0)).isEqualTo(numbers);
+      assertThat(folders.count()).isEqualTo(8);
+      for (long number : numbers) {
+        curator.delete().forPath(folders.znode(number));
+      }
+      appended.addAll(numbers);
+    }
+
+    assertThat(appended).isSorted().doesNotHaveDuplicates();
+    assertThat(appended.get(appended.size() - 1) >> 31).isGreaterThanOrEqualTo(3);
+    assertThat(appended).allMatch(number -> number % (1L << 31) < 5 + 8);
+  }
+
+  @Test
+  void theAuditTrailIsReadAndArchivedAcrossTwoFolders() throws Exception {
+    ClusterAccessStore store = (ClusterAccessStore) fixture.storage(0).access();
+    store.appendAudit(new byte[] {1});
+    List<byte[]> expected = auditTrail(store);
+    new AuditRecordFolders(curator, ClusterAccessStore.RECORDS, 1).append(new byte[] {2}, List.of());
+    expected.add(new byte[] {2});
+    assertThat(auditTrail(store)).containsExactlyElementsOf(expected);
+    for (int i = 0; i < 5; i++) {
+      store.appendAudit(new byte[500_000]);
+      expected.add(new byte[500_000]);
+    }
+    StorageTestCluster.await("the last full archive", () -> !store.archive());
+
+    assertThat(store.auditEnd()).isGreaterThan(Integer.MAX_VALUE);
+    assertThat(auditTrail(fixture.storage(1).access())).containsExactlyElementsOf(expected);
   }
 
   @Test
@@ -347,9 +394,10 @@ class ClusterStorageTest extends StorageContract {
   void theAuditTrailRefusesRecordsWhileTooManyWaitInZooKeeperAndThenRecovers() throws Exception {
     AccessStore store = fixture.storage(0).access();
     int before = auditTrail(store).size();
+    String next = auditFolders().znode(auditFolders().append(new byte[1], List.of()));
     Op create =
         Op.create(
-            ClusterAccessStore.RECORDS + "/",
+            next.substring(0, next.lastIndexOf('/') + 1),
             new byte[1],
             ZooDefs.Ids.OPEN_ACL_UNSAFE,
             CreateMode.PERSISTENT_SEQUENTIAL);
@@ -364,7 +412,12 @@ class ClusterStorageTest extends StorageContract {
           store.appendAudit(new byte[1]);
           return null;
         });
-    assertThat(auditTrail(store)).hasSize(before + ClusterAccessStore.MAX_ZNODES + 1);
+    assertThat(auditTrail(store)).hasSize(before + ClusterAccessStore.MAX_ZNODES + 2);
+  }
+
+  private static AuditRecordFolders auditFolders() {
+    return new AuditRecordFolders(
+        curator, ClusterAccessStore.RECORDS, AuditRecordFolders.RECORDS_PER_FOLDER);
   }
 
   private static List<byte[]> auditTrail(AccessStore store) throws IOException {
