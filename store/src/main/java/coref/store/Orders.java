@@ -132,7 +132,8 @@ public record Orders(
     return record.bytes().length > 0 && DIGITS.indexOf(record.bytes()[0]) >= 0;
   }
 
-  private static boolean isGap(AuditRecord record) {
+  /** Whether it stands for lost records, which may have been orders. */
+  public static boolean isGap(AuditRecord record) {
     return Arrays.equals(record.bytes(), AuditRecord.inPlaceOfLost(record.number()).bytes());
   }
 

@@ -1,5 +1,8 @@
 package coref.cli.client;
 
+import coref.server.client.BackupOrdersClient;
+import java.util.ArrayList;
+import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
@@ -45,12 +48,32 @@ public final class SalvageCommand implements Callable<Integer> {
       description = "Also gives up ledgers that nodes which are down may still have.")
   boolean nodesAreGone;
 
+  @Option(
+      names = "--backup",
+      arity = "1..*",
+      paramLabel = "EXPORT",
+      description =
+          "Your newest export, or all of its slices. Its erasures and revocations hold, also if the service has lost them.")
+  List<Path> backup = new ArrayList<>();
+
+  // Lets the salvage go on although old erasures and revocations may be undone. Off, since erased
+  // text could be served again. Turn it on only if there is no backup. No gain was measured. See
+  // journal/bug-salvage-revives-erased.md.
+  @Option(
+      names = "--without-backup",
+      description = "Goes on even if old erasures and revocations may be undone.")
+  boolean withoutBackup;
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     CorefClient client = service.client(TIMEOUT);
     PrintWriter progress = spec.commandLine().getErr();
     JsonNode first = nodesAreGone ? lost(client) : lostAfterRestarts(client, progress);
     JsonNode lost = first;
+    if (!backup.isEmpty() && first.path("needs_salvage").asBoolean()) {
+      long orders = new BackupOrdersClient(client).upload(backup);
+      progress.printf("Took %d erasures and revocations from the backup.%n", orders);
+    }
     String failure = "";
     // The operator has spoken of these only, and not of a node that goes down later.
     Set<String> gone = new TreeSet<>();
@@ -151,12 +174,13 @@ public final class SalvageCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     try {
       String nodes = URLEncoder.encode(String.join(",", gone), UTF_8);
-      // An older service takes an empty list for none at all, and so for every node that is down.
-      boolean any = nodesAreGone && !gone.isEmpty();
-      client.request("/v1/salvage?nodes_are_gone=" + any + "&gone=" + nodes + "&after=" + seen);
+      client.request("/v1/salvage?nodes_are_gone=%s&gone=%s&after=%s&accept_lost_orders=%s".formatted(nodesAreGone, nodes, seen, withoutBackup || !backup.isEmpty()));
     } catch (ErrorResponseException e) {
       if (e.status() != 409) {
         throw e;
+      }
+      if (e.problem().path("needs_backup").asBoolean()) {
+        throw new BadInputException(e.problem().path("detail").asText());
       }
       // Otherwise it has just been published.
       JsonNode lost = lost(client);

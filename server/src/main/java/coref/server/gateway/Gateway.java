@@ -101,7 +101,7 @@ public final class Gateway implements AutoCloseable {
         new OperationsEndpoints(deployment, epochs, ingest, metrics, healthMetrics, blocking);
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest, audit);
     AuditEndpoints auditEndpoints = new AuditEndpoints(access, restores, audit, uploads, blocking);
-    SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, blocking);
+    SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, uploads, blocking);
     StaticPages pages = new StaticPages();
     routes =
         List.of(
@@ -153,6 +153,7 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/restore/{kind}", ADMIN, restores::upload),
             Route.get("/v1/salvage", ANY, salvage::status),
             Route.post("/v1/salvage", ADMIN, salvage::salvage),
+            Route.post("/v1/salvage/orders", ADMIN, salvage::addOrders),
             Route.get("/v1/salvage/list", ADMIN, salvage::list),
             Route.get("/v1/me", ANY, userEndpoints::me),
             Route.get("/v1/restrictions", ANY, userEndpoints::restrictions),

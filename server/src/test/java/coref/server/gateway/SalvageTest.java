@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import coref.server.client.BackupOrdersClient;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
@@ -641,23 +642,37 @@ class SalvageTest {
 
   /** A known issue, which is expected to fail: nothing that is left knows of that erasure. */
   @Test
-  void olderOnesDoNot() throws Exception {
+  void forOlderOnesASalvageAsksForABackupAndTakesThemFromIt() throws Exception {
     String erased = idsOnShard(0).get(0);
+    List<String> kept = idsOnShard(1);
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     fixture.client().erase(erased);
+    String revoked = decide("same", kept.get(20), kept.get(30));
+    fixture.client().delete("/v1/decisions/" + revoked);
     fixture.resolve(people("m", 1, 3));
+    Path backup = ExportContents.from(fixture.client(), folder).folder();
     List<Mention> later =
         IntStream.range(0, RecentOrders.MAX_BYTES / 200)
             .mapToObj(i -> Mention.tombstone("x".repeat(200) + i))
             .toList();
     appendUnanswered(LogEntry.of(later).get(0));
-
     loseTheTrailAndTheShard(0);
-    assertThat(lines(salvage(), "orders")).hasSize(1);
+    GatewayFixture.await(() -> lost().path("needs_salvage").asBoolean());
+
+    assertThatThrownBy(() -> fixture.client().post("/v1/salvage", ""))
+        .hasMessageContaining("--backup");
+    try (var other = new GatewayFixture(folder.resolve("other"), GatewayLimits.DEFAULT)) {
+      other.resolve(people("m", 1, 3));
+      Path foreign = ExportContents.from(other.client(), folder).folder();
+      assertThatThrownBy(() -> new BackupOrdersClient(fixture.client()).upload(List.of(foreign)))
+          .hasMessageContaining("neither an export of this service");
+    }
+    assertThat(new BackupOrdersClient(fixture.client()).upload(List.of(backup))).isEqualTo(2);
+    assertThat(lines(salvage("?accept_lost_orders=true"), "orders")).hasSize(1);
 
     fixture.resolve(everything());
-    int status = fixture.get("/v1/mentions/" + erased).status();
-    assertThatThrownBy(() -> assertThat(status).isEqualTo(410)).isInstanceOf(AssertionError.class);
+    assertThat(fixture.get("/v1/mentions/" + erased).status()).isEqualTo(410);
+    assertThat(statusOf(revoked)).isEqualTo("revoked");
   }
 
   private void loseTheTrailAndTheShard(int shard) throws Exception {
@@ -810,8 +825,12 @@ class SalvageTest {
   }
 
   private List<List<String>> salvage() throws Exception {
+    return salvage("");
+  }
+
+  private List<List<String>> salvage(String query) throws Exception {
     GatewayFixture.await(() -> lost().path("needs_salvage").asBoolean());
-    fixture.client().post("/v1/salvage", "");
+    fixture.client().post("/v1/salvage" + query, "");
     GatewayFixture.await(() -> lost().at("/last_salvage/epoch").asLong() == newest.epoch() + 1);
     assertThat(lost().path("ledgers")).isEmpty();
     Path file = folder.resolve("list.gz");

@@ -1,5 +1,6 @@
 package coref.store.export;
 
+import coref.store.snapshot.Provenance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -58,6 +59,7 @@ public record ExportFolder(Path folder) {
    * @param digests of each further kind of file that was exported
    * @param settled false also if work was given up, and not yet made up for
    * @param lastFit null in an export of an older version
+   * @param history for an export of an older version, that of a service which such a version founded
    */
   public record Header(
       SnapshotClaim claim,
@@ -67,7 +69,8 @@ public record ExportFolder(Path folder) {
       Map<ExportFile, String> digests,
       boolean settled,
       LastFit lastFit,
-      String publishedAt) {
+      String publishedAt,
+ String history) {
     public boolean has(ExportFile kind) {
       return ExportFile.FIRST.contains(kind) || digests.containsKey(kind);
     }
@@ -185,7 +188,8 @@ public record ExportFolder(Path folder) {
           digests,
           json.path("settled").asBoolean(true) && !json.hasNonNull("refit_given_up"),
           LastFit.of(json.path("fit")),
- json.path("published_at").textValue());
+ json.path("published_at").textValue(),
+ json.path("history").asText(Provenance.NEW.historyId()));
     } catch (JacksonException e) {
       throw new InvalidExportException(
           folder.resolve(SNAPSHOT) + " is not JSON: " + e.getOriginalMessage());
@@ -195,7 +199,7 @@ public record ExportFolder(Path folder) {
   /**
    * Fails unless the files of each later kind are those that were exported, no more and no fewer.
    */
-  void requireDigests(Header header) throws IOException {
+  public void requireDigests(Header header) throws IOException {
     for (ExportFile kind : ExportFile.values()) {
       String expected = header.digests().getOrDefault(kind, HexFormat.of().toHexDigits(0L));
       if (!ExportFile.FIRST.contains(kind) && !expected.equals(digestOf(kind))) {

@@ -8,6 +8,12 @@ import com.fasterxml.jackson.databind.JsonNode;
  * @param model the model's version, or null if there are no mentions
  */
 public record SnapshotClaim(long epoch, long mentions, long entities, long score, String model) {
+  /** How the name of an export of this snapshot begins. */
+  public String label() {
+    return "epoch %d, %d mentions in %d entities, score %d,"
+        .formatted(epoch, mentions, entities, score);
+  }
+
   static SnapshotClaim of(JsonNode json) {
     return new SnapshotClaim(
         integer(json, "epoch"),

@@ -112,12 +112,9 @@ public record RestoreSubmission(
   /** Names the export, by its epoch first. All of its slices have the same name. */
   public String export() {
 
-    return "epoch %d, %d mentions in %d entities, score %d, %s%s"
+    return "%s %s%s"
         .formatted(
-            snapshot.epoch(),
-            snapshot.mentions(),
-            snapshot.entities(),
-            snapshot.score(),
+snapshot.label(),
             parts == 1 ? "whole" : "in " + parts + " slices",
             renumber ? ", renumbered" : "");
   }

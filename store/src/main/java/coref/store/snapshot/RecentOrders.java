@@ -25,12 +25,21 @@ public record RecentOrders(String packed) {
   /** About a thousand orders. */
   public static final int MAX_BYTES = 32 << 10;
 
+  /** An order has two ids of 256 bytes at most, and a few numbers. */
+  private static final int MAX_ORDER_BYTES = 600;
+
   public List<LogEntry> entries() {
     List<LogEntry> entries = new ArrayList<>();
     for (ByteReader in = new ByteReader(Base64.getDecoder().decode(packed)); in.hasMore(); ) {
       entries.add(new LogEntry(1, in.bytes()));
     }
     return entries;
+  }
+
+  /** Whether they are so many that older ones may have had to make room. */
+  public boolean mayLackOlderOnes() {
+    int bytes = entries().stream().mapToInt(entry -> entry.bytes().length).sum();
+    return bytes > MAX_BYTES - MAX_ORDER_BYTES;
   }
 
   /** With those of one more epoch. */
