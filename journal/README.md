@@ -82,6 +82,8 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Segment files, against RocksDB's and Lucene's](segment-format.md)
 - [Reading segments by position, not through a mapping](reading-by-position.md)
 - [One rebuild for upgrades, restores and lost segments](one-rebuild.md)
+- [An export holds its epoch by a lease](export-leases.md)
+- [Epoch numbers after a restore](epochs-after-a-restore.md)
 - [Erasure: a tombstone, and a purge that is the one rebuild](erasure.md)
 - [Compaction](compaction.md)
 - [Deleting blobs while distributors come and go](collection-without-locks.md)

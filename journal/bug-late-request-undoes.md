@@ -30,3 +30,8 @@ P48 and the case `decided-again` need the decision to hold in the first, and P13
 - A request that takes rights away, removes a user or turns the logging on is never refused. A late one can undo a later grant, which the trail shows and a new grant mends. Refusing it would let a user keep access that an operator has just ended.
 - A grant that was given up, was never sent again, and arrives while its user has only ever gained rights by plain requests (`UsersTest.aLateGrantStillUndoesALaterOneIfNoneHasATicket`). The service has seen nothing but "add the user" and "grant more",
   which is the ordinary use of that route, and has to work (P65).
+
+## A property of the API
+
+These cases are no longer listed as known issues: docs/api.md states that a request of unknown outcome may take effect later, and that a ticket prevents it. Two other ways were considered, and not built.
+Requiring a ticket breaks every client that posts plainly. Giving a plain POST the ticket 0 means that it never undoes a revocation, so an analyst who decides again would get a 200 and no effect. That is common, and a late try is rare.

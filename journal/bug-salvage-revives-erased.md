@@ -46,3 +46,14 @@ Failing safe does not get round this. Once the name of the erased id is lost, an
 A count or a digest only shows *that* one is missing, and a filter of fixed size fills up, and then erases mentions that nobody asked to erase.
 
 In a cluster this takes every copy of a segment, of its shard's entities and of an archive of the trail. Until they are archived, the orders are in ZooKeeper with the manifest.
+
+## A salvage asks for a backup
+
+The proof above holds only inside the cluster: an export has the erased ids and the revoked decisions. So the gateway now refuses its consent if a segment of the record is lost, the trail has a gap,
+and the manifest's orders are so many that older ones may have made room. `coref salvage --backup` appends the export's orders beside the trail, where the salvage finds them like any others.
+
+- Checking in the distributor, which reads the whole trail anyway, would have shown the refusal as a failing epoch that is retried for ever. The gateway reads the trail for ten seconds at most, and then assumes a gap.
+- Only revocations are taken, and no standing decisions: one of those may have been revoked after the export, in the lost part of the trail.
+- The export has to be of this service's history, or be the one that it was restored from, since an erasure cannot be taken back.
+
+Orders between the export and the manifest's newest thousand are still lost. Only a continuous backup would keep those.

@@ -25,6 +25,18 @@ class CorpusCommandsTest {
         .isZero();
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "export --out s3://bucket/backup",
+    "generate --mentions=10 --out gs://bucket/corpus",
+    "verify file:/backup",
+    "resolve ../docs/officers.csv --out hdfs:///entities.tsv"
+  })
+  void aUrlIsNotTakenForALocalPath(String command) {
+    assertThat(run((Object[]) command.split(" ", -1))).isEqualTo(2);
+    assertThat(err.toString()).contains("is a URL");
+  }
+
   @Test
   void evaluatePrintsBothMeasures() throws IOException {
     assertThat(run("evaluate", file("truth", "a 1;b 1;c 2"), file("ours", "c x;b x;a x"))).isZero();

@@ -1,5 +1,7 @@
 package coref.server.gateway;
 
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.GatewayFixture.await;
 import static coref.server.gateway.GatewayFixture.mention;
@@ -110,6 +112,25 @@ final class ErasureTest {
     assertThat(changes.findValuesAsText("kind")).containsExactly("mention_erased");
     assertThat(changes.findValuesAsText("mention")).containsExactly("x");
     assertThat(changes.findValuesAsText("entity")).containsExactly(entity);
+  }
+
+  @Test
+  void aDownloadThatIsOpenDuringAPurgeBringsNothingMore() throws Exception {
+    long epoch = service.client().latest().path("epoch").asLong();
+    String path = "/v1/snapshots/" + epoch + "/mentions";
+    eraseAndWait("x");
+    assertThat(service.get(path).response().body()).contains("Maria");
+    service.shardsWaitFor = new CompletableFuture<>();
+    FutureTask<TestResponse> download = new FutureTask<>(() -> service.get(path));
+    new Thread(download).start();
+    await(() -> service.unansweredReads.get() > 0);
+
+    service.client().request("/v1/purge");
+    await(() -> service.files.pointer().at(epoch).isEmpty());
+    service.client().latest();
+    service.shardsWaitFor.complete(null);
+
+    assertThat(download.get().status()).isIn(410, 503);
   }
 
   @Test

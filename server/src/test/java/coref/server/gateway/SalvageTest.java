@@ -640,7 +640,6 @@ class SalvageTest {
     }
   }
 
-  /** A known issue, which is expected to fail: nothing that is left knows of that erasure. */
   @Test
   void forOlderOnesASalvageAsksForABackupAndTakesThemFromIt() throws Exception {
     String erased = idsOnShard(0).get(0);

@@ -1,5 +1,6 @@
 package coref.store.local;
 
+import coref.store.DurableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
@@ -117,6 +118,20 @@ final class LocalStorageTest extends StorageContract {
         assertThat(storage.pointer().dataLoss()).isEqualTo(recorded);
       }
     }
+  }
+
+  @Test
+  void appendsToTheTrailThatKeepFailingLeaveNoFileEach(@TempDir Path other) throws Exception {
+    Path trail = other.resolve("data/access");
+    try (Storage storage = LocalStorage.open(other.resolve("data"), 3)) {
+      for (int i = 0; i < 5; i++) {
+        assertThatThrownBy(() -> storage.access().appendAudit(null))
+            .isInstanceOf(RuntimeException.class);
+      }
+      storage.access().appendAudit(new byte[] {1});
+      assertThat(storage.access().readAudit(0).get(0).bytes()).containsExactly(1);
+    }
+    assertThat(DurableFiles.numbers(trail, "audit")).hasSize(1);
   }
 
   /** The failed append has reached the file. Its end may have been written too, but not synced. */
