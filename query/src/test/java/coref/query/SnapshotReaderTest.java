@@ -305,7 +305,10 @@ class SnapshotReaderTest {
   }
 
   private static List<EntityChange> changes(long epoch, SnapshotReader reader) {
-    return reader.changes(ChangeFeed.of(0, epoch - 1, epoch, EntityChange.KINDS), 100).join().items();
+    return reader
+        .changes(ChangeFeed.of(0, epoch - 1, epoch, EntityChange.KINDS), 100)
+        .join()
+        .items();
   }
 
   @Test

@@ -1,13 +1,11 @@
 package coref.cli.client;
 
-import coref.server.client.BackupOrdersClient;
-import java.util.ArrayList;
-import java.util.List;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.cli.options.ClientOptions;
 import coref.model.mentions.BadInputException;
+import coref.server.client.BackupOrdersClient;
 import coref.server.client.CorefClient;
 import coref.server.client.ErrorResponseException;
 import java.io.IOException;
@@ -18,6 +16,8 @@ import java.net.URLEncoder;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
@@ -174,7 +174,9 @@ public final class SalvageCommand implements Callable<Integer> {
       throws IOException, InterruptedException {
     try {
       String nodes = URLEncoder.encode(String.join(",", gone), UTF_8);
-      client.request("/v1/salvage?nodes_are_gone=%s&gone=%s&after=%s&accept_lost_orders=%s".formatted(nodesAreGone, nodes, seen, withoutBackup || !backup.isEmpty()));
+      client.request(
+          "/v1/salvage?nodes_are_gone=%s&gone=%s&after=%s&accept_lost_orders=%s"
+              .formatted(nodesAreGone, nodes, seen, withoutBackup || !backup.isEmpty()));
     } catch (ErrorResponseException e) {
       if (e.status() != 409) {
         throw e;

@@ -17,12 +17,13 @@ import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
 
 /**
- * Numbers the audit trail's records in ZooKeeper. Each is a sequential znode, but a parent's counter
- * stops at 2^31. So the records go on in a new folder before that, and a record's number is its
- * folder's followed by the 31 bits of the counter.
+ * Numbers the audit trail's records in ZooKeeper. Each is a sequential znode, but a parent's
+ * counter stops at 2^31. So the records go on in a new folder before that, and a record's number is
+ * its folder's followed by the 31 bits of the counter.
  *
- * <p>The version of the first folder's znode is the number of the current folder. Each append checks
- * it, so no folder gets a record once it has a successor. Only the last two folders hold records.
+ * <p>The version of the first folder's znode is the number of the current folder. Each append
+ * checks it, so no folder gets a record once it has a successor. Only the last two folders hold
+ * records.
  *
  * @param recordsPerFolder how many records a folder takes before the next is begun
  */

@@ -359,7 +359,8 @@ class ClusterStorageTest extends StorageContract {
     ClusterAccessStore store = (ClusterAccessStore) fixture.storage(0).access();
     store.appendAudit(new byte[] {1});
     List<byte[]> expected = auditTrail(store);
-    new AuditRecordFolders(curator, ClusterAccessStore.RECORDS, 1).append(new byte[] {2}, List.of());
+    new AuditRecordFolders(curator, ClusterAccessStore.RECORDS, 1)
+        .append(new byte[] {2}, List.of());
     expected.add(new byte[] {2});
     assertThat(auditTrail(store)).containsExactlyElementsOf(expected);
     for (int i = 0; i < 5; i++) {

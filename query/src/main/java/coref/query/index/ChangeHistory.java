@@ -177,7 +177,8 @@ public final class ChangeHistory {
 
   void save() {
     changes.forEach(
-        (kind, all) -> writeRows(shard, keyOf(shard.sharding(), shard.index(), epoch, kind, 0), all));
+        (kind, all) ->
+            writeRows(shard, keyOf(shard.sharding(), shard.index(), epoch, kind, 0), all));
   }
 
   /** Writes changes of one kind to consecutive keys, from this one on. */

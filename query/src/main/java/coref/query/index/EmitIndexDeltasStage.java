@@ -34,8 +34,8 @@ import java.util.Map;
  *
  * @param movableBytes about how much of those values all shards together send to one
  */
-record EmitIndexDeltasStage(ResolutionState resolution, long epoch, PassPosition pass, long movableBytes)
-    implements Stage {
+record EmitIndexDeltasStage(
+    ResolutionState resolution, long epoch, PassPosition pass, long movableBytes) implements Stage {
   /** Bounds what one pass writes for mentions that share their few values. */
   private static final int MAX_RESUMED = 1 << 17;
 

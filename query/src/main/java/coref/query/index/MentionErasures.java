@@ -1,11 +1,10 @@
 package coref.query.index;
 
-import coref.inference.schema.EntityIds;
 import coref.inference.dataflow.Shard;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
-import coref.model.codec.ByteReader;
 import coref.query.index.EntityChange.Kind;
 import java.util.ArrayList;
 import java.util.List;

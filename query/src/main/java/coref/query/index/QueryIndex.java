@@ -43,7 +43,8 @@ public final class QueryIndex {
       long epoch,
       PassPosition pass,
       long movableBytes) {
-    long behind = workers.run(new EmitIndexDeltasStage(resolution, epoch, pass, movableBytes)).get(BEHIND);
+    long behind =
+        workers.run(new EmitIndexDeltasStage(resolution, epoch, pass, movableBytes)).get(BEHIND);
     PassPosition position = behind > 0 ? PassPosition.EARLIER : pass;
     Stage update = new UpdateQueryIndexStage(epoch, position);
     Stage last = new IndexSharedTermsStage();

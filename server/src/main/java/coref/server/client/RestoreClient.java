@@ -228,7 +228,7 @@ public final class RestoreClient {
             renumber,
             !header.settled(),
             header.lastFit(),
- header.publishedAt())
+            header.publishedAt())
         .export();
   }
 
@@ -348,7 +348,7 @@ public final class RestoreClient {
                   renumber,
                   !header.settled(),
                   header.lastFit(),
- header.publishedAt()));
+                  header.publishedAt()));
     }
     return complete;
   }

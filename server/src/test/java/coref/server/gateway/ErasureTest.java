@@ -1,7 +1,5 @@
 package coref.server.gateway;
 
-import java.util.concurrent.CompletableFuture;
-import java.util.concurrent.FutureTask;
 import static coref.server.gateway.GatewayFixture.TOKENS;
 import static coref.server.gateway.GatewayFixture.await;
 import static coref.server.gateway.GatewayFixture.mention;
@@ -21,6 +19,8 @@ import coref.store.export.ExportFile;
 import coref.store.log.LogEntry;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;

@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import coref.store.restore.EpochGap;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
@@ -26,6 +25,7 @@ import coref.store.export.ExportVerifier;
 import coref.store.export.InvalidExportException;
 import coref.store.local.LocalStorage;
 import coref.store.log.LogEntry;
+import coref.store.restore.EpochGap;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.RestoredAccess;

@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import coref.server.client.BackupOrdersClient;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.groupingBy;
@@ -20,6 +19,7 @@ import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.Decision;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
+import coref.server.client.BackupOrdersClient;
 import coref.server.client.IngestClient;
 import coref.server.client.RestoreClient;
 import coref.server.gateway.http.GatewayLimits;

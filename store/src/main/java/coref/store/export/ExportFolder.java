@@ -1,6 +1,5 @@
 package coref.store.export;
 
-import coref.store.snapshot.Provenance;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 
@@ -18,6 +17,7 @@ import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.store.snapshot.FormatVersions;
+import coref.store.snapshot.Provenance;
 import java.io.IOException;
 import java.io.InputStream;
 import java.nio.file.DirectoryStream;
@@ -59,7 +59,8 @@ public record ExportFolder(Path folder) {
    * @param digests of each further kind of file that was exported
    * @param settled false also if work was given up, and not yet made up for
    * @param lastFit null in an export of an older version
-   * @param history for an export of an older version, that of a service which such a version founded
+   * @param history for an export of an older version, that of a service which such a version
+   *     founded
    */
   public record Header(
       SnapshotClaim claim,
@@ -70,7 +71,7 @@ public record ExportFolder(Path folder) {
       boolean settled,
       LastFit lastFit,
       String publishedAt,
- String history) {
+      String history) {
     public boolean has(ExportFile kind) {
       return ExportFile.FIRST.contains(kind) || digests.containsKey(kind);
     }
@@ -188,8 +189,8 @@ public record ExportFolder(Path folder) {
           digests,
           json.path("settled").asBoolean(true) && !json.hasNonNull("refit_given_up"),
           LastFit.of(json.path("fit")),
- json.path("published_at").textValue(),
- json.path("history").asText(Provenance.NEW.historyId()));
+          json.path("published_at").textValue(),
+          json.path("history").asText(Provenance.NEW.historyId()));
     } catch (JacksonException e) {
       throw new InvalidExportException(
           folder.resolve(SNAPSHOT) + " is not JSON: " + e.getOriginalMessage());

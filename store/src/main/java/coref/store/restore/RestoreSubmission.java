@@ -1,16 +1,16 @@
 package coref.store.restore;
 
-import com.fasterxml.jackson.annotation.JsonProperty;
-import java.time.format.DateTimeParseException;
-import java.time.Duration;
-import java.time.Instant;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.annotation.JsonProperty;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.store.export.ExportFile;
 import coref.store.export.LastFit;
 import coref.store.export.SnapshotClaim;
 import coref.store.snapshot.EpochNumbers;
+import java.time.Duration;
+import java.time.Instant;
+import java.time.format.DateTimeParseException;
 import java.util.List;
 
 /**
@@ -87,8 +87,8 @@ public record RestoreSubmission(
    */
   public RestoreSubmission skippingUsedEpochs(Instant now) {
     if (renumber || (above > 0 && above >= snapshot.epoch())) {
- return this;
-}
+      return this;
+    }
     long used = EpochGap.lastPossiblyUsed(snapshot.epoch(), ageAt(now));
     return new RestoreSubmission(
         snapshot, part, parts, used, chunks, renumber, unsettled, fit, null);
@@ -114,7 +114,7 @@ public record RestoreSubmission(
 
     return "%s %s%s"
         .formatted(
-snapshot.label(),
+            snapshot.label(),
             parts == 1 ? "whole" : "in " + parts + " slices",
             renumber ? ", renumbered" : "");
   }

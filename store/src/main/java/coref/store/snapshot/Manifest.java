@@ -57,7 +57,8 @@ public record Manifest(
   /** Epoch 0. */
   public static Manifest empty(int shards, long now) {
     List<List<Segment>> none = Collections.nCopies(shards, List.of());
-    return new Manifest(0, now, Cut.EMPTY, ResolutionState.EMPTY, none, EpochReport.NONE).with(Provenance.foundedAt(now));
+    return new Manifest(0, now, Cut.EMPTY, ResolutionState.EMPTY, none, EpochReport.NONE)
+        .with(Provenance.foundedAt(now));
   }
 
   public Sharding sharding() {

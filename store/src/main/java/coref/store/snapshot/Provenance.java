@@ -1,7 +1,7 @@
 package coref.store.snapshot;
 
-import coref.model.codec.Hashes;
 import com.fasterxml.jackson.annotation.JsonInclude;
+import coref.model.codec.Hashes;
 import java.security.SecureRandom;
 import java.util.List;
 

@@ -1,11 +1,11 @@
 package coref.store.local;
 
-import coref.store.DurableFiles;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.model.Model;
 import coref.store.BlobStore;
+import coref.store.DurableFiles;
 import coref.store.Storage;
 import coref.store.StorageContract;
 import coref.store.log.Cut;

@@ -1,14 +1,14 @@
 package coref.store.restore;
 
 import static org.assertj.core.api.Assertions.assertThat;
-import java.time.Duration;
-import java.time.Instant;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.model.mentions.BadInputException;
 import coref.store.export.SnapshotClaim;
 import coref.store.snapshot.EpochNumbers;
+import java.time.Duration;
+import java.time.Instant;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 
@@ -35,7 +35,8 @@ final class RestoreSubmissionTest {
 
   private static long floorOf(Instant published, Instant now) {
     SnapshotClaim claim = new SnapshotClaim(7, 0, 0, 0, null);
-    return new RestoreSubmission(claim, 0, 1, 0, List.of(), false, false, null, published.toString())
+    return new RestoreSubmission(
+            claim, 0, 1, 0, List.of(), false, false, null, published.toString())
         .skippingUsedEpochs(now)
         .floor();
   }

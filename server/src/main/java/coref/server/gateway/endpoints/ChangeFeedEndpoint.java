@@ -44,7 +44,8 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
           }
           if (!provenance.hasHistoryFrom(feed.from())) {
             Provenance.RestoreInfo restore = provenance.restore();
-            return forked(provenance,
+            return forked(
+                provenance,
                 "This service was restored from an export (%s) as epoch %d. It has the changes after those two and after later epochs only."
                     .formatted(restore.export(), restore.epoch()));
           }
@@ -102,7 +103,8 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
             + "\"; expected \"created\", \"merged\", \"split\", \"erased\" or \"mention_erased\"");
   }
 
-  private static void write(Provenance provenance, ChangeFeed feed, ResultPage<EntityChange> page, JsonGenerator json)
+  private static void write(
+      Provenance provenance, ChangeFeed feed, ResultPage<EntityChange> page, JsonGenerator json)
       throws IOException {
     json.writeStringField("history", provenance.historyId());
     json.writeNumberField("from", feed.from());

@@ -1,6 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import java.time.Instant;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
@@ -30,6 +29,7 @@ import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.io.InputStream;
+import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeSet;
@@ -135,7 +135,8 @@ public final class RestoreEndpoints implements AutoCloseable {
     return withBody(
         request,
         body -> {
-          RestoreSubmission slice = RestoreStaging.parse(body.readAllBytes()).skippingUsedEpochs(Instant.now());
+          RestoreSubmission slice =
+              RestoreStaging.parse(body.readAllBytes()).skippingUsedEpochs(Instant.now());
           RestoreStaging.StagingState before = staging.state();
           if (before.isComplete() && !before.slices().get(0).export().equals(slice.export())) {
             throw new ProblemException(
