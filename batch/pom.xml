@@ -83,6 +83,7 @@
                   <include>com.fasterxml.jackson.core:*</include>
                   <include>com.fasterxml.jackson.dataformat:*</include>
                   <include>com.ibm.icu:*</include>
+                  <include>org.jsoup:jsoup</include>
                   <include>it.unimi.dsi:*</include>
                   <include>com.dynatrace.hash4j:*</include>
                   <include>info.picocli:*</include>
@@ -102,6 +103,10 @@
                 <relocation>
                   <pattern>com.ibm.icu</pattern>
                   <shadedPattern>coref.shaded.com.ibm.icu</shadedPattern>
+                </relocation>
+                <relocation>
+                  <pattern>org.jsoup</pattern>
+                  <shadedPattern>coref.shaded.org.jsoup</shadedPattern>
                 </relocation>
                 <relocation>
                   <pattern>it.unimi.dsi</pattern>

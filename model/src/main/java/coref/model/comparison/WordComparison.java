@@ -2,6 +2,7 @@ package coref.model.comparison;
 
 import coref.model.features.EditDistance;
 import coref.model.features.Nicknames;
+import coref.model.features.Numerals;
 import coref.model.features.Romanization;
 import coref.model.features.WordNormalizer;
 
@@ -15,6 +16,9 @@ final class WordComparison {
     String shorter = adds ? leaderWord : word;
     String longer = adds ? word : leaderWord;
     if (!person && WordNormalizer.hasDigit(shorter) && WordNormalizer.hasDigit(longer)) {
+      return null;
+    }
+    if (!person && Numerals.areDifferent(shorter, longer)) {
       return null;
     }
     boolean initial = shorter.length() == 1;

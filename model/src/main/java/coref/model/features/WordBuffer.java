@@ -52,7 +52,7 @@ final class WordBuffer {
         return false;
       } else if (LOWER_CASE[c] != 0) {
         out[end++] = LOWER_CASE[c];
-      } else if (c != '\'' && end > start) {
+      } else if (c != '\'' && c != '`' && end > start) {
         start = end = endWord(start, end);
         if (count == limit) {
           return true;

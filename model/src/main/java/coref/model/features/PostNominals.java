@@ -1,0 +1,104 @@
+package coref.model.features;
+
+import java.util.Map;
+import java.util.regex.Pattern;
+
+/** Finds the qualifications, honours and roles after a person's name: "Ann Lee, CPA, Ph.D.". */
+final class PostNominals {
+  static final Map<String, String> LISTED = WordList.labelled("post-nominals.txt");
+  private static final Map<String, String> GENERATIONS = WordList.synonyms("generations.txt");
+  private static final Map<String, String> PARTICLES = WordList.labelled("particles.txt");
+
+  /** CISSP, BEng, PharmD, FNP-BC. Two capitals are as likely to be initials. */
+  private static final Pattern ACRONYM =
+      Pattern.compile(
+          "[A-Z]{3,7}(?:-[A-Z]{1,3})?|[A-Z]{2}-[A-Z]{1,3}"
+              + "|[A-Z]{2,4}[a-z]{1,5}[A-Z]{0,2}|[A-Z][a-z]{1,4}\\.?[A-Z]\\.?");
+
+  private static final int MAX_STRIPPED = 8;
+
+  private PostNominals() {}
+
+  /** The name without them. */
+  static String strip(String name) {
+    String text = name;
+    for (int i = 0; i < MAX_STRIPPED; i++) {
+      int end = endOfWord(text, text.length());
+      int start = end;
+      while (start > 0 && !isSeparator(text.charAt(start - 1))) {
+        start--;
+      }
+      if (text.startsWith("D", start) && end - start <= 2 && text.startsWith("Ph. ", start - 4)) {
+        start -= 4;
+      }
+      int before = endOfWord(text, start);
+      if (before == 0 || !isPostNominal(text, before, text.substring(start, end))) {
+        break;
+      }
+      text = text.substring(0, before);
+    }
+    return text;
+  }
+
+  private static int endOfWord(String text, int from) {
+    while (from > 0 && isSeparator(text.charAt(from - 1))) {
+      from--;
+    }
+    return from;
+  }
+
+  private static boolean isSeparator(char c) {
+    return c == ' ' || c == ',' || c == '(' || c == ')' || c == '/' || c == ';';
+  }
+
+  /** Of the text's last word. The name before it ends at {@code before}. */
+  private static boolean isPostNominal(String text, int before, String word) {
+    int comma = text.lastIndexOf(',');
+    boolean capitalized = isCapitalized(word);
+    if (capitalized && comma < 0) {
+      return false;
+    }
+    String letters = WordNormalizer.joined(word);
+    String kind = LISTED.getOrDefault(letters, "");
+    if (kind.isEmpty() && (capitalized || comma < 0 || !ACRONYM.matcher(word).matches())) {
+      return false;
+    }
+    String name = text.substring(0, before);
+    boolean afterComma = comma >= 0 && isWholeName(text.substring(0, comma));
+    return switch (kind) {
+      case "letters" -> capitalized ? afterComma : isWholeName(name) || comma >= before;
+      case "role" -> afterComma;
+      case "short" -> !capitalized && isWholeName(name);
+      // "Garcia Lopez, M.A." has initials, and "Ann Lee, M.A." a degree.
+      case "initials" ->
+          afterComma && !capitalized && (word.indexOf('.') < 0 || beginsWithGivenName(name));
+      default ->
+          afterComma
+              && name.chars().anyMatch(c -> Transliteration.isLowerCase((char) c))
+              && !GENERATIONS.containsKey(letters)
+              && !Nicknames.isKnown(letters);
+    };
+  }
+
+  /** Whether it is written as a name is: one capital, and then none. */
+  private static boolean isCapitalized(String word) {
+    for (int i = 1; i < word.length(); i++) {
+      if (Transliteration.isUpperCase(word.charAt(i))) {
+        return false;
+      }
+    }
+    return Transliteration.isUpperCase(word.charAt(0));
+  }
+
+  /** Whether it is more than a family name. */
+  private static boolean isWholeName(String text) {
+    var words = WordNormalizer.of(text, ParsedName.MAX_WORDS);
+    return words.stream().filter(word -> !PARTICLES.containsKey(word)).count() > 1
+        || (words.size() > 1 && beginsWithGivenName(text));
+  }
+
+  private static boolean beginsWithGivenName(String text) {
+    return WordNormalizer.of(text, 1).stream()
+        .anyMatch(word -> word.length() == 1 || Nicknames.isKnown(word));
+  }
+}

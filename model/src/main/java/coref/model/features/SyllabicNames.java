@@ -1,0 +1,131 @@
+package coref.model.features;
+
+import com.ibm.icu.lang.UScript;
+import com.ibm.icu.text.Transliterator;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.ConcurrentHashMap;
+
+/** Reads names in Chinese characters or in Hangul, where each character is a syllable. */
+public final class SyllabicNames {
+  /** Every code of {@link #characters} is less than this. */
+  public static final int CODES = 28 * 28 * 28;
+
+  private static final int MAX_PERSON_LENGTH = 12;
+  private static final Map<String, String> FAMILY_NAMES = WordList.labelled("family-names.txt");
+  private static final Map<Integer, Integer> SIMPLIFIED = new ConcurrentHashMap<>();
+
+  private SyllabicNames() {}
+
+  private static final class Simplifier {
+    static final Transliterator RULES = Transliterator.getInstance("Traditional-Simplified");
+  }
+
+  static boolean hasSyllables(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) >= 0x1100 && Transliteration.isSyllable(text.codePointAt(i))) {
+        return true;
+      }
+    }
+    return false;
+  }
+
+  /** A person's given name and family name, as one word each. Null if it is no such name. */
+  static List<String> givenFirst(String text) {
+    if (text.length() > 3 * MAX_PERSON_LENGTH || !hasSyllables(text)) {
+      return null;
+    }
+    String[] parts = Transliteration.normalize(text).strip().split("[ ,、]+", 0);
+    String all = String.join("", parts);
+    int length = all.codePointCount(0, all.length());
+    if (length < 2 || !all.codePoints().allMatch(Transliteration::isSyllable)) {
+      return null;
+    }
+    if (parts.length != 2) {
+      // Four characters are two and two, in China and in Japan.
+      int two = all.offsetByCodePoints(0, 2);
+      boolean compound =
+          length > 2
+              && (FAMILY_NAMES.containsKey(simplified(all.substring(0, two)))
+                  || (length > 3 && isHan(all.codePointAt(0))));
+      int given = compound ? two : all.offsetByCodePoints(0, 1);
+      parts = new String[] {all.substring(0, given), all.substring(given)};
+    } else if (parts[0].length() == 2 && parts[1].length() == 1) {
+      boolean compound = FAMILY_NAMES.containsKey(simplified(parts[0]));
+      parts = compound ? parts : new String[] {parts[1], parts[0]};
+    }
+    String family = FAMILY_NAMES.get(simplified(parts[0]));
+    List<String> words =
+        WordNormalizer.of(
+            WordNormalizer.joined(parts[1])
+                + " "
+                + (family == null ? WordNormalizer.joined(parts[0]) : family),
+            2);
+    return words.isEmpty() ? null : words;
+  }
+
+  /**
+   * For each word, a code of the Chinese characters of the text that it spells, or 0 if there are
+   * none. Dozens of characters have the same spelling, and each makes another name. A traditional
+   * character has the code of its simplified form. Empty if the text has no such characters.
+   */
+  static List<Integer> characters(List<String> words, String text) {
+    if (!hasSyllables(text)) {
+      return List.of();
+    }
+    int[] unused =
+        Transliteration.normalize(text)
+            .codePoints()
+            .filter(SyllabicNames::isHan)
+            .limit(2 * ParsedName.MAX_WORDS)
+            .toArray();
+    List<Integer> codes = new ArrayList<>();
+    for (int w = 0; w < words.size() && unused.length > 0; w++) {
+      int code = 0;
+      // From the end for a person's given name, which may sound as the family name before it does.
+      boolean fromEnd = w == 0 && words.size() == 2;
+      for (int i = 0; i < unused.length && code == 0; i++) {
+        code = take(words.get(w), unused, fromEnd ? unused.length - 1 - i : i);
+      }
+      codes.add(code);
+    }
+    return codes;
+  }
+
+  /** If the characters from here on spell the word, clears them and returns their code. Else 0. */
+  private static int take(String word, int[] unused, int from) {
+    long code = 0;
+    int to = from;
+    for (int at = 0; at < word.length(); to++) {
+      String syllable =
+          to == unused.length || unused[to] == 0 ? "" : Transliteration.of(unused[to]).strip();
+      if (syllable.isEmpty() || !word.startsWith(syllable, at)) {
+        return 0;
+      }
+      at += syllable.length();
+      code = code * 31 + simplified(unused[to]);
+    }
+    Arrays.fill(unused, from, to, 0);
+    return 1 + Math.floorMod(code, CODES - 1);
+  }
+
+  private static boolean isHan(int c) {
+    return UScript.getScript(c) == UScript.HAN;
+  }
+
+  private static String simplified(String text) {
+    StringBuilder simple = new StringBuilder();
+    text.codePoints().forEach(c -> simple.appendCodePoint(isHan(c) ? simplified(c) : c));
+    return simple.toString();
+  }
+
+  private static int simplified(int character) {
+    return SIMPLIFIED.computeIfAbsent(character, SyllabicNames::simplify);
+  }
+
+  private static synchronized int simplify(int character) {
+    return Simplifier.RULES.transliterate(Character.toString(character)).codePointAt(0);
+  }
+}

@@ -1,0 +1,123 @@
+package coref.model.features;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.mentions.Mention;
+import java.util.Map;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
+class NameReadingTest {
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Apex LLC, Series 12              | apex series 12          | llc
+          Apex, LLC, Series B              | apex series b           | llc
+          Apex LLC - Series 4              | apex series 4           | llc
+          Apex LLC Series Y                | apex series y           | llc
+          Apex Ltd (No. 2)                 | apex no 2               | ltd
+          Apex Ltd (2019-1)                | apex 2019 1             | ltd
+          Apex Funds plc, Euro Bond Fund   | apex funds euro bond fund | plc
+          Apex Funds plc - Japan Equity    | apex funds japan equity | plc
+          Apex Fund A L.P.                 | apex fund a             | lp
+          Apex Fund A, L.P.                | apex fund a             | lp
+          APEX FUND A L P                  | apex fund a             | lp
+          Apex Holding A S.A.              | apex holdings a         | sa
+          Apex Fund I S.à r.l.             | apex fund 1             | sarl
+          Apex Funding XLIV Ltd            | apex funding 44         | ltd
+          Apex U.S.A. Inc                  | apex usa                | inc
+          Apex B.V., Den Haag, NL          | apex                    | bv
+          Apex Ltd, 12 High Street         | apex                    | ltd
+          Apex Ltd (01234567)              | apex                    | ltd
+          Apex SIA (LV)                    | apex                    | sia
+          ㈱ミナトラ                        | minatora                | kk
+          ミナトラ（株）                     | minatora                | kk
+          有限会社ミナトラ                   | minatora                | ltd
+          주식회사 한성                      | han seong               | kk
+          (주)한성                          | han seong               | kk
+          德西有限公司                       | de xi                   | ltd
+          شركة نجم ذ.م.م                    | njm                     | llc
+          شركة نجم ذات مسؤولية محدودة        | njm                     | llc
+          شركة نجم المحدودة                  | njm                     | ltd
+          שמש בע"מ                          | shmsh                   | ltd
+          บริษัท นานา จำกัด                    | nana                    | ltd
+          ТОО Восток                        | vostok                  | llc
+          Открытое акционерное общество Восток | vostok               | jsc
+          Общество с ограниченной ответственностью Восток | vostok    | llc
+          Товариство з обмеженою відповідальністю Нова | nova         | llc
+          Νίκη Α.Ε.                         | nike                    | sa
+          PT Apex Tbk                      | apex                    | tbk
+          PT. Apex                         | apex                    | tbk
+          S.C. Apex S.R.L.                 | apex                    | srl
+          Công ty Cổ phần Apex             | apex                    | jsc
+          Công ty TNHH MTV Apex            | apex                    | llc
+          Oy Apex Ab                       | apex                    | oy
+          SAS Apex                         | apex                    | sas
+          SAS Institute Inc                | sas institute           | inc
+          M/s Apex Pvt. Ltd.               | apex                    | ltd
+          Apex Limited Liability Comp      | apex                    | llc
+          Apex Sp. z o.o.                  | apex                    | spzoo
+          Smith &amp; Sons Ltd             | smith sons              | ltd
+          """)
+  void aCompanysNameIsWholeWithoutItsLegalFormAndTown(String text, String words, String form) {
+    ParsedName name = read(text, Mention.Type.COMPANY);
+    assertThat(String.join(" ", name.words())).isEqualTo(words);
+    assertThat(name.qualifier()).isEqualTo(form);
+    assertThat(name.shape()).isEqualTo(ParsedName.NameForm.COMPLETE);
+  }
+
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      quoteCharacter = '`',
+      textBlock =
+          """
+          Ann Lee, CPA            | ann lee
+          ANN LEE, CPA, MBA       | ann lee
+          Ann Lee, M.D.           | ann lee
+          Ann Lee Ph.D.           | ann lee
+          Ann Lee, Ph. D.         | ann lee
+          Ann Lee (FCA)           | ann lee
+          Lee, Ann, R.N.          | ann lee
+          Ann Lee, MCIPS, BArch   | ann lee
+          Ann Lee, M.A.           | ann lee
+          Ann Lee, Trustee        | ann lee
+          Garcia Lopez, M.A.      | m a garcia lopez
+          Van Dyke, J.D.          | j d dyke
+          Lee, M.D.               | m d lee
+          Garcia Lopez, Ana       | ana garcia lopez
+          Nguyen Van, Ba          | ba nguyen van
+          Ann NULL Lee            | ann lee
+          ANN NULL LEE            | ann lee
+          Ann None Lee            | ann lee
+          Lee, Ann \\N            | ann lee
+          Ann nan Lee             | ann lee
+          Ann Null                | ann null
+          ANN NULL                | ann null
+          wang nan                | wang nan
+          Li Na Wang              | li na wang
+          Jos&#233; O&#x27;Neil   | jose oneil
+          Jos&amp;eacute; Lee     | jose lee
+          JosÃ© MÃ¼ller           | jose muller
+          Å\u0081ukasz Å½ak       | lukasz zak
+          JOSÉ’S LEE              | joses lee
+          김민수                   | minsu kim
+          남궁민수                 | minsu namgoong
+          歐陽修                   | xiu ouyang
+          王 小明                  | xiaoming wang
+          राहुल शर्मा                | rahul sharma
+          संजय चन्द्र                 | sanjay chandra
+          Елена Алексеева         | yelena alekseyeva
+          キョウコ ハットリ          | kyouko hattori
+          علي حسن                 | aly hsn
+          """)
+  void aPersonsNameIsReadWithoutWhatIsNoPartOfIt(String text, String words) {
+    assertThat(String.join(" ", read(text, Mention.Type.PERSON).words())).isEqualTo(words);
+  }
+
+  private static ParsedName read(String text, Mention.Type type) {
+    return ParsedName.of(new Mention("m", null, type, text, Map.of(), null));
+  }
+}
