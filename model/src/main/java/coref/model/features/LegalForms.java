@@ -28,7 +28,7 @@ final class LegalForms {
           .collect(Collectors.groupingBy(phrase -> phrase.get(0)));
 
   /** Between two letters that are not of one abbreviation: "A, L.P." and "A L.P.". */
-  private static final Pattern BREAK = Pattern.compile("[,()]|(?<![.\\s])\\s+(?=\\p{L}[./])");
+  private static final Pattern BREAK = Pattern.compile("[,()]|(?<![.\\s])\\s+(?=\\p{L}[./] ?\\p{L})");
 
   /** Japan's and Korea's short forms, such as (株) and (주). */
   private static final Pattern BRACKETED = Pattern.compile("\\(([株有同주유])\\)");

@@ -16,8 +16,8 @@ import java.util.concurrent.ConcurrentHashMap;
  */
 final class Transliteration {
   private static final Map<Integer, String> SPELLINGS =
-      // ICU would spell this as "t", which is heard only before another word.
-      new ConcurrentHashMap<>(Map.of((int) 'ة', "a"));
+      // ICU would spell these as "t" and "s", which they seldom are in names.
+      new ConcurrentHashMap<>(Map.of((int) 'ة', "a", (int) 'ש', "sh"));
 
   /** By two characters of one script. There are some 250,000 such pairs. */
   private static final Map<Integer, Continuation> PAIRS = new ConcurrentHashMap<>();
