@@ -7,7 +7,7 @@ import coref.model.features.Romanization;
 import coref.model.features.WordNormalizer;
 
 /** Tells how two different words of names may be one. */
-final class WordComparison {
+public final class WordComparison {
   private WordComparison() {}
 
   /** Null if they are unlike. */
@@ -42,6 +42,15 @@ final class WordComparison {
     return mayBeRomanized && areRomanizations(shorter, longer)
         ? ComparisonLevel.TYPOS
         : misspelling;
+  }
+
+  /** Whether two words of letters may be one name that was put into Latin letters in two ways. */
+  public static boolean maySoundAlike(String word, String other) {
+    String shorter = word.length() > other.length() ? other : word;
+    String longer = word.length() > other.length() ? word : other;
+    return shorter.length() > 1
+        && ((Romanization.lacksVowels(shorter) && soundAlike(shorter, longer))
+            || (2 * longer.length() <= 3 * shorter.length() && areRomanizations(shorter, longer)));
   }
 
   /** Of two words of which just one has an article joined to it: Alhassan and Hasan. Or null. */

@@ -1,7 +1,13 @@
 package coref.model.features;
 
+import java.util.Map;
+import java.util.stream.Collectors;
+
 /** Reads attributes' values as the model does, for the search index. */
 public final class AttributeValues {
+  private static final Map<String, String> STREET_WORDS = WordList.synonyms("street-words.txt");
+  private static final Map<String, String> GENDERS = WordList.synonyms("genders.txt");
+
   private AttributeValues() {}
 
   /**
@@ -10,5 +16,36 @@ public final class AttributeValues {
    */
   public static String date(String key, String value) {
     return key.contains("date") ? DateParser.digits(value) : null;
+  }
+
+  /** The value without HTML's escapes, whose semicolons would pass for those of a list. */
+  public static String repaired(String value) {
+    return ExportArtifacts.repair(value);
+  }
+
+  /**
+   * A form that is equal for the ways to write one value. Spaces and punctuation do not count, so
+   * that "LS1 4AP" is "ls14ap". The key has to be an {@link AttributeKeys#identity}.
+   */
+  public static String normalForm(String key, String value) {
+    String letters = WordNormalizer.allJoined(value);
+    String form =
+        switch (key) {
+          case "identifier" -> IdentifierParser.code(value);
+          case "phone" ->
+              letters.substring(Math.max(0, letters.length() - FieldTokenizer.PHONE_DIGITS));
+          case "gender" -> GENDERS.get(letters);
+          case "address" -> address(value);
+          case "org" -> String.join("", ParsedName.ofCompany(value).words());
+          default -> null;
+        };
+    return letters.isEmpty() ? value.strip() : form == null ? letters : form;
+  }
+
+  /** Its street words are written out, so that "Mill St" is "Mill Street" and not "Mill Road". */
+  private static String address(String value) {
+    return WordNormalizer.of(value, Integer.MAX_VALUE).stream()
+        .map(word -> STREET_WORDS.getOrDefault(word, word))
+        .collect(Collectors.joining());
   }
 }

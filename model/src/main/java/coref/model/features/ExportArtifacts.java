@@ -59,7 +59,7 @@ final class ExportArtifacts {
                   found.group(1) != null
                       || switch (word) {
                         case "NA" -> inside && lowerCase;
-                        case "nan" -> upperCase || !lowerCase;
+                        case "nan" -> upperCase ? inside : !lowerCase;
                         case "NULL" -> inside || lowerCase || !upperCase;
                         case "null" -> inside || upperCase || !lowerCase;
                         default -> true;

@@ -103,6 +103,21 @@ public final class Romanization {
     return true;
   }
 
+  /** The word as if "ae", "oe", "ue" and "aa" stood for ä, ö, ü and å: Muller for Mueller. */
+  public static String withoutUmlauts(String word) {
+    return word.replace("ae", "a").replace("oe", "o").replace("ue", "u").replace("aa", "a");
+  }
+
+  /** The text as a passport spells its umlauts: Mueller for Müller. */
+  public static String withUmlautsSpelled(String text) {
+    return Transliteration.normalize(text)
+        .replace("ä", "ae")
+        .replace("ö", "oe")
+        .replace("ø", "oe")
+        .replace("ü", "ue")
+        .replace("å", "aa");
+  }
+
   /** The word without an Arabic article that is joined to it: Hassan for Alhassan. */
   public static String withoutArticle(String word) {
     return word.length() > 4 && (word.startsWith("al") || word.startsWith("el"))

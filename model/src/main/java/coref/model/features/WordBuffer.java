@@ -13,7 +13,7 @@ final class WordBuffer {
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
   /** By ASCII character: itself in lower case if words are made of it, or else 0. */
-  private static final byte[] LOWER_CASE = new byte[128];
+  static final byte[] LOWER_CASE = new byte[128];
 
   static {
     for (char c : "0123456789abcdefghijklmnopqrstuvwxyz".toCharArray()) {

@@ -31,6 +31,21 @@ public final class WordNormalizer {
     return new WordBuffer().read(text, MAX_JOINED).joined();
   }
 
+  /** The same of a text of any length, however long its words are. */
+  static String allJoined(String text) {
+    char[] letters = new char[text.length()];
+    int length = 0;
+    for (int i = 0; i < letters.length; i++) {
+      char c = text.charAt(i);
+      if (c >= 0x80) {
+        return allJoined(Transliteration.toLatin(text));
+      }
+      letters[length] = (char) WordBuffer.LOWER_CASE[c];
+      length += letters[length] == 0 ? 0 : 1;
+    }
+    return new String(letters, 0, length);
+  }
+
   /**
    * A code for a word's consonants, alike for Muhammad, Mohammed and the Arabic "mhmd". Unlike
    * Soundex it keeps digits and a long word's end, so it still divides billions of names.

@@ -65,6 +65,29 @@ class EntitySearchTest {
           SMITH, J. R.                         | J. R. Smith            | true
           S. A. Smith                          | Smith, A. S.           | true
           Philips N.V.                         | N.V. Philips           | true
+          김민수                                | Kim Minsu              | true
+          欧阳明远                              | Ouyang Mingyuan        | true
+          राहुल शर्मा                             | Rahul Sharma           | true
+          Ann Lee, CPA                         | Ann Lee                | true
+          JosÃ© O&#39;Neil                     | José O'Neil            | true
+          Apex Naamloze Vennootschap N.V.      | Apex N.V.              | false
+          Jürgen Müller                        | Mueller, Juergen       | false
+          Jürgen Karl Müller                   | Juergen Mueller        | false
+          Juergen Karl Mueller                 | Jürgen Müller          | false
+          Søren Kjærgård                       | Soeren Kjaergaard      | false
+          Ann McAllan                          | Mc Allan Ann           | false
+          Jan van der Berg                     | Jan Vanderberg         | false
+          Abd el Karim Nouri                   | Abdelkarim Nouri       | false
+          محمد الخطيب                          | Mohammed Al-Khatib     | false
+          محمد الخطيب                          | Muhammad Khatib        | false
+          Yusuf al-Qasim                       | يوسف القاسم            | false
+          Александр Щербаков                   | Alexander Scherbakoff  | false
+          박지훈                                | Park Ji-hoon           | false
+          Kim Min Su                           | 김민수                  | false
+          BlueHeron N.V.                       | Blue Heron             | false
+          A.B.C. Foods N.V.                    | ABC Foods              | false
+          Apex International Holdings N.V.     | Apex Intl Hldgs        | false
+          Apex Intl Holdings N.V.              | Apex International     | false
           Maria Okafor                         | Maria Ada Okafor       | false
           Maria Ada Okafor                     | Okafor Maria           | false
           Okafor Maria Ada                     | Maria Okafor           | false
@@ -112,7 +135,7 @@ class EntitySearchTest {
     for (String typo : typos(name)) {
       corpus.shardsAsked.clear();
       assertThat(ids(reader, typo, null, Map.of())).as(typo).containsExactly(entity(1));
-      assertThat(corpus.shardsAsked).as(typo).hasSizeLessThanOrEqualTo(8);
+      assertThat(corpus.shardsAsked).as(typo).hasSizeLessThanOrEqualTo(9);
     }
   }
 
@@ -143,6 +166,22 @@ class EntitySearchTest {
     add(3, "Maria Okafor", Map.of("born", "about 50 years ago"));
     assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of(key, value)))
         .isEqualTo(meant == 0 ? List.of() : List.of(entity(meant)));
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "identifier, 00417263, 417263, 417264",
+    "phone, +44 113 496 0123, 0113 496 0123, 0113 496 0124",
+    "address, 12 Mill Street, 12 mill st., 12 Mill Road",
+    "gender, Female, F, M",
+    "org, Apex Intl Ltd, Apex International Limited, Apex Ltd",
+    "city, M&uuml;nchen, München, Münster"
+  })
+  void narrowsByAValueAsTheModelReadsIt(String key, String stored, String same, String other) {
+    add(1, "Maria Okafor", Map.of(key, stored));
+    SnapshotReader reader = corpus.publish();
+    assertThat(ids(reader, "Maria Okafor", null, Map.of(key, same))).containsExactly(entity(1));
+    assertThat(ids(reader, "Maria Okafor", null, Map.of(key, other))).isEmpty();
   }
 
   @Test

@@ -29,8 +29,8 @@ public record FormatVersions(
   private static final int GENERATIONS = 6;
   private static final int DIRECTORY = 6;
 
-  /** {@code SearchTokenizerTest} keeps it true. It changes with ICU's transliterations, too. */
-  private static final long WORDS = 7853130475712086787L;
+  /** {@code SearchNameTest} keeps it true. It changes with ICU's transliterations, too. */
+  private static final long WORDS = 8320771684147220275L;
 
   public static final FormatVersions CURRENT =
       new FormatVersions(

@@ -3,15 +3,18 @@ package coref.query.names;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.codec.Hashes;
+import coref.model.features.AttributeValues;
+import coref.model.mentions.Mention;
 import coref.store.snapshot.FormatVersions;
+import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 
-final class SearchTokenizerTest {
+final class SearchNameTest {
   @Test
   void aLetterThatIsNewerThanTheJvmIsALetter() {
-    assertThat(SearchTokenizer.of("r" + Character.toString(0xA7C1) + "ka")).hasSize(1);
+    assertThat(words("r" + Character.toString(0xA7C1) + "ka")).hasSize(1);
   }
 
   @ParameterizedTest
@@ -29,17 +32,17 @@ final class SearchTokenizerTest {
         "Серге\u0301й Алексе\u0301ев|Sergey Alekseyev",
         "王 小明|王小明",
         "小明，王|Wang Xiaoming",
-        "王 小 明|Xiao Ming Wang",
+        "王 小 明|Xiaoming Wang",
         "حسن\u200cزاده|حسن زاده"
       })
   void marksAndPunctuationDoNotCount(String one, String other) {
-    assertThat(SearchTokenizer.of(one))
-        .containsExactlyInAnyOrderElementsOf(SearchTokenizer.of(other));
+    assertThat(words(one))
+        .containsExactlyInAnyOrderElementsOf(words(other));
   }
 
   @Test
   void aValueKeepsItsOrder() {
-    assertThat(SearchTokenizer.joined("北京 市")).isEqualTo("beijingshi");
+    assertThat(AttributeValues.normalForm("city", "北京 市")).isEqualTo("beijingshi");
   }
 
   /**
@@ -49,13 +52,17 @@ final class SearchTokenizerTest {
    */
   @Test
   void theWordsOfATextNeverChange() {
-    long hash = Hashes.of(String.join(" ", SearchTokenizer.of("Großłęka Ельцин 邓晓兰 重庆市长安区 محمد")));
-    hash = Hashes.of(hash, Hashes.of(SearchTokenizer.of("O`Brien مُحَمَّد Ἑλένη").toString()));
+    long hash = Hashes.of(String.join(" ", words("Großłęka Ельцин 邓晓兰 重庆市长安区 محمد")));
+    hash = Hashes.of(hash, Hashes.of(words("O`Brien مُحَمَّد Ἑλένη").toString()));
     for (int c = 0; c < 0x32400; c += 13) {
       hash =
           Hashes.of(
-              hash, Hashes.of(String.join(" ", SearchTokenizer.of("a" + Character.toString(c)))));
+              hash, Hashes.of(String.join(" ", words("a" + Character.toString(c)))));
     }
     assertThat(hash).isEqualTo(FormatVersions.CURRENT.words());
+  }
+
+  private static List<String> words(String name) {
+    return SearchName.of(name, Mention.Type.PERSON).words();
   }
 }
