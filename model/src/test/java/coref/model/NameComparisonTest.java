@@ -63,6 +63,34 @@ class NameComparisonTest {
     return one.terms().get("name") - apart;
   }
 
+  @ParameterizedTest
+  @CsvSource(
+      delimiter = '|',
+      textBlock =
+          """
+          Quorvex LLC, Series 12        | Quorvex LLC, Series 13
+          Quorvex LLC                   | Quorvex LLC Series A
+          Quorvex Fund A, L.P.          | Quorvex Fund B, L.P.
+          Quorvex Funding XXVI Ltd      | Quorvex Funding XXVII Ltd
+          Quorvex Sixtieth Estate Ltd   | Quorvex Sixteenth Estate Ltd
+          Vierzehnte Quorvex GmbH       | Fünfzehnte Quorvex GmbH
+          Zweite Quorvex GmbH           | Quorvex GmbH
+          苏州鑫源科技有限公司            | 苏州新元科技有限公司
+          杭州华瑞贸易有限公司            | 杭州瑞华贸易有限公司
+          """)
+  void twoOfASeriesOrOfOneSoundStayApart(String one, String other) {
+    assertThat(gain(company(one), company(one))).isPositive();
+    assertThat(gain(company(one), company(other))).isNegative();
+  }
+
+  @Test
+  void charactersTellNamesApartOnlyIfBothHaveThem() {
+    assertThat(nameLoss("张伟", "章玮", 1)).isPositive();
+    assertThat(nameLoss("张伟", "张玮", 1)).isPositive();
+    assertThat(nameLoss("张伟", "張偉", 1)).isZero();
+    assertThat(gain(person("张伟", HOME), person("Wei Zhang", HOME))).isPositive();
+  }
+
   @Test
   void aNicknameIsLearnedFromThoseWhoUseBoth() {
     assertThat(gain(person("Katarzyna Okafor", HOME), person("Kasia Okafor", HOME))).isPositive();

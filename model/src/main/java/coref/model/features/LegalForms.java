@@ -4,6 +4,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.regex.Pattern;
 import java.util.stream.Collectors;
 
@@ -14,9 +15,9 @@ final class LegalForms {
 
   static final Map<String, String> FORMS = WordList.synonyms("legal-forms.txt");
 
-  private static final Map<String, List<String>> PLACES =
+  private static final Map<String, Set<String>> PLACES =
       WordList.lines("legal-form-places.txt").stream()
-          .collect(Collectors.toMap(line -> line.get(0), line -> line.subList(1, line.size())));
+          .collect(Collectors.toMap(line -> line.get(0), line -> Set.copyOf(line.subList(1, line.size()))));
   private static final List<List<String>> PAIRS = WordList.lines("legal-form-pairs.txt");
   private static final List<String> USUAL_FORMS =
       List.of("ltd", "limited", "gmbh", "incorporated", "corporation", "company");
@@ -28,7 +29,7 @@ final class LegalForms {
           .collect(Collectors.groupingBy(phrase -> phrase.get(0)));
 
   /** Between two letters that are not of one abbreviation: "A, L.P." and "A L.P.". */
-  private static final Pattern BREAK = Pattern.compile("[,()]|(?<![.\\s])\\s+(?=\\p{L}[./] ?\\p{L})");
+  private static final Pattern BREAK = Pattern.compile(", |[()]|(?<![.\\s])\\s+(?=\\p{L}[./] ?\\p{L})");
 
   /** Japan's and Korea's short forms, such as (株) and (주). */
   private static final Pattern BRACKETED = Pattern.compile("\\(([株有同주유])\\)");
@@ -91,13 +92,12 @@ final class LegalForms {
       Term term = terms.get(i);
       String word = i > 0 && i == last ? withoutTypo(term.word) : term.word;
       String form = FORMS.get(word);
-      boolean isForm =
-          form != null
-              && (term.kind == Kind.PHRASE
-                  || form.equals(ANY)
-                  || (i == 0 ? mayBegin(word, later) : i == last || !isIn("last", word)));
-      forms[i] = isForm ? form : null;
-      later = isForm && later == null ? form : later;
+      if (form != null) {
+        boolean mayStandHere =
+            i == 0 ? mayBegin(term, later) : i == last ? !isIn("front", word) : isForm(word);
+        forms[i] = mayStandHere || term.kind == Kind.PHRASE || form.equals(ANY) ? form : null;
+        later = later == null ? forms[i] : later;
+      }
     }
     for (int p = 0; later != null && p < PAIRS.size(); p++) {
       List<String> pair = PAIRS.get(p);
@@ -109,13 +109,14 @@ final class LegalForms {
   }
 
   /** "OOO Vostok" and "SAS Vostok" begin with a form, and "SAS Institute Inc" with a name. */
-  private static boolean mayBegin(String word, String laterForm) {
-    return isIn("first", word) || (laterForm == null && isIn("alone", word));
+  private static boolean mayBegin(Term term, String laterForm) {
+    boolean initials = term.kind == Kind.LETTERS && isIn("initials", term.word);
+    return isIn("first", term.word) || (laterForm == null && !initials && isIn("alone", term.word));
   }
 
   /** Whether it is a particular legal form wherever it stands after the first word. */
   static boolean isForm(String word) {
-    return !FORMS.getOrDefault(word, ANY).equals(ANY) && !isIn("last", word);
+    return !FORMS.getOrDefault(word, ANY).equals(ANY) && !isIn("last", word) && !isIn("front", word);
   }
 
   private static boolean isIn(String place, String word) {

@@ -3,19 +3,19 @@ package coref.model.features;
 import java.util.Map;
 import java.util.regex.Pattern;
 
-/** Knows the words that number the members of a series: 26, XXVI, B, Fourteenth, Vierzehnte. */
+/** Knows the words that number the members of a series: 26, XXVI, Fourteenth, Vierzehnte. */
 public final class Numerals {
   private static final Pattern ROMAN =
-      Pattern.compile("c{0,3}(?:xc|xl|l?x{0,3})(?:ix|iv|v?i{0,3})");
+      Pattern.compile("(?!c.?$)c{0,3}(?:xc|xl|l?x{0,3})(?:ix|iv|v?i{0,3})");
   private static final String ROMAN_DIGITS = "ivxlc";
   private static final int[] ROMAN_VALUES = {1, 5, 10, 50, 100};
   private static final Map<String, String> SPELLED = WordList.labelled("numerals.txt");
 
   private Numerals() {}
 
-  /** Whether it is a lone letter, has a digit, or spells a number. */
-  public static boolean isDesignator(String word) {
-    return word.length() == 1 || WordNormalizer.hasDigit(word) || SPELLED.containsKey(word);
+  /** Whether it has a digit, or spells a number. */
+  public static boolean isNumber(String word) {
+    return WordNormalizer.hasDigit(word) || SPELLED.containsKey(word);
   }
 
   /** Whether they spell two different numbers, however alike they look. */
@@ -24,7 +24,7 @@ public final class Numerals {
     return one != null && !one.equals(SPELLED.getOrDefault(other, one));
   }
 
-  /** A Roman numeral under 400 in digits. Any other word is returned as it is. */
+  /** A Roman numeral under 400 in digits. Any other word stays, as do CC and CV, which are forms. */
   static String fromRoman(String word) {
     int value = 0;
     for (int i = word.length() - 1, greatest = 0; i >= 0; i--) {

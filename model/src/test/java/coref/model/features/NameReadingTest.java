@@ -56,6 +56,9 @@ class NameReadingTest {
           Oy Apex Ab                       | apex                    | oy
           SAS Apex                         | apex                    | sas
           SAS Institute Inc                | sas institute           | inc
+          SAS Institute, Inc.              | sas institute           | inc
+          Apex N,V.                        | apex                    | nv
+          Apex B.V., D                     | apex                    | bv
           M/s Apex Pvt. Ltd.               | apex                    | ltd
           Apex Limited Liability Comp      | apex                    | llc
           Apex Sp. z o.o.                  | apex                    | spzoo
