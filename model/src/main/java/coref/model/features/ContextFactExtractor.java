@@ -60,7 +60,8 @@ final class ContextFactExtractor {
     for (Matcher code : after(IDENTIFIER_CUES, CODE, text)) {
       String before = before(code, text);
       boolean ofACompany =
-          person && (CompanyNameParser.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find());
+          person
+              && (CompanyNameParser.companiesIn(before) > 0 || OF_A_COMPANY.matcher(before).find());
       if (code.group(1).length() >= 6 && !ofACompany && !namesOtherParty(before, name, person)) {
         return code.group(1);
       }

@@ -85,7 +85,9 @@ final class ExportArtifacts {
   private static boolean mayNeedRepair(String text) {
     for (int i = 0; i + 1 < text.length(); i++) {
       char c = text.charAt(i);
-      if (c == '&' ? text.charAt(i + 1) != ' ' : c >= 0xc2 && c <= 0xf4 && text.charAt(i + 1) > 127) {
+      if (c == '&'
+          ? text.charAt(i + 1) != ' '
+          : c >= 0xc2 && c <= 0xf4 && text.charAt(i + 1) > 127) {
         return true;
       }
     }

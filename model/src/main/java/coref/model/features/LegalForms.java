@@ -17,7 +17,9 @@ final class LegalForms {
 
   private static final Map<String, Set<String>> PLACES =
       WordList.lines("legal-form-places.txt").stream()
-          .collect(Collectors.toMap(line -> line.get(0), line -> Set.copyOf(line.subList(1, line.size()))));
+          .collect(
+              Collectors.toMap(
+                  line -> line.get(0), line -> Set.copyOf(line.subList(1, line.size()))));
   private static final List<List<String>> PAIRS = WordList.lines("legal-form-pairs.txt");
   private static final List<String> USUAL_FORMS =
       List.of("ltd", "limited", "gmbh", "incorporated", "corporation", "company");
@@ -29,7 +31,8 @@ final class LegalForms {
           .collect(Collectors.groupingBy(phrase -> phrase.get(0)));
 
   /** Between two letters that are not of one abbreviation: "A, L.P." and "A L.P.". */
-  private static final Pattern BREAK = Pattern.compile(", |[()]|(?<![.\\s])\\s+(?=\\p{L}[./] ?\\p{L})");
+  private static final Pattern BREAK =
+      Pattern.compile(", |[()]|(?<![.\\s])\\s+(?=\\p{L}[./] ?\\p{L})");
 
   /** Japan's and Korea's short forms, such as (株) and (주). */
   private static final Pattern BRACKETED = Pattern.compile("\\(([株有同주유])\\)");
@@ -57,14 +60,15 @@ final class LegalForms {
   /** The terms of a text's first words. */
   static List<Term> terms(String written, int limit) {
     String text = written;
-    if (SyllabicNames.hasSyllables(text) || text.chars().anyMatch(c -> c >> 7 == '㈱' >> 7)) {
+    if (SyllabicNames.hasSyllables(text) || hasEnclosedForm(text)) {
       text =
           BRACKETED
               .matcher(Transliteration.normalize(text))
               .replaceAll(found -> " " + IN_BRACKETS.get(found.group(1)) + " ");
     }
-    List<Term> words = joinLetters(WordNormalizer.of(text, limit), text);
-    if (words.stream().anyMatch(term -> term.kind == Kind.LETTERS)) {
+    List<String> plain = WordNormalizer.of(text, limit);
+    List<Term> words = joinLetters(plain, text);
+    if (words.size() != plain.size()) {
       words.clear();
       for (String part : BREAK.split(text, limit)) {
         words.addAll(joinLetters(WordNormalizer.of(part, limit), text));
@@ -81,6 +85,16 @@ final class LegalForms {
       i += phrase == null ? 1 : phrase.size();
     }
     return terms;
+  }
+
+  /** Whether it has a character such as ㈱. */
+  private static boolean hasEnclosedForm(String text) {
+    for (int i = 0; i < text.length(); i++) {
+      if (text.charAt(i) >= '㈀' && text.charAt(i) <= '㊰') {
+        return true;
+      }
+    }
+    return false;
   }
 
   /** For each term the legal form that it is, or null. */
@@ -116,7 +130,9 @@ final class LegalForms {
 
   /** Whether it is a particular legal form wherever it stands after the first word. */
   static boolean isForm(String word) {
-    return !FORMS.getOrDefault(word, ANY).equals(ANY) && !isIn("last", word) && !isIn("front", word);
+    return !FORMS.getOrDefault(word, ANY).equals(ANY)
+        && !isIn("last", word)
+        && !isIn("front", word);
   }
 
   private static boolean isIn(String place, String word) {

@@ -24,7 +24,9 @@ public final class Numerals {
     return one != null && !one.equals(SPELLED.getOrDefault(other, one));
   }
 
-  /** A Roman numeral under 400 in digits. Any other word stays, as do CC and CV, which are forms. */
+  /**
+   * A Roman numeral under 400 in digits. Any other word stays, as do CC and CV, which are forms.
+   */
   static String fromRoman(String word) {
     int value = 0;
     for (int i = word.length() - 1, greatest = 0; i >= 0; i--) {

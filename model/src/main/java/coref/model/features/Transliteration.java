@@ -128,7 +128,9 @@ final class Transliteration {
     return c > 0x3040 && c < 0x3100 ? 1 : 0;
   }
 
-  /** In the north of India a last consonant loses its "a", unless it ends a cluster: Rahul, Indra. */
+  /**
+   * In the north of India a last consonant loses its "a", unless it ends a cluster: Rahul, Indra.
+   */
   private static boolean hasSilentVowel(int previous, int c, int next) {
     int place = c & 0x7f; // These scripts have their consonants in the same places.
     return c >= FIRST_INDIC

@@ -138,7 +138,8 @@ public final class SearchName {
     int equal = pairing.pairOff(String::equals);
     int respelled = pairing.pairOff(SearchName::isSpelling) + pairing.pairOffJoined(String::equals);
     int typos = pairing.pairOff(SearchName::isTypo);
-    int bySound = pairing.pairOff(SearchName::soundAlike) + pairing.pairOffJoined(SearchName::soundAlike);
+    int bySound =
+        pairing.pairOff(SearchName::soundAlike) + pairing.pairOffJoined(SearchName::soundAlike);
     int initials = pairing.pairOff(SearchName::isInitial);
     int myExtra = majorCount(words, pairing.mine());
     int theirExtra = majorCount(other.words, pairing.theirs());

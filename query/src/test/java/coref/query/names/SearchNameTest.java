@@ -36,8 +36,7 @@ final class SearchNameTest {
         "حسن\u200cزاده|حسن زاده"
       })
   void marksAndPunctuationDoNotCount(String one, String other) {
-    assertThat(words(one))
-        .containsExactlyInAnyOrderElementsOf(words(other));
+    assertThat(words(one)).containsExactlyInAnyOrderElementsOf(words(other));
   }
 
   @Test
@@ -55,9 +54,7 @@ final class SearchNameTest {
     long hash = Hashes.of(String.join(" ", words("Großłęka Ельцин 邓晓兰 重庆市长安区 محمد")));
     hash = Hashes.of(hash, Hashes.of(words("O`Brien مُحَمَّد Ἑλένη").toString()));
     for (int c = 0; c < 0x32400; c += 13) {
-      hash =
-          Hashes.of(
-              hash, Hashes.of(String.join(" ", words("a" + Character.toString(c)))));
+      hash = Hashes.of(hash, Hashes.of(String.join(" ", words("a" + Character.toString(c)))));
     }
     assertThat(hash).isEqualTo(FormatVersions.CURRENT.words());
   }
