@@ -320,15 +320,15 @@ def test_a_truth_that_is_not_utf_8_is_refused(tmp_path: Path) -> None:
     assert "UTF-8" in coref("evaluate", tmp_path / "truth.tsv", tmp_path / "truth.tsv", expect=2).stderr
 
 
-def test_numbered_frames_need_a_prefix_and_new_conflicts_are_told(
-    client: Client, caplog: pytest.LogCaptureFixture
-) -> None:
+def test_numbered_frames_need_a_prefix_of_their_own(client: Client) -> None:
+    def send(name: str) -> None:
+        client.ingest(frames.mentions(pd.DataFrame({"name": [name]}), type="person", number_rows=True, id_prefix="re"))
+
     with pytest.raises(ValueError, match="id_prefix"):
         frames.mentions(pd.DataFrame({"name": ["A"]}), type="person", number_rows=True)
-    for name in "Ambrose Kettering", "Balthazar Noakes":
-        rows = frames.mentions(pd.DataFrame({"name": [name]}), type="person", number_rows=True, id_prefix="reused")
-        client.ingest(rows, wait=True)
-    assert "1 more mentions are left out" in caplog.text
+    send("Ambrose Kettering")
+    with pytest.raises(Refused, match="source"):
+        send("Balthazar Noakes")
 
 
 def test_a_pipe_is_checked_before_anything_is_sent(service: Service) -> None:

@@ -12,6 +12,8 @@ import tarfile
 from contextlib import ExitStack
 from pathlib import Path
 
+import pyarrow as pa
+import pyarrow.parquet as pq
 import pytest
 from running import ENVIRONMENT, ROOT, Service, eventually
 
@@ -128,7 +130,14 @@ try:
     raise SystemExit("a row without a name was accepted")
 except ValueError as error:
     assert str(error).startswith('row 2: "name" is empty'), error
+
+for codec in "snappy", "gzip", "lz4", "zstd":
+    with coref.inputs.lines_of(f"{codec}.parquet", None) as lines:
+        assert b"Ada King" in b"".join(lines)
 """
+    for codec in "snappy", "gzip", "lz4", "zstd":
+        table = pa.table({"id": ["1"], "type": ["person"], "name": ["Ada King"]})
+        pq.write_table(table, tmp_path / f"{codec}.parquet", compression=codec)
     by_wheel = run("venv/bin/python", "-c", script, folder=tmp_path, environment={"PATH": ""})
 
     command = [ROOT / "coref", "resolve", "officers.csv", *OFFICERS, "--map", "doc=filing", "--map", "context=notice"]

@@ -147,6 +147,10 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Fuzzing that luck cannot fail](fuzzing.md)
 - [Measuring the main job without flattering it](measuring-the-main-job.md)
 
+**Input**
+
+- [Sources, and which load of a table wins](sources-and-loads.md)
+
 ## Bugs
 
 One file for each bug that was mended after the review of `3a1c9726`: how it showed, its cause, the fix, its test, and what it cost. They are in the order of

@@ -5,7 +5,8 @@
 
 from .batch import resolve
 from .client import Client
-from .errors import BadInput, CorefError, Erased, Expired, Forked, NotFound, Refused, Unavailable
+from .errors import BadInput, Conflict, CorefError, Erased, Expired, Forked, NotFound, Refused, Unavailable
+from .inputs import File
 from .records import (
     Alternative,
     AuditEntry,
@@ -28,12 +29,14 @@ __all__ = [
     "Caller",
     "Change",
     "Client",
+    "Conflict",
     "CorefError",
     "Decision",
     "Entity",
     "Erased",
     "Expired",
     "Explanation",
+    "File",
     "Forked",
     "Mention",
     "NotFound",

@@ -1,13 +1,13 @@
 import json
-import logging
 import os
 import ssl
 from collections.abc import Iterable, Iterator, Mapping, Sequence
-from contextlib import nullcontext
-from typing import Any, Literal
+from typing import Literal
 from urllib.parse import quote
 
-from .feed import Feed, Rows
+from .errors import Conflict
+from .feed import Feed
+from .inputs import Input, Table, lines_of
 from .records import (
     AuditEntry,
     Caller,
@@ -56,21 +56,37 @@ class Client:
         self._transport = Transport(url.split(",") if isinstance(url, str) else url, token.strip(), retry_for, tls)
 
     def ingest(
-        self, mentions: Iterable[Mention | Mapping[str, Any]], *, wait: bool = False, timeout: float | None = None
+        self,
+        mentions: Input,
+        *,
+        source: str | None = None,
+        # Skips the checks of a table's ids, and the wait for earlier rows that they need. Off, since two tables that
+        # are numbered alike would replace each other's rows. Turn it on if an id means the same mention everywhere.
+        # See journal/sources-and-loads.md.
+        shared_ids: bool = False,
+        wait: bool = False,
+        timeout: float | None = None,
     ) -> int:
-        """Returns how many were acknowledged. With `wait`, only once a settled snapshot holds them all."""
-        with mentions.rewound_on_failure() if isinstance(mentions, Rows) else nullcontext():
-            return self._ingest(mentions, wait, timeout)
+        """Returns how many were acknowledged. With `wait`, only once a settled snapshot holds them all.
 
-    def _ingest(self, mentions: Iterable[Mention | Mapping[str, Any]], wait: bool, timeout: float | None) -> int:
+        It takes `Mention`s or dicts, what `frames.mentions` returns, a `File`, or a file's path. With `source`, ids
+        become `source:id`. A frame or a table without a column `revision` replaces the rows of earlier loads that it
+        changes. One whose ids mostly name other people already is `Refused`, unless you pass `shared_ids`.
+        With `wait`, it raises `Conflict` if mentions were left out meanwhile.
+        """
         feed = Feed(self._transport)
-        before = self._get("/v1/snapshots/latest")["conflicts"] if wait else 0
-        acknowledged = feed.send(mentions)
-        if wait:
-            feed.wait(timeout)
-            if (conflicts := self._get("/v1/snapshots/latest")["conflicts"] - before) > 0:
-                said = "%d more mentions are left out, since a different one has the same id and revision"
-                logging.getLogger("coref").warning(said, conflicts)
+        with lines_of(mentions, source) as lines:
+            if isinstance(lines, Table):
+                feed.begin(lines, shared_ids, timeout)
+            before = self._get("/v1/snapshots/latest")["conflicts"] if wait else 0
+            acknowledged = feed.send(lines)
+            if wait:
+                feed.wait(timeout)
+                if (conflicts := self._get("/v1/snapshots/latest")["conflicts"] - before) > 0:
+                    raise Conflict(
+                        f"{conflicts} more mentions are left out, since a different one has the same id and revision."
+                        " Send corrections with a higher revision, and other people with a source."
+                    )
         return acknowledged
 
     def snapshot(self, epoch: int | None = None) -> Snapshot:
@@ -170,9 +186,10 @@ class Client:
         """Takes all their rights, and revokes their tokens."""
         self._transport.send("DELETE", f"/v1/users/{_segment(user)}").confirm("rights")
 
-    def create_token(self, user: str, *, read_only: bool = False) -> Token:
-        created = self._send_json("POST", "/v1/tokens", user=user, read_only=read_only).confirm("token")
-        return parse(Token, created | {"read_only": read_only})
+    def create_token(self, user: str, *, read_only: bool = False, source: str | None = None) -> Token:
+        """With `source`, the token sends only ids of that source, and may at most read besides."""
+        created = self._send_json("POST", "/v1/tokens", user=user, read_only=read_only, source=source).confirm("token")
+        return parse(Token, created | {"read_only": read_only, "source": source})
 
     def revoke_token(self, id: str) -> None:
         """When it returns, no node accepts the token."""

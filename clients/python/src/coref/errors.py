@@ -14,6 +14,10 @@ class Unavailable(CorefError):
     """
 
 
+class Conflict(CorefError):
+    """All was stored, but of different mentions with one id and revision only one is resolved."""
+
+
 class Refused(CorefError):
     """The service said no, and would again. `problem` is its RFC 9457 document."""
 

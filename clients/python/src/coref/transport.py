@@ -14,6 +14,7 @@ from .records import Json
 
 _SILENCE_SECONDS = 30
 _PIECE_BYTES = 1 << 16
+_OF_LINES = ("/v1/mentions", "/v1/loads")
 _REFUSALS = {400: BadInput, 404: NotFound, 410: Expired}
 
 
@@ -103,7 +104,7 @@ class Transport:
         )
         headers = {"Authorization": f"Bearer {self._token}"}
         if body is not None:
-            headers["Content-Type"] = "application/x-ndjson" if target == "/v1/mentions" else "application/json"
+            headers["Content-Type"] = "application/x-ndjson" if target.startswith(_OF_LINES) else "application/json"
             headers["Content-Length"] = str(len(body))
         # The timeout is for each piece, so that a slow link is not taken for a silent one.
         pieces = body and (body[i : i + _PIECE_BYTES] for i in range(0, len(body), _PIECE_BYTES))

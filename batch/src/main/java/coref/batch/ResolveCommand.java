@@ -126,7 +126,7 @@ public final class ResolveCommand implements Callable<Integer> {
           row -> job.forEachAssignment((id, entity) -> row.accept(id, EntityIds.format(entity)));
       AtomicOutputFile.write(
           Path.of(options.out), out -> AssignmentFormat.of(options.out).write(rows, out));
-      ResolveOptions.summarize(resolution, err);
+      options.summarize(resolution, err);
     }
   }
 }

@@ -102,8 +102,22 @@ final class ResolveCommandTest {
         .containsExactlyInAnyOrder("crm.csv:0", "crm.csv:1", "bills.csv:0", "bills.csv:1");
 
     assertThat(run("resolve", crm, bills, "--type=person", "--out", result, "--shared-ids"))
-        .isZero();
+        .as("a row has lost, and no report lists it")
+        .isOne();
     assertThat(Files.readAllLines(result)).hasSize(2);
+  }
+
+  @Test
+  void aSourceIsInTheIdsOfTablesAndOfLines() throws IOException {
+    Path table = Files.writeString(folder.resolve("t.csv"), "id,type,name\n0,person,Bo Day\n");
+    Path lines =
+        Files.writeString(
+            folder.resolve("lines"), "{\"id\":\"1\",\"type\":\"person\",\"name\":\"Ann\"}");
+    Path result = folder.resolve("out.tsv");
+    assertThat(run("resolve", table, lines, "--source=crm", "--out", result)).isZero();
+    assertThat(Files.readAllLines(result))
+        .map(line -> line.substring(0, line.indexOf('\t')))
+        .containsExactlyInAnyOrder("crm:0", "crm:1");
   }
 
   static Stream<Arguments> badInput() {

@@ -67,14 +67,14 @@ public final class InputOptions implements Serializable {
   // Keeps apart the rows of tables whose ids overlap; two such tables once lost half of their rows.
   // Off, since changed ids break the join back to the user's table. Turn it on if each table has
   // its own numbering. See journal/wrong-answers.md.
-  @Option(names = "--id-prefix", description = "For tables whose ids overlap: uses FILE:ID.")
+  @Option(names = "--id-prefix", description = "As --source, with each table's file name: FILE:ID.")
   boolean prefixed;
 
   @Option(
       names = "--source",
       paramLabel = "NAME",
       description =
-          "With --number-rows or --id-prefix: stands for FILE in the ids, as in officers-2027-01-06.")
+          "Where the files come from. Ids become NAME:ID, and so differ from those of other sources.")
   String source;
 
   // Lets tables repeat or revise each other, and saves one reading of them (not measured). Off,
@@ -83,7 +83,7 @@ public final class InputOptions implements Serializable {
   @Option(
       names = "--shared-ids",
       description =
-          "An id means the same mention in every table, so rows that differ under it are conflicts.")
+          "Vouches that an id means the same mention everywhere, and skips the checks of that.")
   boolean sharedIds;
 
   // Gets the good rows of a flawed table in. Off, since no row may be left out unasked. Turn it on
@@ -133,9 +133,11 @@ public final class InputOptions implements Serializable {
           "--encoding and --quotes are for CSV, and %s is not read as that."
               .formatted(files.get(0)));
     }
-    if (source != null && (source.isBlank() || !(numbered || prefixed) || files.size() > 1)) {
-      throw new BadInputException(
-          "--source names one table, and goes with --number-rows or --id-prefix.");
+    if (source != null && source.isBlank()) {
+      throw new BadInputException("--source is empty; give a name, such as crm.");
+    }
+    if (source != null && numbered && files.size() > 1) {
+      throw new BadInputException("With --number-rows, --source names one table.");
     }
   }
 
@@ -158,7 +160,7 @@ public final class InputOptions implements Serializable {
   }
 
   /** Whether {@link #requireDistinctIds} has to read any of these. */
-  public boolean comparesIds(List<InputFile> files) {
+  private boolean comparesIds(List<InputFile> files) {
     return !sharedIds && files.stream().filter(f -> formatOf(f).isPresent()).count() > 1;
   }
 
@@ -182,7 +184,11 @@ public final class InputOptions implements Serializable {
           "%s. %s to keep them all, or pass --shared-ids if they are versions of the same mentions"
               .formatted(
                   found.get(),
-                  numbered || prefixed ? "Give the files different names" : "Pass --id-prefix"));
+                  source != null
+                      ? "Give each its own source, as --id-prefix alone does,"
+                      : numbered || prefixed
+                          ? "Give the files different names"
+                          : "Pass --id-prefix"));
     }
   }
 
@@ -192,14 +198,20 @@ public final class InputOptions implements Serializable {
         new FileMentionInput(files.stream().filter(f -> formatOf(f).isEmpty()).toList());
     List<InputFile> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
     return (part, parts, consumer) -> {
-      ndjson.read(part, parts, consumer);
+      ndjson.read(part, parts, mention -> consumer.accept(inSource(mention)));
       for (int i = part; i < tables.size(); i += parts) {
         read(tables.get(i), notes, consumer);
       }
     };
   }
 
-  private void read(InputFile file, Consumer<String> notes, Consumer<Mention> consumer) {
+  /** A mention of NDJSON, with the id that it has in the source. */
+  public Mention inSource(Mention mention) {
+    return source == null ? mention : mention.inSource(source);
+  }
+
+  /** Gives each row of a table. */
+  public void read(InputFile file, Consumer<String> notes, Consumer<Mention> consumer) {
     try (TableMentionReader table = open(file, notes)) {
       while (table.next()) {
         consumer.accept(table.mention());
@@ -216,7 +228,8 @@ public final class InputOptions implements Serializable {
 
   /** Opens a table. The notes tell the user how it is read. */
   public TableMentionReader open(InputFile file, Consumer<String> notes) throws IOException {
-    ColumnMapping mapping = new ColumnMapping(columns, type, ignored, numbered, prefixed);
+    ColumnMapping mapping =
+        new ColumnMapping(columns, type, ignored, numbered, prefixed || source != null);
     return TableMentionReader.open(
         source == null ? file : new NamedFile(file, source, file.toString()),
         formatOf(file).orElseThrow(),

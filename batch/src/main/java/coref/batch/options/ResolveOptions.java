@@ -108,12 +108,17 @@ public final class ResolveOptions {
     }
   }
 
-  /** Tells the user the outcome. */
-  public static void summarize(ResolutionState resolution, PrintWriter err) {
+  /** Tells the user the outcome. It fails if a mention has lost, and no report keeps it. */
+  public void summarize(ResolutionState resolution, PrintWriter err) throws IOException {
     err.printf("%d mentions name %d entities%n", resolution.mentions(), resolution.entities());
+    if (resolution.conflicts() > 0 && report == null) {
+      throw new IOException(
+          "%d mentions were left out of the result, since a different one has the same id and revision. Give each its own id, or pass --report to have them listed"
+              .formatted(resolution.conflicts()));
+    }
     if (resolution.conflicts() > 0) {
       err.printf(
-          "%d mentions were left out, since a different one has the same id and revision; --report lists them%n",
+          "%d mentions were left out, since a different one has the same id and revision; the report lists them%n",
           resolution.conflicts());
     }
   }

@@ -68,7 +68,9 @@ final class SparkInputs {
     List<InputFile> others = new ArrayList<>();
     files.forEach(
         file ->
-            (options.formatOf(file).isEmpty() && FileMentionInput.isSplittable(file)
+            (options.formatOf(file).isEmpty()
+                        && !options.namesSource()
+                        && FileMentionInput.isSplittable(file)
                     ? ndjson
                     : others)
                 .add(file));

@@ -118,7 +118,7 @@ public final class SparkResolve implements Callable<Integer> {
                         job, SparkOutputs.conflicts(workers.shards(), resolution), stream)));
       }
       writeAssignment(spark, workers, resolution, out);
-      ResolveOptions.summarize(resolution, err);
+      options.summarize(resolution, err);
     }
   }
 

@@ -30,6 +30,9 @@ public final class IdCollisionDetector {
   private final List<?> tables;
   private final int maxIds;
 
+  /** The flags that make two rows of one id and revision a collision. */
+  private int conflicting = BOTH;
+
   /**
    * From the hash of an id and revision to its first row: the body's hash, then the table. And from
    * the hash of the id alone, which ends alike: the name's hash, then the table.
@@ -39,6 +42,7 @@ public final class IdCollisionDetector {
   private volatile long sampleMask;
   private volatile long pass;
   private long collisions;
+  private boolean withinOneTable;
   private String exampleId;
   private int exampleFirst;
   private int exampleLast;
@@ -51,6 +55,13 @@ public final class IdCollisionDetector {
   IdCollisionDetector(List<?> tables, int maxIds) {
     this.tables = tables;
     this.maxIds = maxIds;
+  }
+
+  /** One that also finds different rows of one table with the same id and revision. */
+  public static IdCollisionDetector alsoWithinEach(List<?> tables) {
+    IdCollisionDetector detector = new IdCollisionDetector(tables);
+    detector.conflicting = OTHER_HASH;
+    return detector;
   }
 
   /** Notes a row of the table with this index. */
@@ -80,8 +91,10 @@ public final class IdCollisionDetector {
   private synchronized void add(long id, int table, int body, int name, Mention mention) {
     int ofRevision = note(id ^ Hashes.of(id, mention.revision()) << Integer.SIZE, body, table);
     int ofId = note(id, name, table);
-    int found = (ofRevision & BOTH) == BOTH ? ofRevision : ofId;
-    if ((found & BOTH) == BOTH && collisions++ == 0) {
+    boolean isConflict = (ofRevision & conflicting) == conflicting;
+    int found = isConflict ? ofRevision : ofId;
+    if ((isConflict || (ofId & BOTH) == BOTH) && collisions++ == 0) {
+      withinOneTable = (found & OTHER_TABLE) == 0;
       exampleId = mention.id();
       exampleFirst = Math.min(table, found & ~BOTH);
       exampleLast = Math.max(table, found & ~BOTH);
@@ -102,10 +115,20 @@ public final class IdCollisionDetector {
     return (int) first;
   }
 
+  /** Whether the first collision that was found is of two rows of the same table. */
+  public synchronized boolean isWithinOneTable() {
+    return withinOneTable;
+  }
+
   /** What was found, for the user; empty if nothing was. */
   public synchronized Optional<String> describe() {
     if (collisions == 0) {
       return Optional.empty();
+    }
+    if (withinOneTable) {
+      return Optional.of(
+          "%s: different rows have the same id, such as \"%s\""
+              .formatted(tables.get(exampleFirst), exampleId));
     }
     Object other = exampleLast == exampleFirst ? "another" : tables.get(exampleLast);
     return Optional.of(

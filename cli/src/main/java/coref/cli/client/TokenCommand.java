@@ -30,10 +30,20 @@ public final class TokenCommand {
       // for a token in a URL, since OpenRefine cannot send a header. No gain was measured. See
       // journal/explanations-and-reconciliation.md.
       @Option(names = "--read-only", description = "One that may stand in a URL, for OpenRefine.")
-          boolean readOnly)
+          boolean readOnly,
+      @Option(
+              names = "--source",
+              paramLabel = "NAME",
+              description =
+                  "One for a feed: it sends only ids of this source, and may at most read besides.")
+          String source)
       throws IOException, InterruptedException {
     JsonNode body =
-        JsonNodeFactory.instance.objectNode().put("user", user).put("read_only", readOnly);
+        JsonNodeFactory.instance
+            .objectNode()
+            .put("user", user)
+            .put("read_only", readOnly)
+            .put("source", source);
     JsonNode created = service.client(TIMEOUT).post("/v1/tokens", body.toString());
     spec.commandLine().getOut().println(CorefClient.confirm(created, "token").asText());
     spec.commandLine()

@@ -7,13 +7,15 @@ import java.util.Map;
 
 /**
  * One place where a record names a person or a company. Two mentions are equal exactly if they have
- * the same body, however their JSON was laid out.
+ * the same body and load, however their JSON was laid out.
  *
  * @param doc the filing that holds the mention, or null
  * @param attrs as they were sent, sorted by key. Evidence is read from {@code MentionAttributes}
  * @param context the text around the mention, or null
  * @param extra top-level fields that the contract does not know, as JSON text by name. They are
  *     kept and given back. {@code MentionAttributes} says which of them are evidence
+ * @param load the number of the last load of a table that had this row, or 0. It orders the bodies
+ *     of one revision within one service, and is in no JSON
  */
 public record Mention(
     String id,
@@ -23,7 +25,8 @@ public record Mention(
     Map<String, String> attrs,
     String context,
     long revision,
-    Map<String, String> extra) {
+    Map<String, String> extra,
+    long load) {
 
   private static final String PLACEHOLDER_NAME = "(quarantined)";
 
@@ -41,6 +44,19 @@ public record Mention(
   public Mention {
     attrs = Attributes.of(attrs);
     extra = Attributes.of(extra);
+  }
+
+  /** One that is of no load. */
+  public Mention(
+      String id,
+      String doc,
+      Type type,
+      String name,
+      Map<String, String> attrs,
+      String context,
+      long revision,
+      Map<String, String> extra) {
+    this(id, doc, type, name, attrs, context, revision, extra, 0);
   }
 
   /** A first revision with no unknown fields. */
@@ -65,6 +81,18 @@ public record Mention(
     return new Mention(id, null, Type.PERSON, "", Map.of(), null);
   }
 
+  public Mention inLoad(long number) {
+    return number == load
+        ? this
+        : new Mention(id, doc, type, name, attrs, context, revision, extra, number);
+  }
+
+  /** The same with the id {@code SOURCE:id}, which keeps it apart from those of other sources. */
+  public Mention inSource(String source) {
+    String prefixed = MentionJson.checkId(source + ":" + id);
+    return new Mention(prefixed, doc, type, name, attrs, context, revision, extra, load);
+  }
+
   public boolean isTombstone() {
     return name.isEmpty();
   }
@@ -82,7 +110,8 @@ public record Mention(
 
   /** Writes the binary form, which is the same for equal mentions. The id comes first. */
   public void writeTo(ByteWriter out) {
-    out.string(id).varint(type.ordinal() | (doc == null ? 0 : 2) | (context == null ? 0 : 4));
+    int optional = (doc == null ? 0 : 2) | (context == null ? 0 : 4) | (load == 0 ? 0 : 8);
+    out.string(id).varint(type.ordinal() | optional);
     out.signed(revision).string(name);
     if (doc != null) {
       out.string(doc);
@@ -92,6 +121,9 @@ public record Mention(
       out.string(context);
     }
     Attributes.of(extra).writeTo(out);
+    if (load != 0) {
+      out.varint(load);
+    }
   }
 
   public static Mention readFrom(ByteReader in) {
@@ -103,7 +135,9 @@ public record Mention(
     Map<String, String> attrs = Attributes.readFrom(in);
     String context = (flags & 4) == 0 ? null : in.string();
     Type type = (flags & 1) == 0 ? Type.PERSON : Type.COMPANY;
-    return new Mention(id, doc, type, name, attrs, context, revision, Attributes.readFrom(in));
+    Map<String, String> extra = Attributes.readFrom(in);
+    long load = (flags & 8) == 0 ? 0 : in.varint();
+    return new Mention(id, doc, type, name, attrs, context, revision, extra, load);
   }
 
   /** The type in the binary form, without decoding the rest. */

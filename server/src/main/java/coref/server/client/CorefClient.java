@@ -57,6 +57,7 @@ public final class CorefClient {
           .without(JsonNodeFeature.STRIP_TRAILING_BIGDECIMAL_ZEROES);
 
   private static final Duration CONNECT_TIMEOUT = Duration.ofSeconds(3);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(100);
   private static final Duration READ_TIMEOUT = Duration.ofSeconds(20);
 
   /**
@@ -76,6 +77,11 @@ public final class CorefClient {
 
   /** Who acknowledged a request: the URL, and which run of the gateway behind it. */
   public record AcknowledgingGateway(URI url, String gateway) {}
+
+  /**
+   * @param erased how many of the sample's ids are erased
+   */
+  public record Load(long number, long erased) {}
 
   /** What a stream's pace and a body's destination are, for one kind of request. */
   private record ResponseReceiver(BodyHandler<byte[]> handler, LongSupplier progress) {
@@ -171,18 +177,38 @@ public final class CorefClient {
     return get("/v1/snapshots/latest", "epoch");
   }
 
-  /** Whether mentions wait, whichever gateway acknowledged them. */
-  boolean hasBacklog() throws IOException, InterruptedException {
+  /** Waits until what any gateway has acknowledged so far can be read. */
+  public void awaitBacklog(EpochFailureMonitor failures) throws IOException, InterruptedException {
+    long certain = latest().path("epoch").asLong() + 2;
+    while (hasBacklog() && latest().path("epoch").asLong() < certain) {
+      failures.check();
+      Thread.sleep(POLL_INTERVAL.toMillis());
+    }
+  }
+
+  private boolean hasBacklog() throws IOException, InterruptedException {
     return get("/v1/backlog?all=true", "waiting").path("waiting").asLong() > 0;
+  }
+
+  /** Fails with a 409 if the sample's ids mostly name other people already. */
+  public Load beginLoad(TableSample sample) throws IOException, InterruptedException {
+    JsonNode answer = post("/v1/loads", sample.body());
+    return new Load(confirm(answer, "load").asLong(), answer.path("erased").asLong());
   }
 
   /** Returns once these lines of NDJSON are acknowledged. */
   public AcknowledgingGateway ingest(byte[] lines) throws IOException, InterruptedException {
+    return ingest(lines, 0);
+  }
+
+  /** The same for the rows of a load, or of none (0). */
+  public AcknowledgingGateway ingest(byte[] lines, long load)
+      throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder()
             .header("Content-Type", "application/x-ndjson")
             .POST(BodyPublishers.ofByteArray(lines));
-    String path = "/v1/mentions";
+    String path = load == 0 ? "/v1/mentions" : "/v1/mentions?load=" + load;
     HttpResponse<byte[]> response = send(path, request, ResponseReceiver.inMemory());
     String url = response.uri().toString();
     URI gateway = URI.create(url.substring(0, url.length() - path.length()));

@@ -18,10 +18,17 @@ final class IngestBatch {
   private final Path file;
   private final List<byte[]> lines = new ArrayList<>();
   private final List<Long> numbers = new ArrayList<>();
+  private final boolean replacing;
   private int bytes;
 
-  IngestBatch(Path file) {
+  IngestBatch(Path file, boolean replacing) {
     this.file = file;
+    this.replacing = replacing;
+  }
+
+  /** Whether its lines replace the rows of earlier loads. */
+  boolean isReplacing() {
+    return replacing;
   }
 
   void add(byte[] line, long number) {

@@ -32,6 +32,14 @@ public final class IngestClient {
     LineFormat NDJSON = (file, lines) -> readLines(LocalFile.of(file), lines);
 
     void read(Path file, LineConsumer lines) throws IOException, InterruptedException;
+
+    /**
+     * Whether the file is a table without revisions, whose rows replace those of earlier loads. It
+     * is asked only once the file has given a line, since a pipe can be opened just once.
+     */
+    default boolean isReplacing(Path file) {
+      return false;
+    }
   }
 
   /** Takes a line, with the number by which a message names its place in the file. */
@@ -45,11 +53,17 @@ public final class IngestClient {
     UNKNOWN
   }
 
+  /** An acknowledged line, which changes nothing if it is sent again. */
+  private record Repeat(byte[] line, long load) {}
+
   private final CorefClient client;
   private final int parallel;
   private final AtomicLong acknowledged = new AtomicLong();
   private final Set<AcknowledgingGateway> acknowledgers = ConcurrentHashMap.newKeySet();
-  private volatile byte[] repeat;
+  private volatile Repeat repeat;
+
+  /** The number of the one load that all of this client's tables make, once it has begun. */
+  private long load;
 
   /** The epoch of the last salvage before anything was sent, or 0. */
   private volatile long salvagedBefore;
@@ -123,17 +137,20 @@ public final class IngestClient {
       throws IOException, InterruptedException {
     try (ParallelTasks tasks = new ParallelTasks(threads)) {
       for (Path file : files) {
-        IngestBatch[] filling = {new IngestBatch(file)};
+        IngestBatch[] filling = {null};
         format.read(
             file,
             (line, number) -> {
+              if (filling[0] == null) {
+                filling[0] = new IngestBatch(file, format.isReplacing(file));
+              }
               filling[0].add(line, number);
               if (filling[0].isFull()) {
                 tasks.start(task.apply(filling[0]));
-                filling[0] = new IngestBatch(file);
+                filling[0] = null;
               }
             });
-        if (!filling[0].lines().isEmpty()) {
+        if (filling[0] != null) {
           tasks.start(task.apply(filling[0]));
         }
       }
@@ -141,9 +158,17 @@ public final class IngestClient {
     }
   }
 
+  private synchronized long load() throws IOException, InterruptedException {
+    if (load == 0) {
+      load = client.beginLoad(new TableSample()).number();
+    }
+    return load;
+  }
+
   private void send(IngestBatch batch) throws IOException, InterruptedException {
+    long number = batch.isReplacing() ? load() : 0;
     try {
-      acknowledgers.add(client.ingest(batch.body()));
+      acknowledgers.add(client.ingest(batch.body(), number));
     } catch (ErrorResponseException e) {
       JsonNode error = e.problem().path("errors").path(0);
       if (error.isMissingNode()) {
@@ -151,7 +176,7 @@ public final class IngestClient {
       }
       throw batch.badLine(error.path("line").asInt() - 1, error.path("detail").asText());
     }
-    repeat = batch.lines().get(0);
+    repeat = new Repeat(batch.lines().get(0), number);
     acknowledged.addAndGet(batch.lines().size());
   }
 
@@ -186,7 +211,7 @@ public final class IngestClient {
         }
         boolean still = System.nanoTime() - seenAt > STALL_TIMEOUT.toNanos();
         if (prompted != epoch && (coverage == Coverage.UNKNOWN || still)) {
-          client.ingest(repeat);
+          client.ingest(repeat.line(), repeat.load());
           prompted = epoch;
         }
       }

@@ -114,6 +114,7 @@ public final class Gateway implements AutoCloseable {
             Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
             Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
             Route.post("/v1/mentions", INGEST, ingest::mentions),
+            Route.post("/v1/loads", INGEST, ingest::beginLoad),
             Route.delete("/v1/mentions/{id}", ERASE, erasures::erase),
             Route.post("/v1/purge", ERASE, erasures::purge),
             Route.post("/v1/decisions", DECIDE, decisions::create),

@@ -12,6 +12,7 @@ import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.admission.ReadMentionsStage;
+import coref.inference.stages.admission.UnresolvedBodies;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 
@@ -74,10 +75,11 @@ public record BodyImporter(Workers workers, InferenceSettings settings) {
           (key, in) -> {
             byte[] body = in.bytes();
             long handle = lookup.handleOf(ShardLookup.idOf(body));
+            UnresolvedBodies bodies = new UnresolvedBodies(handle, shard, counters);
             if (conflicts) {
-              AdmitMentionsStage.keepConflict(handle, body, shard, counters);
+              bodies.restoreConflict(body);
             } else {
-              AdmitMentionsStage.keepSuperseded(handle, body, shard, counters);
+              bodies.restoreSuperseded(body);
             }
           });
     }

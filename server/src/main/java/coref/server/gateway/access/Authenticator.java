@@ -158,8 +158,12 @@ public final class Authenticator {
     } else if (offered.inUrl) {
       throw notForUrls();
     }
+    if (token.source() != null) {
+      rights.retainAll(Set.of(Right.READ, Right.INGEST));
+    }
     if (!rights.contains(Right.PROXY)) {
-      return new Caller(token.user(), rights, id, null, table.restrictions().logSearches());
+      return new Caller(
+          token.user(), rights, id, null, table.restrictions().logSearches(), token.source());
     }
     String user = offered.forwardedUser;
     if (user == null || user.isEmpty()) {

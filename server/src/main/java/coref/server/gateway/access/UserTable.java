@@ -63,6 +63,8 @@ public record UserTable(
    * @param readOnly whether it has, of its user's rights, only the right to read
    * @param issuer the {@link AccessTokens#fingerprint} under which it is valid. It is null until
    *     the upgrade of an older table
+   * @param source the only one whose mentions it may send, or null. Of its user's other rights,
+   *     such a token has only that to read
    */
   public record Token(
       String user,
@@ -70,7 +72,8 @@ public record UserTable(
       String created,
       boolean readOnly,
       boolean revoked,
-      String issuer) {
+      String issuer,
+      @JsonInclude(NON_NULL) String source) {
     /** Whether it was made before the service's secret was changed. */
     public boolean isOfAnotherSecret(AccessTokens secret) {
       return isJudgedBy(secret)
@@ -191,7 +194,9 @@ public record UserTable(
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
     for (String id : tokenIds) {
       Token old = tokens.get(id);
-      changed.put(id, new Token(old.user, old.sha256, old.created, old.readOnly, true, old.issuer));
+      changed.put(
+          id,
+          new Token(old.user, old.sha256, old.created, old.readOnly, true, old.issuer, old.source));
     }
     return new UserTable(
         users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
@@ -239,7 +244,8 @@ public record UserTable(
         (id, it) ->
             it.issuer != null
                 ? it
-                : new Token(it.user, it.sha256, it.created, it.readOnly, it.revoked, issuer));
+                : new Token(
+                    it.user, it.sha256, it.created, it.readOnly, it.revoked, issuer, it.source));
     return new UserTable(
         users, changed, revokedSharedTokens, logSearches, changedAt, everRestricted, restored);
   }

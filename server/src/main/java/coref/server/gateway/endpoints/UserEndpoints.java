@@ -1,10 +1,12 @@
 package coref.server.gateway.endpoints;
 
+import static com.fasterxml.jackson.annotation.JsonInclude.Include.NON_NULL;
 import static java.time.temporal.ChronoUnit.SECONDS;
 import static java.util.Comparator.comparingLong;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.stream.Collectors.toSet;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
@@ -38,13 +40,19 @@ import java.util.regex.Pattern;
  */
 public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Tickets tickets) {
   private static final Pattern NAME = Pattern.compile("[A-Za-z0-9][A-Za-z0-9._@+'-]{0,127}");
+  private static final Pattern SOURCE = Pattern.compile("[^:\\p{Cc}]{1,128}");
   private static final int MAX_BODY_BYTES = 4096;
   private static final int CHECK_SECONDS = 5;
 
   /** Of users, and of tokens. Every gateway fetches the whole table after each change. */
   private static final int MAX_ROWS = 10_000;
 
-  private record TokenJson(String id, String created, boolean readOnly, boolean revoked) {}
+  private record TokenJson(
+      String id,
+      String created,
+      boolean readOnly,
+      boolean revoked,
+      @JsonInclude(NON_NULL) String source) {}
 
   private record UserJson(String name, Set<Right> rights, List<TokenJson> tokens) {}
 
@@ -72,7 +80,8 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
             (id, it) ->
                 tokens
                     .computeIfAbsent(it.user(), user -> new ArrayList<>())
-                    .add(new TokenJson(id, it.created(), it.readOnly(), hasEnded(it))));
+                    .add(
+                        new TokenJson(id, it.created(), it.readOnly(), hasEnded(it), it.source())));
     List<UserJson> listed =
         table.users().keySet().stream()
             .map(it -> new UserJson(it, table.rightsOf(it), tokens.getOrDefault(it, List.of())))
@@ -200,6 +209,7 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     }
     String user = body.path("user").textValue();
     boolean readOnly = body.has("read_only") && flag(body, "read_only");
+    String source = body.hasNonNull("source") ? sourceIn(body) : null;
     requireUser(table, user);
     long valid = table.tokens().values().stream().filter(it -> !hasEnded(it)).count();
     if (valid >= MAX_ROWS) {
@@ -207,14 +217,34 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     }
     String id = Authenticator.idOf(token);
     String now = Instant.now().truncatedTo(SECONDS).toString();
+    Map<String, Object> details =
+        new HashMap<>(Map.of("user", user, "token", id, "read_only", readOnly));
+    if (source != null) {
+      details.put("source", source);
+    }
     return new Change(
         table.withToken(
             id,
             new UserTable.Token(
-                user, UserTable.sha256(token), now, readOnly, false, users.secret().fingerprint())),
-        AuditTrail.entry(
-            request, "create_token", Map.of("user", user, "token", id, "read_only", readOnly)),
+                user,
+                UserTable.sha256(token),
+                now,
+                readOnly,
+                false,
+                users.secret().fingerprint(),
+                source)),
+        AuditTrail.entry(request, "create_token", details),
         true);
+  }
+
+  /** A colon would let the token of the source "a" send the ids of the source "a:b". */
+  private static String sourceIn(JsonNode body) {
+    String source = body.path("source").textValue();
+    if (source == null || !SOURCE.matcher(source).matches() || source.isBlank()) {
+      throw new BadInputException(
+          "\"source\" is not a source's name; expected up to 128 characters without a colon, such as crm");
+    }
+    return source;
   }
 
   public CompletableFuture<ApiResponse> revokeToken(ApiRequest request) {

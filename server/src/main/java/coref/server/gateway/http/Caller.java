@@ -10,9 +10,19 @@ import java.util.Set;
  *     proxy's token
  * @param proxy the user name of the proxy that signed the user in, or null
  * @param logSearches whether what the caller reads goes to the audit trail
+ * @param source the only one whose mentions the caller may send, or null for any
  */
 public record Caller(
-    String user, Set<Right> rights, String token, String proxy, boolean logSearches) {
+    String user,
+    Set<Right> rights,
+    String token,
+    String proxy,
+    boolean logSearches,
+    String source) {
+  public Caller(String user, Set<Right> rights, String token, String proxy, boolean logSearches) {
+    this(user, rights, token, proxy, logSearches, null);
+  }
+
   /** Whose share of a gateway the request takes. No user's name has a space. */
   public String account() {
     return user == null ? "shared " + token : user;

@@ -1,0 +1,125 @@
+"""Sources and corrections, through the command and through the Python client alike."""
+
+import io
+import json
+from collections.abc import Callable
+from datetime import date
+from pathlib import Path
+
+import numpy as np
+import pandas as pd
+import pyarrow as pa
+import pyarrow.parquet as pq
+import pytest
+from coref import Client, Conflict, File, Mention, Refused, frames, jar
+from running import LAUNCHER, Service, coref
+
+# Sends a table as CSV, and returns its source.
+Send = Callable[..., str]
+
+
+@pytest.fixture(autouse=True)
+def built_jar(monkeypatch: pytest.MonkeyPatch) -> None:
+    monkeypatch.setattr(jar, "_JARS", LAUNCHER.parent / "cli" / "target" / "jars")
+
+
+@pytest.fixture(params=["command", "frame", "path"])
+def send(request: pytest.FixtureRequest, service: Service, client: Client, tmp_path: Path) -> Send:
+    def by_command(file: Path, source: str, wait: bool, taken: bool) -> None:
+        options = ["--type", "person", "--source", source] + ["--wait"] * wait
+        service.run("ingest", file, *options, expect=0 if taken else 2)
+
+    def by_client(file: Path, source: str, wait: bool, taken: bool) -> None:
+        rows = File(file, type="person")
+        if request.param == "frame":
+            rows = frames.mentions(pd.read_csv(file, dtype=str), type="person")
+        if taken:
+            client.ingest(rows, source=source, wait=wait)
+        else:
+            with pytest.raises((Refused, ValueError), match="Nothing was stored"):
+                client.ingest(rows, source=source, wait=wait)
+
+    def send(table: str, source: str, wait: bool = True, taken: bool = True) -> str:
+        (tmp_path / "table.csv").write_text(table)
+        source = f"{request.param}-{source}"
+        (by_command if request.param == "command" else by_client)(tmp_path / "table.csv", source, wait, taken)
+        return source
+
+    return send
+
+
+def test_two_registers_that_are_numbered_alike_keep_their_rows(send: Send, client: Client) -> None:
+    directors, landlords = "id,name\n1,Ysanne Tolhurst\n", "id,name\n1,Gideon Marlbeck\n2,Petra Skellow\n"
+    first = send(directors, "directors", wait=False)
+    send(landlords, "directors", taken=False)
+    second = send(landlords, "landlords")
+    assert client.mention(f"{first}:1").mention.name == "Ysanne Tolhurst"
+    assert client.mention(f"{second}:1").mention.name == "Gideon Marlbeck"
+
+
+def test_the_later_load_wins_unless_a_row_was_revised(send: Send, client: Client) -> None:
+    def cities(city: str) -> list[str]:
+        source = send(f"id,name,city\n1,Orla Fenwright,{city}\n2,Tobit Garsdale,{city}\n", "moves")
+        return [client.mention(f"{source}:{id}").mention.attrs["city"] for id in (1, 2)]
+
+    assert cities("Bath") == ["Bath", "Bath"]
+    assert cities("York") == ["York", "York"]
+    send("id,name,city,revision\n2,Tobit Garsdale,Ely,1\n", "moves")
+    assert cities("Bath") == ["Bath", "Ely"]
+
+
+def test_different_rows_of_one_id_are_refused(send: Send) -> None:
+    send("id,name\n1,Nerys Callow\n1,Ivo Strand\n", "twice", taken=False)
+    send("id,name\n1,Nerys Callow\n1,Nerys Callow\n", "twice")
+
+
+def test_a_conflict_is_a_failure(service: Service, client: Client, tmp_path: Path) -> None:
+    client.ingest([Mention("1", "person", "Wystan Lorrimer")], source="lines", wait=True)
+    with pytest.raises(Conflict):
+        client.ingest([Mention("lines:1", "person", "Xenia Lorrimer")], wait=True)
+    (tmp_path / "lines").write_text(json.dumps({"id": "1", "type": "person", "name": "Yorick Lorrimer"}))
+    assert "left out" in service.run("ingest", tmp_path / "lines", "--source", "lines", "--wait", expect=1).stderr
+
+
+def test_a_feed_sends_tables_only_under_its_source(service: Service, tmp_path: Path) -> None:
+    service.run("user", "set", "crm-feed", "ingest")
+    token = service.run("token", "create", "crm-feed", "--source", "bound").stdout.strip()
+
+    def send(name: str, source: str, expect: int) -> str:
+        (tmp_path / "t.csv").write_text(f"id,type,name\n1,person,{name}\n")
+        options = ("--source", source, "--wait", "--url", service.url)
+        return coref("ingest", tmp_path / "t.csv", *options, expect=expect, COREF_TOKEN=token).stderr
+
+    send("Hesper Oakeshott", "bound", 0)
+    assert "--source bound" in send("Hesper Oakeshott", "another", 1)
+    assert "Hesper" not in send("Lucan Trevarrow", "bound", 2)
+
+
+def test_a_path_keeps_what_pandas_would_lose(client: Client, tmp_path: Path) -> None:
+    born = pa.array([pd.Timestamp("1971-04-09", tz="Asia/Tokyo")] * 2, pa.timestamp("ns", "Asia/Tokyo"))
+    rows = {"id": ["a", "b"], "type": ["person"] * 2, "name": ["Rin Asagiri"] * 2, "born": born}
+    table = pa.table(rows | {"identifier": [110101197104090011, None]})
+    pq.write_table(table, tmp_path / "t.parquet", use_deprecated_int96_timestamps=True)
+    client.ingest(tmp_path / "t.parquet", source="tokyo", wait=True)
+    assert client.mention("tokyo:a").mention.attrs == {"born": "1971-04-09", "identifier": "110101197104090011"}
+
+
+@pytest.mark.parametrize("number", ["110101197104090011", "89441000301234567891234"])
+def test_a_rounded_number_is_refused(number: str) -> None:
+    frame = pd.read_csv(
+        io.StringIO(f"id,name,identifier\na,Ann Lee,{number}\nb,Bo Day,\n"), dtype={"identifier": float}
+    )
+    with pytest.raises(ValueError, match="dtype=str"):
+        list(frames.mentions(frame, type="person"))
+
+
+def test_a_map_in_a_struct_is_read_as_the_commands_do() -> None:
+    frame = pd.DataFrame([{"id": "a", "name": "Ann Lee", "fact": {"tags": [("a", "x"), ("b", "y")]}}])
+    [mention] = frames.mentions(frame, type="person")
+    assert mention.attrs == {"fact_tags": "a x; b y"}
+
+
+def test_an_attribute_may_be_a_number_a_date_or_a_list(client: Client) -> None:
+    attrs = {"year": 1971.0, "zip": np.int64(7), "born": date(1971, 4, 9), "phone": ["1", 2], "gone": float("nan")}
+    client.ingest([Mention("typed", "person", "Anwen Thackray", attrs)], wait=True)
+    assert client.mention("typed").mention.attrs == {"year": "1971", "zip": "7", "born": "1971-04-09", "phone": "1; 2"}

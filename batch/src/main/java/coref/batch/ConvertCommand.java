@@ -1,0 +1,76 @@
+package coref.batch;
+
+import coref.batch.options.ExitCodes;
+import coref.batch.options.InputOptions;
+import coref.batch.tables.TableMentionReader;
+import coref.inference.batch.InputFile;
+import coref.inference.batch.LocalFile;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import java.io.BufferedOutputStream;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.io.UncheckedIOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.function.Consumer;
+import picocli.CommandLine;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Mixin;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Parameters;
+import picocli.CommandLine.Spec;
+
+/**
+ * Writes a file's mentions as NDJSON, so that the Python client reads a file just as the commands
+ * do. It prints what the file was: {@code lines}, {@code table} or {@code table with revisions}.
+ */
+@Command(name = "convert")
+public final class ConvertCommand implements Callable<Integer> {
+  @Spec CommandSpec spec;
+  @Mixin InputOptions input;
+  @Parameters Path file;
+
+  @Option(names = "--out", required = true)
+  Path out;
+
+  public static void main(String[] args) {
+    System.exit(ExitCodes.run(ExitCodes.configure(new CommandLine(new ConvertCommand())), args));
+  }
+
+  @Override
+  public Integer call() throws IOException {
+    InputFile local = LocalFile.of(file);
+    input.check(List.of(local));
+    try (OutputStream lines = new BufferedOutputStream(Files.newOutputStream(out))) {
+      spec.commandLine().getOut().println(read(local, mention -> write(mention, lines)));
+    }
+    return 0;
+  }
+
+  private String read(InputFile local, Consumer<Mention> mentions) throws IOException {
+    Consumer<String> notes = spec.commandLine().getErr()::println;
+    if (input.formatOf(local).isEmpty()) {
+      input.asSource(List.of(local), notes).read(0, 1, mentions);
+      return "lines";
+    }
+    try (TableMentionReader table = input.open(local, notes)) {
+      while (table.next()) {
+        mentions.accept(table.mention());
+      }
+      return table.hasRevisions() ? "table with revisions" : "table";
+    }
+  }
+
+  private static void write(Mention mention, OutputStream lines) {
+    try {
+      lines.write(MentionJson.toBytes(mention));
+      lines.write('\n');
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,124 @@
+"""What `Client.ingest` takes, as lines of NDJSON."""
+
+import json
+import logging
+import os
+import tempfile
+from collections.abc import Callable, Iterable, Iterator, Mapping, Sequence
+from contextlib import contextmanager
+from dataclasses import KW_ONLY, dataclass, field
+from itertools import islice
+from pathlib import Path
+from typing import IO, Any
+
+from . import cells, jar
+from .records import Mention, Type
+
+
+class Rows(Iterator[Mention]):
+    """A frame's rows, as an iterator that can go back, so that a call which has failed leaves it where it was."""
+
+    def __init__(self, read: Callable[[], Iterator[Mention]], has_revisions: bool) -> None:
+        self.has_revisions = has_revisions
+        self._read = read
+        self._rest = read()
+        self._taken = 0
+
+    def __next__(self) -> Mention:
+        mention = next(self._rest)
+        self._taken += 1
+        return mention
+
+    @contextmanager
+    def rewound_on_failure(self) -> Iterator[None]:
+        start = self._taken
+        try:
+            yield
+        except BaseException:
+            self._rest, self._taken = islice(self._read(), start, None), start
+            raise
+
+
+@dataclass(frozen=True)
+class File:
+    """A file for `Client.ingest`, which is read by the same code as for `coref ingest`, and not by pandas.
+
+    `type` and `columns` are as for `frames.mentions`. `ignore` names columns that are no evidence, and `options` are
+    any others of the command for tables, such as `["--encoding", "windows-1252"]`.
+    """
+
+    path: str | os.PathLike[str]
+    _: KW_ONLY
+    type: Type | None = None
+    columns: Mapping[str, str | Sequence[str]] = field(default_factory=dict)
+    ignore: Sequence[str] = ()
+    options: Sequence[str] = ()
+
+
+Input = Iterable[Mention | Mapping[str, Any]] | File | str | os.PathLike[str]
+
+
+@dataclass(frozen=True)
+class Table:
+    """The rows of a table, in a file that can be read more than once."""
+
+    file: IO[bytes]
+    has_revisions: bool
+
+    def __iter__(self) -> Iterator[bytes]:
+        self.file.seek(0)
+        return (line.rstrip(b"\n") for line in self.file)
+
+
+@contextmanager
+def lines_of(given: Input, source: str | None) -> Iterator[Iterable[bytes]]:
+    """A table is converted whole before any of it is sent, and comes as a `Table`."""
+    if source is not None and not source.strip():
+        raise ValueError("The source is empty; give a name, such as crm.")
+    if isinstance(given, File | str | os.PathLike):
+        with _converted(given if isinstance(given, File) else File(given), source) as lines:
+            yield lines
+    elif isinstance(given, Rows):
+        with given.rewound_on_failure(), tempfile.TemporaryFile() as file:
+            file.writelines(_line(row, source) + b"\n" for row in given)
+            yield Table(file, given.has_revisions)
+    else:
+        yield (_line(mention, source) for mention in given)
+
+
+@contextmanager
+def _converted(file: File, source: str | None) -> Iterator[Iterable[bytes]]:
+    options = [f"--map={key}={v if isinstance(v, str) else '+'.join(v)}" for key, v in file.columns.items()]
+    options += [f"--ignore={column}" for column in file.ignore]
+    options += [f"--{name}={value}" for name, value in (("type", file.type), ("source", source)) if value]
+    with tempfile.TemporaryDirectory() as folder:
+        path, out = os.path.abspath(file.path), Path(folder, "rows.ndjson")
+        done = jar.run("ConvertCommand", [path, "--out", str(out), *options, *file.options])
+        for note in done.stderr.splitlines():
+            if note.startswith(path):  # How it was read, and which rows were left out. Java's own notes are not.
+                logging.getLogger("coref").warning("%s", note)
+        kind = done.stdout.strip()
+        with out.open("rb") as lines:
+            table = Table(lines, has_revisions=kind != "table")
+            yield iter(table) if kind == "lines" else table
+
+
+def _line(mention: Mention | Mapping[str, Any], source: str | None) -> bytes:
+    given = vars(mention) if isinstance(mention, Mention) else mention
+    fields = {name: None if isinstance(v, float) and v != v else v for name, v in given.items()}
+    attrs = fields.get("attrs")
+    if isinstance(attrs, Mapping):
+        fields["attrs"] = {key: _attribute(value) for key, value in attrs.items()}
+    # A missing id stays so, and the service refuses it.
+    if source is not None and (id := cells.text(fields.get("id"), in_id=True)):
+        fields["id"] = f"{source}:{id}"
+    return json.dumps(fields, ensure_ascii=False, default=_as_json).encode(errors="backslashreplace")
+
+
+def _attribute(value: object) -> object:
+    """A number, a date or a list is the same text as in a frame."""
+    return value if isinstance(value, str | Mapping) else cells.text(value) or None
+
+
+def _as_json(value: object) -> object:
+    return dict(value) if isinstance(value, Mapping) else cells.text(value) or None

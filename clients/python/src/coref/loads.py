@@ -1,0 +1,64 @@
+"""Makes sure, before a table is sent, that none of its rows takes the place of another."""
+
+import json
+import logging
+import random
+from collections.abc import Iterable, Sequence
+from itertools import zip_longest
+
+from .errors import BadInput, Refused
+from .records import Json
+from .transport import Transport
+
+_HALF_SAMPLE = 1000
+_SAMPLE_BYTES = 2 << 20
+_NAMES_OTHERS = 409
+
+
+def sample_of(lines: Iterable[bytes]) -> list[bytes]:
+    """As TableSample for the commands. Raises `ValueError` if different rows have one id and revision."""
+    bodies: dict[tuple[str, int], int] = {}
+    first: list[Json] = []
+    others: list[Json] = []
+    chance = random.Random(0)
+    for index, line in enumerate(lines):
+        row = json.loads(line)
+        if not row["id"] or not row["name"]:
+            detail = f"The mention at index {index}: its id or its name is empty. Nothing was stored."
+            raise BadInput(detail, 400, {"detail": detail})
+        if bodies.setdefault((row["id"], row.get("revision", 0)), hash(line)) != hash(line):
+            raise ValueError(
+                f"Different rows have the same id, such as {row['id']!r}, and only one of them would be resolved."
+                ' Give each its own id, or tell the newest by a column "revision". Nothing was stored.'
+            )
+        row["context"] = row["doc"] = None
+        if index < 2 * _HALF_SAMPLE:
+            (first if index < _HALF_SAMPLE else others).append(row)
+        elif (place := chance.randrange(index + 1 - _HALF_SAMPLE)) < _HALF_SAMPLE:
+            others[place] = row
+    sample, size = [], 0
+    for row in (row for pair in zip_longest(first, others) for row in pair if row):
+        line = json.dumps(row, ensure_ascii=False).encode(errors="backslashreplace")
+        if size + len(line) < _SAMPLE_BYTES:
+            sample.append(line)
+            size += len(line) + 1
+    return sample
+
+
+def begin(transport: Transport, sample: Sequence[bytes]) -> int:
+    """The number of a new load. Raises `Refused` if the sample's ids mostly name other people already."""
+    try:
+        answer = transport.send("POST", "/v1/loads", body=b"\n".join(sample)).confirm("load")
+    except BadInput as refusal:
+        # The service counts the lines of the sample, which the caller does not know.
+        error = refusal.problem["errors"][0]
+        id = json.loads(sample[error["line"] - 1])["id"]
+        raise BadInput(f"The row {id!r}: {error['detail']}. Nothing was stored.", 400, refusal.problem) from None
+    except Refused as refusal:
+        if refusal.status != _NAMES_OTHERS:
+            raise
+        advice = "Pass a new `source` to keep both, or `shared_ids=True` if these rows are to replace those."
+        raise Refused(f"{refusal}. {advice} Nothing was stored.", refusal.status, refusal.problem) from None
+    if answer["erased"]:
+        logging.getLogger("coref").warning("At least %d rows have erased ids, and stay erased", answer["erased"])
+    return int(answer["load"])

@@ -1,0 +1,171 @@
+package coref.server.gateway.endpoints;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import com.google.common.collect.Lists;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.query.SnapshotReader;
+import coref.query.results.MentionErasedException;
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.backend.Deployment;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.snapshot.Manifest;
+import java.io.ByteArrayInputStream;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Begins the load of a table: checks a sample of its rows against the newest snapshot, and draws
+ * the load's number. That is a ticket, so loads are ordered as they began, and by no clock.
+ */
+final class LoadEndpoint implements AutoCloseable {
+  private static final int MAX_SAMPLE_ROWS = 2000;
+  private static final int MAX_SAMPLE_BYTES = 2 << 20;
+  private static final int CONCURRENT_LOOKUPS = 64;
+  private static final int TIMEOUT_SECONDS = 10;
+
+  private final Deployment deployment;
+  private final SnapshotSelector epochs;
+  private final RequestBodyReceiver uploads;
+  private final BoundedThreadPool samples = new BoundedThreadPool("samples", 2);
+  private final BoundedThreadPool tickets = new BoundedThreadPool("load-tickets", 2);
+
+  /** The highest ticket that this gateway has drawn. No load can have a number that is to come. */
+  private final AtomicLong drawn = new AtomicLong();
+
+  LoadEndpoint(Deployment deployment, SnapshotSelector epochs, RequestBodyReceiver uploads) {
+    this.deployment = deployment;
+    this.epochs = epochs;
+    this.uploads = uploads;
+  }
+
+  CompletableFuture<ApiResponse> begin(ApiRequest request) {
+    String source = request.caller().source();
+    return uploads
+        .receiveSmall(request, MAX_SAMPLE_BYTES)
+        .thenCompose(body -> epochs.readLatest(snapshot -> begin(body, source, snapshot)));
+  }
+
+  private CompletableFuture<ApiResponse> begin(byte[] sample, String source, Manifest snapshot) {
+    epochs.requireUpgraded(snapshot);
+    return samples
+        .call(() -> compare(parse(sample, source), snapshot))
+        .thenCompose(
+            overlap ->
+                overlap.namesOthers()
+                    ? completedFuture(new ProblemException(409, overlap.describe()).toReply())
+                    : draw().thenApply(load -> reply(load, overlap)));
+  }
+
+  private static ApiResponse reply(long load, IdOverlap overlap) {
+    return ApiResponse.object(
+        json -> {
+          json.writeNumberField("load", load);
+          json.writeNumberField("erased", overlap.erased());
+        });
+  }
+
+  private static List<Mention> parse(byte[] body, String source) throws IOException {
+    List<Mention> sample = new ArrayList<>();
+    ValidatedMentions.read(
+        new ByteArrayInputStream(body),
+        Long.MAX_VALUE,
+        source,
+        row -> {
+          if (sample.size() == MAX_SAMPLE_ROWS) {
+            throw new ProblemException(
+                413, "A sample has at most %d rows; send fewer.".formatted(MAX_SAMPLE_ROWS));
+          }
+          sample.add(row);
+        });
+    return sample;
+  }
+
+  private IdOverlap compare(List<Mention> sample, Manifest snapshot) {
+    SnapshotReader reader =
+        new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
+    IdOverlap overlap = new IdOverlap(sample);
+    for (List<Mention> rows : Lists.partition(sample, CONCURRENT_LOOKUPS)) {
+      var lookups = rows.stream().map(row -> stored(row.id(), reader)).toList();
+      for (int i = 0; i < rows.size(); i++) {
+        Mention stored = lookups.get(i).join().orElse(null);
+        if (stored != null && stored.isTombstone()) {
+          overlap.addErased(rows.get(i));
+        } else if (stored != null) {
+          overlap.addStored(rows.get(i), stored);
+        }
+      }
+    }
+    return overlap;
+  }
+
+  /** Gives a tombstone for an erased id. */
+  private static CompletableFuture<Optional<Mention>> stored(String id, SnapshotReader reader) {
+    return reader
+        .mention(id)
+        .thenApply(found -> found.map(resolved -> resolved.mention()))
+        .exceptionallyCompose(
+            e ->
+                e.getCause() instanceof MentionErasedException
+                    ? completedFuture(Optional.of(Mention.tombstone(id)))
+                    : failedFuture(e))
+        .orTimeout(TIMEOUT_SECONDS, SECONDS);
+  }
+
+  private CompletableFuture<Long> draw() {
+    return tickets
+        .call(
+            () -> {
+              long ticket = deployment.storage().pointer().nextConfirmedTicket();
+              drawn.accumulateAndGet(ticket, Math::max);
+              return ticket;
+            })
+        .orTimeout(TIMEOUT_SECONDS, SECONDS);
+  }
+
+  /** The load that a request of mentions names, or 0 if it names none. */
+  static long numberIn(ApiRequest request) {
+    String text = request.parameter("load");
+    if (text != null && !text.matches("[1-9][0-9]{0,17}")) {
+      throw neverGiven(text);
+    }
+    return text == null ? 0 : Long.parseLong(text);
+  }
+
+  /** Fails for a number that is still to come, since the next loads could not replace its rows. */
+  CompletableFuture<Void> requireGiven(long load) {
+    if (load <= drawn.get()) {
+      return completedFuture(null);
+    }
+    return draw()
+        .thenAccept(
+            now -> {
+              if (load >= now) {
+                throw neverGiven(Long.toString(load));
+              }
+            });
+  }
+
+  private static BadInputException neverGiven(String load) {
+    return new BadInputException(
+        "\"load\" is \"%s\"; expected a number that this service's POST /v1/loads has given. Nothing was stored."
+            .formatted(load));
+  }
+
+  @Override
+  public void close() {
+    samples.close();
+    tickets.close();
+  }
+}

@@ -1,0 +1,165 @@
+package coref.server.gateway;
+
+import static coref.server.gateway.GatewayFixture.TOKENS;
+import static coref.server.gateway.QueryEndpointsTest.problem;
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static java.util.stream.Collectors.joining;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.server.client.RestoreClient;
+import coref.server.client.TableSample;
+import coref.server.gateway.GatewayFixture.TestResponse;
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.http.TokenRole;
+import coref.store.export.ExportFile;
+import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.Map;
+import java.util.function.IntFunction;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
+final class LoadsTest {
+  private static final String ADMIN = TOKENS.of(TokenRole.ADMIN);
+
+  @TempDir Path folder;
+
+  @Test
+  void aLaterLoadWinsAlsoAfterARestore() throws Exception {
+    ExportContents before;
+    try (GatewayFixture old = new GatewayFixture(folder.resolve("old"), GatewayLimits.DEFAULT)) {
+      for (String city : List.of("Bath", "York", "Leeds", "Hull")) {
+        load(old, row("a", "Ann Lee", city) + row("b", "Bo Day", city));
+      }
+      old.resolve(row("b", "Bo Day", "Ely").replace("\"name\"", "\"revision\":1,\"name\""));
+      assertThat(city(old, "a")).isEqualTo("Hull");
+      before = ExportContents.from(old.client(), folder);
+      assertThat(before.lines(ExportFile.SUPERSEDED)).hasSize(7);
+    }
+    try (GatewayFixture next = new GatewayFixture(folder.resolve("new"), GatewayLimits.DEFAULT)) {
+      new RestoreClient(next.client(), line -> {})
+          .restore(List.of(before.folder()), ExportContents.verifier(folder), 0);
+      next.resolve(row("a", "Ann Lee", "Bath") + row("b", "Bo Day", "Bath"));
+      assertThat(city(next, "a")).isEqualTo("Hull");
+      assertThat(ExportContents.from(next.client(), folder).lines(ExportFile.SUPERSEDED))
+          .containsExactlyInAnyOrderElementsOf(before.lines(ExportFile.SUPERSEDED));
+
+      load(next, row("a", "Ann Lee", "York") + row("b", "Bo Day", "York"));
+
+      assertThat(List.of(city(next, "a"), city(next, "b"))).containsExactly("York", "Ely");
+      assertThat(next.client().latest().path("conflicts").asLong()).isZero();
+    }
+  }
+
+  @Test
+  void aNumberThatWasNeverGivenIsRefused() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      long load = fixture.client().beginLoad(new TableSample()).number();
+      fixture.restartGateway();
+      String row = row("a", "Ann Lee", "York");
+      for (String number : List.of("0", "-1", "x", "1000000")) {
+        problem(post(fixture, "/v1/mentions?load=" + number, row, ADMIN), 400);
+      }
+      assertThat(post(fixture, "/v1/mentions?load=" + load, row, ADMIN).status()).isEqualTo(200);
+    }
+  }
+
+  @Test
+  void aTableIsRefusedIfItsIdsInUseMostlyNameOthers() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.resolve(table(20, i -> row("" + i, word(i) + " Holdings Ltd", word(i) + " Town")));
+      Map<String, Integer> statuses =
+          Map.of(
+              table(500, i -> row("" + i, word(999 - i) + " Holdings Ltd", "York")),
+              409,
+              table(1, i -> row("" + i, "Ann Lee", "York")),
+              409,
+              table(500, i -> row("new" + i, word(999 - i), "York")),
+              200,
+              table(20, i -> row("" + i, word(i) + " Limited", "York")),
+              200,
+              table(20, i -> row("" + i, word(999 - i), word(i) + " Town")),
+              200,
+              table(20, i -> row("" + i, word(i < 5 ? 999 - i : i), "York")),
+              200,
+              "{\"id\":\"0\",\"type\":\"person\",\"name\":\"Ann Lee\",\"revision\":1}",
+              200);
+      for (var sample : statuses.entrySet()) {
+        assertThat(post(fixture, "/v1/loads", sample.getKey(), ADMIN).status())
+            .as(sample.getKey())
+            .isEqualTo(sample.getValue());
+      }
+      problem(post(fixture, "/v1/loads", table(2001, i -> row("" + i, "A", "B")), ADMIN), 413);
+    }
+  }
+
+  @Test
+  void erasedIdsNeedAnotherRowToShowThatTheTableIsTheSame() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      IntFunction<String> rows = i -> row("" + i, word(i), "York");
+      fixture.resolve(table(6, rows));
+      for (int i = 0; i < 5; i++) {
+        fixture.client().erase("" + i);
+      }
+      fixture.resolve(row("later", "Ann Lee", "York"));
+
+      problem(post(fixture, "/v1/loads", table(5, rows), ADMIN), 409);
+      assertThat(post(fixture, "/v1/loads", table(6, rows), ADMIN).json().path("erased").asInt())
+          .isEqualTo(5);
+    }
+  }
+
+  @Test
+  void aTokenOfASourceReachesNoOtherIds() throws Exception {
+    try (GatewayFixture fixture = new GatewayFixture(folder, GatewayLimits.DEFAULT)) {
+      fixture.client().put("/v1/users/feed", Map.of("rights", List.of("ingest", "erase", "admin")));
+      String asked = "{\"user\":\"feed\",\"source\":\"crm\"}";
+      String token = post(fixture, "/v1/tokens", asked, ADMIN).json().path("token").asText();
+      problem(post(fixture, "/v1/tokens", asked.replace("crm", "crm:eu"), ADMIN), 400);
+      fixture.restartGateway();
+
+      String own = row("crm:1", "Ann Lee", "York");
+      for (String path : List.of("/v1/loads", "/v1/mentions")) {
+        problem(post(fixture, path, own + row("crm2:1", "Bo Day", "York"), token), 403);
+        assertThat(fixture.stored()).isZero();
+        assertThat(post(fixture, path, own, token).status()).isEqualTo(200);
+      }
+      problem(GatewayFixture.send(fixture.request("/v1/mentions/other", token).DELETE()), 403);
+      problem(post(fixture, "/v1/tokens", "{\"user\":\"feed\"}", token), 403);
+    }
+  }
+
+  private static void load(GatewayFixture fixture, String rows) throws Exception {
+    long load = fixture.client().beginLoad(new TableSample()).number();
+    fixture.client().ingest(rows.getBytes(UTF_8), load);
+    fixture.resolve(row("other", "Cy Fox", "York"));
+  }
+
+  private static String city(GatewayFixture fixture, String id) throws Exception {
+    return fixture.get("/v1/mentions/" + id).json().at("/mention/attrs/city").asText();
+  }
+
+  private static TestResponse post(GatewayFixture fixture, String path, String body, String token)
+      throws Exception {
+    return GatewayFixture.send(fixture.request(path, token).POST(BodyPublishers.ofString(body)));
+  }
+
+  private static String table(int rows, IntFunction<String> row) {
+    return IntStream.range(0, rows).mapToObj(row).collect(joining());
+  }
+
+  private static String row(String id, String name, String city) {
+    return "{\"id\":\"%s\",\"type\":\"person\",\"name\":\"%s\",\"attrs\":{\"city\":\"%s\"}}\n"
+        .formatted(id, name, city);
+  }
+
+  private static String word(int number) {
+    return "%03d"
+        .formatted(number)
+        .chars()
+        .mapToObj(digit -> "bdfgklmnpr".charAt(digit - '0') + "a")
+        .collect(joining());
+  }
+}
