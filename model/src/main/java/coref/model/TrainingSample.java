@@ -1,5 +1,8 @@
 package coref.model;
 
+import java.util.function.Function;
+import coref.model.fitting.WrittenSample;
+import coref.model.features.ReadingRules;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -265,13 +268,19 @@ public final class TrainingSample {
     return SourceClassifier.of(List.copyOf(all.values()));
   }
 
-  /** The fit of one type's weights to this sample. */
-  WeightEstimator fit(Mention.Type type) {
-    return fit(type, UnaryOperator.identity());
+  /** What {@link ReadingRules} are inferred from. */
+  WrittenSample asWritten(Mention.Type type) {
+    Map<Long, byte[]> drawn = new TreeMap<>(mentions(uniform, type));
+    Map<Long, byte[]> others = new TreeMap<>(mentions(surnameBlocks, type));
+    others.keySet().removeAll(drawn.keySet());
+    return new WrittenSample(
+        () -> drawn.values().stream().map(TrainingSample::decode),
+        () -> others.values().stream().map(TrainingSample::decode),
+        offered[type.ordinal()]);
   }
 
-  /** The same, with each mention's features as {@code reading} gives them. */
-  WeightEstimator fit(Mention.Type type, UnaryOperator<Features> reading) {
+  /** The fit of one type's weights, with each mention's features as {@code reading} gives them. */
+  WeightEstimator fit(Mention.Type type, Function<Mention, Features> reading) {
     Map<Long, byte[]> drawn = mentions(uniform, type);
     Map<Long, byte[]> bySurnameBlock = mentions(surnameBlocks, type);
     Map<Long, byte[]> all = new TreeMap<>(drawn);
@@ -287,7 +296,7 @@ public final class TrainingSample {
             observations.add(
                 new SampledMention(
                     reading
-                        .apply(Features.of(decode(mention)))
+                        .apply(decode(mention))
                         .withFields(field -> keys.contains(field.key())),
                     drawn.containsKey(id),
                     uniform.isComplete() || bySurnameBlock.containsKey(id))));

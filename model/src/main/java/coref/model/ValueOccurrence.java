@@ -1,5 +1,6 @@
 package coref.model;
 
+import coref.model.features.IdentifierParser;
 import coref.model.codec.Hashes;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;
@@ -22,21 +23,33 @@ import java.util.List;
  *     identifier
  */
 public record ValueOccurrence(long value, long entityHint, long expectedEntities) {
+  /** The use of its identifier, if it has one, whether or not a model lists that as common. */
+  public static List<ValueOccurrence> ofIdentifier(Mention mention, FeatureReader reader) {
+    return ofIdentifier(reader.withoutFields(mention), mention.type() == Mention.Type.PERSON);
+  }
+
+  /** Strangers share a masked identifier by chance, and its weight allows for that already. */
+  private static List<ValueOccurrence> ofIdentifier(Features features, boolean person) {
+    if (features.identifier() == null || IdentifierParser.isMasked(features.identifier())) {
+      return List.of();
+    }
+    long surnameBlock = Hashes.of(0, WordNormalizer.phoneticCode(features.name().surname(person)));
+    return List.of(new ValueOccurrence(CommonValues.identifierOf(features, person), surnameBlock, 0));
+  }
+
   /** With a null model, which expects nothing of any name, only that of the identifier. */
   public static List<ValueOccurrence> of(Mention mention, Model model) {
-    Features features = Features.withoutFields(mention);
+    if (model == null) {
+      return ofIdentifier(mention, FeatureReader.USUAL);
+    }
+    Features features = model.reader().withoutFields(mention);
     boolean person = mention.type() == Mention.Type.PERSON;
-    CommonValues common = model == null ? CommonValues.NONE : model.commonValues();
+    CommonValues common = model.commonValues();
     List<ValueOccurrence> uses = new ArrayList<>(2);
     boolean identified =
         features.identifier() != null && !common.ignoresIdentifier(features, person);
     if (identified) {
-      long surnameBlock =
-          Hashes.of(0, WordNormalizer.phoneticCode(features.name().surname(person)));
-      uses.add(new ValueOccurrence(CommonValues.identifierOf(features, person), surnameBlock, 0));
-    }
-    if (model == null) {
-      return uses;
+      uses.addAll(ofIdentifier(features, person));
     }
     Weights weights = model.weights(mention);
     String code =

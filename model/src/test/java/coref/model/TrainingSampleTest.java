@@ -68,7 +68,7 @@ class TrainingSampleTest {
       sample.offer(TestRegister.person("Al Bo", "key" + i, "value", "city", "Leeds"));
     }
     assertThat(
-            sample.fit(Mention.Type.PERSON).observations().stream()
+            sample.fit(Mention.Type.PERSON, Features::of).observations().stream()
                 .flatMap(one -> one.features().fields().stream())
                 .map(TokenizedField::key)
                 .distinct())

@@ -39,7 +39,7 @@ public enum SingleValuedField {
     return switch (this) {
       case NAME -> NameAlignment.compare(value.words(), leader.words(), vocabulary);
       case BIRTH_DATE -> CodeComparison.compareDates(value.words(), leader.words());
-      case IDENTIFIER -> CodeComparison.compareIdentifiers(value.words(), leader.words());
+      case IDENTIFIER -> IdentifierComparison.compare(value.words(), leader.words());
       case GENDER, QUALIFIER ->
           value.words().first().equals(leader.words().first())
               ? ValueComparison.of(ComparisonLevel.PART, 0)

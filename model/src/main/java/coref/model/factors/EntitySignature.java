@@ -1,5 +1,7 @@
 package coref.model.factors;
 
+import coref.model.codec.Hashes;
+import coref.model.features.IdentifierParser;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
 import coref.model.comparison.ValueWords;
@@ -13,7 +15,7 @@ import coref.model.features.Nicknames;
  * bits  0-11  the set of its names' initials
  *      12-15  a hash of its year of birth
  *      16-19  its month of birth
- *      20-23  a hash of its identifier
+ *      20-23  a hash of its identifier's last digits
  * </pre>
  *
  * <p>A field of zeros is unknown, and matches anything.
@@ -27,6 +29,7 @@ public final class EntitySignature {
   private static final int MONTH = 16;
   private static final int IDENTIFIER = 20;
   private static final int FIELD = 0xF;
+  private static final int LAST_DIGITS = 4;
 
   /** The initials of each bit. Letters that transliterations exchange share one. */
   private static final String[] CLASSES = {
@@ -57,8 +60,8 @@ public final class EntitySignature {
       signature |= field(Integer.parseInt(digits, 0, 4, 10)) << YEAR;
       signature |= digits.length() < 6 ? 0 : field(Integer.parseInt(digits, 4, 6, 10)) << MONTH;
     }
-    if (isDecisive(identifier) && !hasList(identifier)) {
-      signature |= field(identifier.topValue().code()) << IDENTIFIER;
+    if (isDecisive(identifier)) {
+      signature |= lastDigits(identifier) << IDENTIFIER;
     }
     return signature;
   }
@@ -97,13 +100,20 @@ public final class EntitySignature {
             >= MIN_CONFLICT_COST;
   }
 
-  private static boolean hasList(SingleValuedFactor identifier) {
+  /** A label or a mask seldom changes them. Unknown unless it has just one of the main kind. */
+  private static int lastDigits(SingleValuedFactor identifier) {
     for (int rank = 0; rank < identifier.topValues(); rank++) {
-      if (identifier.value(rank).words().words.length > 1) {
-        return true;
+      String[] codes = identifier.value(rank).words().words;
+      if (codes.length > 1 && IdentifierParser.kind(codes[1]) == 0) {
+        return UNKNOWN;
       }
     }
-    return false;
+    String code = identifier.topValue().words().first();
+    String number = IdentifierParser.number(code);
+    String last = number.substring(Math.max(0, number.length() - LAST_DIGITS));
+    return IdentifierParser.kind(code) != 0 || IdentifierParser.isMasked(last)
+        ? UNKNOWN
+        : field(Hashes.of(last.isEmpty() ? code : last));
   }
 
   private static int initials(SingleValuedFactor names) {

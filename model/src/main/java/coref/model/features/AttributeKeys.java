@@ -30,7 +30,39 @@ public final class AttributeKeys {
             });
   }
 
+  /** From a usual key of identifiers, without its underscores, to whom it identifies. */
+  private static final Map<String, String> IDENTIFYING = new HashMap<>();
+
+  private static final Pattern WORD_FOR_NUMBER = Pattern.compile("(no|nr|num|number|code)$");
+
+  static {
+    WordList.labelled("identifier-keys.txt")
+        .forEach((key, whom) -> IDENTIFYING.put(key.replace("_", ""), whom));
+  }
+
   private AttributeKeys() {}
+
+  /**
+   * Whether the key is {@code identifier}, or a usual name for the identifiers of this type of
+   * mention, such as {@code ssn}. The fit finds the others by their values.
+   */
+  public static boolean namesIdentifier(String key, boolean person) {
+    String identity = identity(key);
+    String stem = WORD_FOR_NUMBER.matcher(identity).replaceFirst("");
+    String whom = IDENTIFYING.getOrDefault(identity, IDENTIFYING.getOrDefault(stem, ""));
+    return identity.equals(ReadingRules.IDENTIFIER)
+        || (!WELL_KNOWN.containsKey(identity)
+            && (whom.equals("both") || whom.equals(person ? "person" : "company")));
+  }
+
+  /** False if the key says that it holds something else, such as a phone number or a date. */
+  public static boolean mayIdentify(String key) {
+    String canonical = canonical(key);
+    return canonical.equals(ReadingRules.IDENTIFIER)
+        || (!WELL_KNOWN.containsKey(canonical)
+            && Stream.of(canonical.split("_"))
+                .noneMatch(word -> "neither".equals(IDENTIFYING.get(word))));
+  }
 
   /** From each spelling of a well-known key, in lower case, to that key. For other clients. */
   public static Map<String, String> wellKnown() {

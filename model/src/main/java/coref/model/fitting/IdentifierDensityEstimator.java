@@ -1,5 +1,6 @@
 package coref.model.fitting;
 
+import coref.model.features.IdentifierParser;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;
 import java.util.ArrayList;
@@ -58,6 +59,7 @@ final class IdentifierDensityEstimator {
         Math.max(
             1,
             Math.min(1 / population.samplingRate(), coded * population.entities() / (given + 1)));
+    distinct.removeIf(IdentifierParser::isMasked);
     List<String> codes = new ArrayList<>(distinct);
     Map<Long, Mean> crowds = new HashMap<>();
     for (int i = 0; i + SPAN < codes.size(); i++) {

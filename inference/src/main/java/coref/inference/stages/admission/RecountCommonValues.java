@@ -56,10 +56,10 @@ public final class RecountCommonValues {
       sender.send(exchange);
     }
 
-    /** A listed identifier is seen only without the model, and a name only with it. */
+    /** A listed identifier is ignored by the model, so it is asked for by itself. */
     private static List<ValueOccurrence> listed(Mention mention, Model model) {
       return Stream.concat(
-              ValueOccurrence.of(mention, null).stream(),
+              ValueOccurrence.ofIdentifier(mention, model.reader()).stream(),
               ValueOccurrence.of(mention, model).stream())
           .filter(use -> model.commonValues().count(use.value()) > 0)
           .toList();

@@ -1,0 +1,171 @@
+package coref.model.comparison;
+
+import static coref.model.features.IdentifierParser.MASK;
+import static coref.model.features.IdentifierParser.isMasked;
+import static coref.model.features.IdentifierParser.kind;
+import static coref.model.features.IdentifierParser.number;
+import static coref.model.features.IdentifierParser.withoutKind;
+
+/** Compares the {@linkplain coref.model.features.IdentifierParser codes} of two mentions. */
+final class IdentifierComparison {
+  /**
+   * Of codes that say nothing about each other, such as a tax number and a passport number. As with
+   * any refinement, two codes that conflict cannot both be linked to a third in this way.
+   */
+  private static final int INCOMPARABLE = ValueComparison.of(ComparisonLevel.REFINEMENT, 0);
+
+  /** So many equal digits are one number, whatever letters stand around them. */
+  private static final int MIN_NUMBER = 5;
+
+  /** So many are one number even under another kind, or after the digits of a prefix. */
+  private static final int MIN_LONG_NUMBER = 7;
+
+  private IdentifierComparison() {}
+
+  /** The worst that any kind of identifier shows, and the most evidence. */
+  static int compare(ValueWords value, ValueWords leader) {
+    if (value.words.length == 1 && leader.words.length == 1) {
+      return compareCodes(value, 0, leader, 0);
+    }
+    ComparisonLevel level =
+        value.words.length > leader.words.length
+            ? ComparisonLevel.REFINEMENT
+            : ComparisonLevel.PART;
+    int evidence = 0;
+    // Codes are in order, so those of one kind are together.
+    for (int from = 0, to; from < value.words.length; from = to) {
+      to = endOfKind(value, from);
+      int link = compareKind(value, from, to, leader);
+      if (link == ValueComparison.CONFLICT) {
+        return link;
+      }
+      level = level.worse(ValueComparison.level(link));
+      evidence = Math.max(evidence, ValueComparison.evidence(link));
+    }
+    return ValueComparison.of(level, evidence);
+  }
+
+  private static int endOfKind(ValueWords value, int from) {
+    int to = from + 1;
+    while (to < value.words.length && kind(value.words[to]) == kind(value.words[from])) {
+      to++;
+    }
+    return to;
+  }
+
+  /**
+   * Lists that merely overlap conflict: the fit counts whole lists, so it would not know a label or
+   * a placeholder that stands beside everyone's own code.
+   */
+  private static int compareKind(ValueWords value, int from, int to, ValueWords leader) {
+    int start = 0;
+    while (start < leader.words.length && kind(leader.words[start]) != kind(value.words[from])) {
+      start++;
+    }
+    if (start == leader.words.length) {
+      return INCOMPARABLE;
+    }
+    int end = endOfKind(leader, start);
+    if (to - from == 1 && end - start == 1) {
+      return compareCodes(value, from, leader, start);
+    }
+    int shared = 0;
+    for (int i = from; i < to; i++) {
+      for (int j = start; j < end; j++) {
+        shared += value.words[i].equals(leader.words[j]) ? 1 : 0;
+      }
+    }
+    if (shared < Math.min(to - from, end - start)) {
+      return ValueComparison.CONFLICT;
+    }
+    return ValueComparison.of(
+        shared == to - from ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT,
+        Math.min(value.weight, leader.weight));
+  }
+
+  private static int compareCodes(ValueWords value, int mine, ValueWords leader, int theirs) {
+    String a = withoutKind(value.words[mine]);
+    String b = withoutKind(leader.words[theirs]);
+    int whole = Math.min(value.weight, leader.weight);
+    if (kind(value.words[mine]) != kind(leader.words[theirs])) {
+      return a.equals(b) && a.length() >= MIN_LONG_NUMBER
+          ? ValueComparison.of(ComparisonLevel.PART, whole)
+          : INCOMPARABLE;
+    }
+    int near = Math.min(value.weights[mine], leader.weights[theirs]);
+    if (isMasked(a) || isMasked(b)) {
+      int visible = isMasked(a) ? value.weights[mine] : leader.weights[theirs];
+      return compareMasked(number(a), number(b), Math.min(whole, visible));
+    }
+    if (a.equals(b)) {
+      return ValueComparison.of(ComparisonLevel.PART, whole);
+    }
+    if (a.length() != b.length() && differByLabel(a, b)) {
+      // Two registers may also have given this number to two companies, so it proves less.
+      return ValueComparison.of(
+          a.length() < b.length() ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT,
+          whole - CodeComparison.EDIT_PENALTY);
+    }
+    if (a.length() == b.length() && a.regionMatches(0, b, 0, a.length() - 2)) {
+      // Those who register together get neighbouring numbers.
+      return ValueComparison.CONFLICT;
+    }
+    int link = CodeComparison.editDistance(a, b, Math.min(2, a.length() / 3), near);
+    // In a dense series, a near identifier is as likely to be another entity's as any other is.
+    return ValueComparison.evidence(link) == 0 ? ValueComparison.CONFLICT : link;
+  }
+
+  /**
+   * Whether they are one number, with a label or a register's prefix on one or both. The caller has
+   * ruled out codes of one length, such as SC012345 and NI012345, which are two series.
+   */
+  private static boolean differByLabel(String a, String b) {
+    String longer = a.length() > b.length() ? a : b;
+    if (longer.chars().allMatch(Character::isDigit)) {
+      return false;
+    }
+    String own = number(longer);
+    String other = number(a.length() > b.length() ? b : a);
+    return own.equals(other)
+        ? own.length() >= MIN_NUMBER
+        : other.length() >= MIN_LONG_NUMBER && own.length() > other.length() + 1 && own.endsWith(other);
+  }
+
+  /** Two numbers agree if what each shows of its beginning, its middle and its end does. */
+  private static int compareMasked(String a, String b, int evidence) {
+    if (!isMasked(a)) {
+      return fits(b, a)
+          ? ValueComparison.of(ComparisonLevel.REFINEMENT, evidence)
+          : ValueComparison.CONFLICT;
+    }
+    if (!isMasked(b) || a.equals(b)) {
+      return a.equals(b) || fits(a, b)
+          ? ValueComparison.of(ComparisonLevel.PART, evidence)
+          : ValueComparison.CONFLICT;
+    }
+    boolean heads = head(a).startsWith(head(b)) || head(b).startsWith(head(a));
+    boolean tails = tail(a).endsWith(tail(b)) || tail(b).endsWith(tail(a));
+    boolean middles = middle(a).contains(middle(b)) || middle(b).contains(middle(a));
+    return heads && tails && middles ? INCOMPARABLE : ValueComparison.CONFLICT;
+  }
+
+  private static boolean fits(String masked, String number) {
+    return number.startsWith(head(masked))
+        && ("0".repeat(masked.length()) + number).endsWith(tail(masked))
+        && number.contains(middle(masked));
+  }
+
+  private static String head(String masked) {
+    return masked.substring(0, masked.indexOf(MASK));
+  }
+
+  private static String tail(String masked) {
+    return masked.substring(masked.lastIndexOf(MASK) + 1);
+  }
+
+  /** What stands between the first two masks, if there are two. */
+  private static String middle(String masked) {
+    int start = masked.indexOf(MASK) + 1;
+    return masked.substring(start, Math.max(start, masked.indexOf(MASK, start)));
+  }
+}

@@ -1,0 +1,81 @@
+package coref.model.features;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+
+/**
+ * How one source writes the dates and identifiers of one type of mention. The fit infers these
+ * rules first, so that no estimate rests on a misread value.
+ *
+ * @param placeholderDates those that stand for "unknown", as {@link DateLayout#paddedDigits}
+ * @param identifierKinds by {@linkplain AttributeKeys#identity key}: the {@linkplain
+ *     IdentifierParser kind} of the identifiers under it
+ * @param codesNeedNoDigit whether many values of {@code identifier} have only letters
+ */
+public record ReadingRules(
+    DateLayout dates,
+    Set<String> placeholderDates,
+    Map<String, Integer> identifierKinds,
+    boolean codesNeedNoDigit) {
+  /** The key that always holds identifiers, of the main kind. */
+  public static final String IDENTIFIER = "identifier";
+
+  /** For a mention of which nothing is known. */
+  public static final ReadingRules USUAL =
+      new ReadingRules(DateLayout.USUAL, Set.of(), Map.of(IDENTIFIER, 0), false);
+
+  /** What registers enter when a date is not known. */
+  private static final Set<String> USUAL_PLACEHOLDERS = Set.of("1900", "190001", "19000101");
+
+  /** As yyyy, yyyymm or yyyymmdd. Null if it cannot be read or is a placeholder. */
+  String birthDate(String text) {
+    return dates.withoutPadding(unlessPlaceholder(dates.paddedDigits(text)));
+  }
+
+  String unlessPlaceholder(String date) {
+    return date == null || isUsualPlaceholder(date) || placeholderDates.contains(date)
+        ? null
+        : date;
+  }
+
+  public static boolean isUsualPlaceholder(String date) {
+    return USUAL_PLACEHOLDERS.contains(date);
+  }
+
+  /** The code of an identifier, with its kind. Null if the text is none. */
+  String code(int kind, String text) {
+    String code =
+        codesNeedNoDigit && kind == 0
+            ? IdentifierParser.codeOrWord(text)
+            : IdentifierParser.code(text);
+    return code == null ? null : IdentifierParser.withKind(kind, code);
+  }
+
+  public void writeTo(ByteWriter out) {
+    dates.writeTo(out);
+    out.varint(placeholderDates.size());
+    new TreeSet<>(placeholderDates).forEach(out::string);
+    out.varint(identifierKinds.size());
+    new TreeMap<>(identifierKinds).forEach((key, kind) -> out.string(key).varint(kind));
+    out.varint(codesNeedNoDigit ? 1 : 0);
+  }
+
+  public static ReadingRules read(ByteReader in) {
+    DateLayout dates = DateLayout.read(in);
+    Set<String> placeholders = new HashSet<>();
+    for (int left = in.items(); left > 0; left--) {
+      placeholders.add(in.string());
+    }
+    Map<String, Integer> kinds = new HashMap<>();
+    for (int left = in.items(); left > 0; left--) {
+      kinds.put(in.string(), in.count());
+    }
+    return new ReadingRules(dates, placeholders, kinds, in.count() == 1);
+  }
+}

@@ -1,0 +1,83 @@
+package coref.model.fitting;
+
+import coref.model.features.AttributeKeys;
+import coref.model.features.DateLayout;
+import coref.model.features.IdentifierParser;
+import coref.model.features.ParsedName;
+import coref.model.features.ReadingRules;
+import coref.model.fitting.DateFrequencyEstimator.WrittenDates;
+import coref.model.mentions.Mention;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/** Infers each source's {@link ReadingRules} from its values as they are written. */
+public final class ReadingRulesEstimator {
+  /** A list of dates is looked at up to this many. */
+  private static final int MAX_LISTED_DATES = 8;
+
+  /** A source has few ways to say that it lacks a number, so more words than this are codes. */
+  private static final int MAX_FILLER_WORDS = 20;
+
+  /** Each family counts once for a date, however many mentions it has. */
+  private final Set<WrittenDates> birthDates = new LinkedHashSet<>();
+
+  private final Set<String> codes = new HashSet<>();
+
+  private ReadingRulesEstimator() {}
+
+  /** By source. */
+  public static List<ReadingRules> estimate(boolean person, List<WrittenSample> sources) {
+    IdentifierKeyEstimator keys = new IdentifierKeyEstimator(person, sources);
+    List<ReadingRulesEstimator> estimators = new ArrayList<>();
+    for (WrittenSample sample : sources) {
+      int source = estimators.size();
+      ReadingRulesEstimator own = new ReadingRulesEstimator();
+      estimators.add(own);
+      sample
+          .uniform()
+          .get()
+          .forEach(
+              mention -> {
+                keys.survey(source, mention);
+                own.survey(mention, person);
+              });
+    }
+    List<ReadingRules> rules = new ArrayList<>();
+    for (Map<String, Integer> kinds : keys.kindsBySource()) {
+      rules.add(estimators.get(rules.size()).rules(kinds));
+    }
+    return rules;
+  }
+
+  private void survey(Mention mention, boolean person) {
+    mention
+        .attrs()
+        .forEach(
+            (written, value) -> {
+              String key = AttributeKeys.identity(written);
+              if (person && key.equals("birth_date")) {
+                List<String> dates =
+                    Stream.of(value.split(";")).limit(MAX_LISTED_DATES).map(String::strip).toList();
+                birthDates.add(new WrittenDates(ParsedName.of(mention).surname(true), dates));
+              } else if (key.equals(ReadingRules.IDENTIFIER)) {
+                Stream.ofNullable(IdentifierParser.codeOrWord(value)).forEach(codes::add);
+              }
+            });
+  }
+
+  private ReadingRules rules(Map<String, Integer> identifierKinds) {
+    DateLayout layout =
+        DateLayout.infer(birthDates.stream().flatMap(it -> it.dates().stream()).toList());
+    long words = codes.stream().filter(code -> code.chars().noneMatch(Character::isDigit)).count();
+    return new ReadingRules(
+        layout,
+        DateFrequencyEstimator.placeholders(birthDates, layout),
+        identifierKinds,
+        words > MAX_FILLER_WORDS && 4 * words > codes.size());
+  }
+}
