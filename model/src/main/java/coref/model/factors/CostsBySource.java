@@ -1,5 +1,6 @@
 package coref.model.factors;
 
+import coref.model.comparison.FixedPoint;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.ValueComparison;
@@ -74,7 +75,7 @@ public final class CostsBySource {
     return gain;
   }
 
-  boolean creditsAcrossSources() {
+  public boolean creditsAcrossSources() {
     return crediting.length > 0;
   }
 
@@ -98,6 +99,35 @@ public final class CostsBySource {
       joined += repeats[source];
     }
     return credit;
+  }
+
+  /**
+   * All that the commonest identifier earns by joining these sources to the others: the credit of
+   * its repeats, and its weight once for each.
+   *
+   * @param repeats by source
+   * @param sources a bit for each
+   */
+  long earnedByJoining(long[] repeats, int sources) {
+    long[] others = repeats.clone();
+    int giving = 0;
+    int joined = 0;
+    long unique = Long.MAX_VALUE;
+    for (int source : crediting) {
+      if (repeats[source] > 0) {
+        giving++;
+        joined += sources >> source & 1;
+        others[source] = (sources >> source & 1) == 0 ? repeats[source] : 0;
+        unique = Math.min(unique, bySource[source].unique());
+      }
+    }
+    if (giving < 2) {
+      return 0;
+    }
+    long weight = unique + (long) (ValueWeighting.IDENTIFIER_CERTAINTY * FixedPoint.NAT);
+    return creditAcrossSources(repeats)
+        - creditAcrossSources(others)
+        + Math.min(joined, giving - 1) * weight;
   }
 
   /** By the vocabulary of the larger source, which knows more words. */
