@@ -188,6 +188,7 @@ public final class ProlificEntities {
         !byIdentifier || keeps.test(NAME) ? all.name() : shortened(all.name(), key),
         keeps.test(OTHER_NAMES) ? all.otherNames() : List.of(),
         all.birthDate(),
+        all.dateWasPadded(),
         byIdentifier || keeps.test(IDENTIFIER) ? all.identifier() : null,
         all.gender(),
         all.fields().stream()

@@ -33,9 +33,9 @@ public record ReadingRules(
   /** What registers enter when a date is not known. */
   private static final Set<String> USUAL_PLACEHOLDERS = Set.of("1900", "190001", "19000101");
 
-  /** As yyyy, yyyymm or yyyymmdd. Null if it cannot be read or is a placeholder. */
+  /** As {@link DateLayout#paddedDigits}. Null if it cannot be read or is a placeholder. */
   String birthDate(String text) {
-    return dates.withoutPadding(unlessPlaceholder(dates.paddedDigits(text)));
+    return unlessPlaceholder(dates.paddedDigits(text));
   }
 
   String unlessPlaceholder(String date) {
