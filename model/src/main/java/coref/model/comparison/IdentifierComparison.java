@@ -20,6 +20,8 @@ final class IdentifierComparison {
   /** So many are one number even under another kind, or after the digits of a prefix. */
   private static final int MIN_LONG_NUMBER = 7;
 
+  private static final int MAX_SERIES_LETTERS = 3;
+
   private IdentifierComparison() {}
 
   /** The worst that any kind of identifier shows, and the most evidence. */
@@ -100,7 +102,7 @@ final class IdentifierComparison {
     if (a.equals(b)) {
       return ValueComparison.of(ComparisonLevel.PART, whole);
     }
-    if (a.length() != b.length() && differByLabel(a, b)) {
+    if (differByLabel(a, b)) {
       // Two registers may also have given this number to two companies, so it proves less.
       return ValueComparison.of(
           a.length() < b.length() ? ComparisonLevel.PART : ComparisonLevel.REFINEMENT,
@@ -116,12 +118,15 @@ final class IdentifierComparison {
   }
 
   /**
-   * Whether they are one number, with a label or a register's prefix on one or both. The caller has
-   * ruled out codes of one length, such as SC012345 and NI012345, which are two series.
+   * Whether they are one number, with a label or a register's prefix on one or both. Codes that differ only in a few letters, such as SC012345 and NI012345, are of two series.
    */
   private static boolean differByLabel(String a, String b) {
     String longer = a.length() > b.length() ? a : b;
-    if (longer.chars().allMatch(Character::isDigit)) {
+    int letters = 0;
+    for (int i = 0; i < longer.length(); i++) {
+      letters += longer.charAt(i) > '9' ? 1 : 0;
+    }
+    if (letters <= (a.length() == b.length() ? MAX_SERIES_LETTERS : 0)) {
       return false;
     }
     String own = number(longer);

@@ -45,9 +45,9 @@ final class IdentifierKeyEstimator {
 
   /**
    * The share of repeated values whose holders have different names. Renamings and noise give up to
-   * this; a number of a household, an employer or a case gives far more.
+   * this; a number of a household, an employer or a case gives more.
    */
-  private static final double MAX_SHARED = 0.15;
+  private static final double MAX_SHARED = 0.125;
 
   private static final double MAX_SHARED_IF_NAMED = 0.4;
 
@@ -276,15 +276,16 @@ final class IdentifierKeyEstimator {
     }
     int repeated = 0;
     double shared = 0;
-    int collisions = 0;
-    for (List<Holder> holders : column.holders.values()) {
-      List<Holder> others = holders.subList(1, Math.min(MAX_COMPARED, holders.size()));
-      Holder first = holders.get(0);
-      repeated += others.isEmpty() ? 0 : 1;
-      for (Holder other : others) {
-        shared += differ(first.name, other.name) ? 1.0 / others.size() : 0;
+    double collisions = 0;
+    for (List<Holder> all : column.holders.values()) {
+      if (all.size() > 1) {
+        List<Holder> holders = all.subList(0, Math.min(MAX_COMPARED, all.size()));
+        Holder owner = Collections.max(holders, Comparator.comparingLong(it -> bearers(it, holders)));
+        repeated++;
+        double others = shareOfOthers(owner, holders);
+        shared += others;
+        collisions += holders.stream().anyMatch(it -> it.uniform && areStrangers(owner, it)) ? others : 0;
       }
-      collisions += others.stream().anyMatch(it -> it.uniform && areStrangers(first, it)) ? 1 : 0;
     }
     if (column.named) {
       return !column.holders.isEmpty() && shared <= MAX_SHARED_IF_NAMED * (repeated + MIN_EVIDENCE);
@@ -295,6 +296,17 @@ final class IdentifierKeyEstimator {
         && shared <= MAX_SHARED * repeated
         && collisions <= MIN_EVIDENCE + byChance * column.holders.size()
         && column.with(column).isSteady();
+  }
+
+  private static long bearers(Holder holder, List<Holder> holders) {
+    return holders.stream().filter(it -> it.name.words().equals(holder.name.words())).count();
+  }
+
+  /** How far a value is shared with other names. Noise seldom gives the same other name twice. */
+  private double shareOfOthers(Holder owner, List<Holder> holders) {
+    List<Holder> others = holders.stream().filter(it -> differ(owner.name, it.name)).toList();
+    boolean steady = others.stream().anyMatch(it -> bearers(it, others) > 1);
+    return steady ? 1 : others.size() / (holders.size() - 1.0);
   }
 
   private boolean differ(ParsedName one, ParsedName other) {
