@@ -33,7 +33,7 @@ final class DerivedTableRebuildTest {
   void aRestoreThatFitsItsOwnModelFindsThePlaceholdersOfTheWholeCorpus() {
     List<Mention> mentions =
         IntStream.range(0, 120_000)
-            .mapToObj(i -> company("m" + i, i < 120 ? Map.of("identifier", "KQZW") : Map.of()))
+            .mapToObj(i -> company("m" + i, i < 120 ? Map.of("identifier", "KQZW7") : Map.of()))
             .toList();
     InferenceSettings settings = InferenceSettings.STANDARD.withSliceMentions(20_000);
     InMemoryModelStore models = new InMemoryModelStore();
