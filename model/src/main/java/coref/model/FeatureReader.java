@@ -68,7 +68,9 @@ public final class FeatureReader {
     return new FeatureReader(
         sources,
         Stream.of(Mention.Type.values())
-            .map(type -> Stream.generate(() -> ReadingRules.read(in)).limit(sources.count()).toList())
+            .map(
+                type ->
+                    Stream.generate(() -> ReadingRules.read(in)).limit(sources.count()).toList())
             .toList());
   }
 }

@@ -1,8 +1,5 @@
 package coref.model;
 
-import java.util.function.Function;
-import coref.model.fitting.WrittenSample;
-import coref.model.features.ReadingRules;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -12,12 +9,14 @@ import coref.model.features.AttributeLimit;
 import coref.model.features.Features;
 import coref.model.features.MentionAttributes;
 import coref.model.features.ParsedName;
+import coref.model.features.ReadingRules;
 import coref.model.features.WordNormalizer;
 import coref.model.fitting.GroupReservoir;
 import coref.model.fitting.NameVariantSample;
 import coref.model.fitting.SampledMention;
 import coref.model.fitting.WeightEstimator;
 import coref.model.fitting.WordCounts;
+import coref.model.fitting.WrittenSample;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -26,8 +25,8 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Function;
 import java.util.function.Supplier;
-import java.util.function.UnaryOperator;
 import java.util.stream.Stream;
 
 /**
@@ -295,9 +294,7 @@ public final class TrainingSample {
         (id, mention) ->
             observations.add(
                 new SampledMention(
-                    reading
-                        .apply(decode(mention))
-                        .withFields(field -> keys.contains(field.key())),
+                    reading.apply(decode(mention)).withFields(field -> keys.contains(field.key())),
                     drawn.containsKey(id),
                     uniform.isComplete() || bySurnameBlock.containsKey(id))));
     return new WeightEstimator(

@@ -1,12 +1,12 @@
 package coref.model;
 
-import coref.model.features.IdentifierParser;
 import coref.model.codec.Hashes;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.WeightedValue;
 import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
+import coref.model.features.IdentifierParser;
 import coref.model.features.WordNormalizer;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
@@ -34,7 +34,8 @@ public record ValueOccurrence(long value, long entityHint, long expectedEntities
       return List.of();
     }
     long surnameBlock = Hashes.of(0, WordNormalizer.phoneticCode(features.name().surname(person)));
-    return List.of(new ValueOccurrence(CommonValues.identifierOf(features, person), surnameBlock, 0));
+    return List.of(
+        new ValueOccurrence(CommonValues.identifierOf(features, person), surnameBlock, 0));
   }
 
   /** With a null model, which expects nothing of any name, only that of the identifier. */

@@ -34,7 +34,8 @@ class IdentifiersTest {
   private static final Model OF_TWO_LISTS = fit(TWO_LISTS);
 
   private static String code(int series, int holder) {
-    return Integer.toString(100_000_000 + new Random(series * 100_000L + holder).nextInt(899_999_999));
+    return Integer.toString(
+        100_000_000 + new Random(series * 100_000L + holder).nextInt(899_999_999));
   }
 
   private static List<Mention> register(BiConsumer<Integer, Map<String, String>> change) {

@@ -118,7 +118,8 @@ final class IdentifierComparison {
   }
 
   /**
-   * Whether they are one number, with a label or a register's prefix on one or both. Codes that differ only in a few letters, such as SC012345 and NI012345, are of two series.
+   * Whether they are one number, with a label or a register's prefix on one or both. Codes that
+   * differ only in a few letters, such as SC012345 and NI012345, are of two series.
    */
   private static boolean differByLabel(String a, String b) {
     String longer = a.length() > b.length() ? a : b;
@@ -133,7 +134,9 @@ final class IdentifierComparison {
     String other = number(a.length() > b.length() ? b : a);
     return own.equals(other)
         ? own.length() >= MIN_NUMBER
-        : other.length() >= MIN_LONG_NUMBER && own.length() > other.length() + 1 && own.endsWith(other);
+        : other.length() >= MIN_LONG_NUMBER
+            && own.length() > other.length() + 1
+            && own.endsWith(other);
   }
 
   /** Two numbers agree if what each shows of its beginning, its middle and its end does. */

@@ -55,7 +55,8 @@ public final class Corroboration {
         own.put(salt, WordNormalizer.phoneticCode(words.last()), source);
       } else {
         String joined = words.joined();
-        own.put(salt, Hashes.of(joined.substring(0, Math.min(BRAND_LENGTH, joined.length()))), source);
+        own.put(
+            salt, Hashes.of(joined.substring(0, Math.min(BRAND_LENGTH, joined.length()))), source);
         own.put(salt, Hashes.of(rarestWord(words)), source);
       }
     }
@@ -81,7 +82,8 @@ public final class Corroboration {
 
   /** With the identifier as its salt, a fact that a stranger shares corroborates nothing. */
   private void put(long salt, long fact, int source) {
-    counts.put((int) (Hashes.of(salt, fact) >>> (Long.SIZE - FACT_BITS)) << SOURCE_BITS | source, 1);
+    counts.put(
+        (int) (Hashes.of(salt, fact) >>> (Long.SIZE - FACT_BITS)) << SOURCE_BITS | source, 1);
   }
 
   public boolean isEmpty() {

@@ -1,7 +1,7 @@
 package coref.model.factors;
 
-import coref.model.comparison.FixedPoint;
 import coref.model.comparison.ComparisonLevel;
+import coref.model.comparison.FixedPoint;
 import coref.model.comparison.SingleValuedField;
 import coref.model.comparison.ValueComparison;
 import coref.model.comparison.WeightedValue;

@@ -1,10 +1,10 @@
 package coref.model.factors;
 
 import coref.model.codec.Hashes;
-import coref.model.features.IdentifierParser;
 import coref.model.comparison.ComparisonLevel;
 import coref.model.comparison.FixedPoint;
 import coref.model.comparison.ValueWords;
+import coref.model.features.IdentifierParser;
 import coref.model.features.Nicknames;
 
 /**

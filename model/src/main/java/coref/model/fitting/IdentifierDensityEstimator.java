@@ -1,8 +1,8 @@
 package coref.model.fitting;
 
-import coref.model.features.IdentifierParser;
 import coref.model.comparison.IdfKeys;
 import coref.model.comparison.IdfTable;
+import coref.model.features.IdentifierParser;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.Comparator;

@@ -280,17 +280,20 @@ final class IdentifierKeyEstimator {
     for (List<Holder> all : column.holders.values()) {
       if (all.size() > 1) {
         List<Holder> holders = all.subList(0, Math.min(MAX_COMPARED, all.size()));
-        Holder owner = Collections.max(holders, Comparator.comparingLong(it -> bearers(it, holders)));
+        Holder owner =
+            Collections.max(holders, Comparator.comparingLong(it -> bearers(it, holders)));
         repeated++;
         double others = shareOfOthers(owner, holders);
         shared += others;
-        collisions += holders.stream().anyMatch(it -> it.uniform && areStrangers(owner, it)) ? others : 0;
+        collisions +=
+            holders.stream().anyMatch(it -> it.uniform && areStrangers(owner, it)) ? others : 0;
       }
     }
     if (column.named) {
       return !column.holders.isEmpty() && shared <= MAX_SHARED_IF_NAMED * (repeated + MIN_EVIDENCE);
     }
-    double samplingRate = (double) surveyed[column.source] / sources.get(column.source).corpusSize();
+    double samplingRate =
+        (double) surveyed[column.source] / sources.get(column.source).corpusSize();
     double byChance = Math.max(MAX_CHANCE_COLLISIONS, MAX_SHARED * samplingRate);
     return repeated >= MIN_EVIDENCE
         && shared <= MAX_SHARED * repeated
