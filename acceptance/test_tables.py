@@ -1,5 +1,7 @@
 """CSV and Parquet, written and read back by DuckDB."""
 
+import json
+import zipfile
 from pathlib import Path
 
 import duckdb
@@ -58,3 +60,25 @@ def test_a_missing_column_is_named_and_nothing_is_stored(service: Service, clien
     assert "The columns are: number, first, surname. Nothing was stored." in said
     client.ingest([{"id": "sent later", "type": "person", "name": "Cy Young"}], wait=True)
     assert service.status_of("/v1/mentions/unsent") == 404
+
+
+def test_flat_json_is_evidence_and_is_given_back_as_it_was_sent(service: Service, tmp_path: Path) -> None:
+    flat = {"id": "flat", "type": "person", "name": "Ottoline Featherstonehaugh", "Town": "Ely", "shares": [10**20]}
+    (tmp_path / "flat.ndjson").write_text(json.dumps(flat))
+    assert "town    other evidence  100% filled" in service.run("ingest", tmp_path / "flat.ndjson", "--wait").stderr
+
+    entity = json.loads(service.run("search", flat["name"], "--attr", "town=Ely", "--json").stdout)
+    assert entity["mentions"] == [flat]
+
+
+def test_each_table_has_its_own_map_in_one_process_and_on_spark(tmp_path: Path) -> None:
+    (tmp_path / "a.txt").write_text("Officers\nref|first|last|dob\n1|Ann|Quill|04/29/1971\n", encoding="utf-16")
+    with zipfile.ZipFile(tmp_path / "b.zip", "w") as archive:
+        archive.writestr("b.json", '[{"no": 2, "donor": "Ann Quill", "dob": "1971-04-29"}]')
+    maps = ["--type=person", "--map=id=ref", "--map=name=first+last", "--map=b.zip:id=no", "--map=name=donor"]
+
+    for where in ([], ["--spark", "local[2]"]):
+        out = tmp_path / "out.tsv"
+        done = coref("resolve", tmp_path / "a.txt", tmp_path / "b.zip", *maps, "--shards=2", "--out", out, *where)
+        assert "read as mm/dd/yyyy" in done.stderr
+        assert sorted(line.split("\t")[0] for line in out.read_text().splitlines()) == ["1", "2"]

@@ -55,5 +55,6 @@ def _run(rows: Path, options: list[str]) -> None:
     try:
         jar.run("ResolveCommand", [str(rows), *options])
     except ValueError as refusal:
+        reason = str(refusal).rpartition("\n")[2]  # The profile of the rows comes before it.
         line = re.escape(str(rows)) + r":(\d+)"
-        raise ValueError(re.sub(line, lambda match: f"row {int(match[1]) - 1}", str(refusal))) from None
+        raise ValueError(re.sub(line, lambda match: f"row {int(match[1]) - 1}", reason)) from None

@@ -95,7 +95,7 @@ def _converted(file: File, source: str | None) -> Iterator[Iterable[bytes]]:
         path, out = os.path.abspath(file.path), Path(folder, "rows.ndjson")
         done = jar.run("ConvertCommand", [path, "--out", str(out), *options, *file.options])
         for note in done.stderr.splitlines():
-            if note.startswith(path):  # How it was read, and which rows were left out. Java's own notes are not.
+            if note.startswith((path, "  ")):  # Its profile, and the rows that were left out. Not Java's own notes.
                 logging.getLogger("coref").warning("%s", note)
         kind = done.stdout.strip()
         with out.open("rb") as lines:

@@ -110,6 +110,7 @@ public final class ResolveCommand implements Callable<Integer> {
     try (InMemoryResolver job =
             new InMemoryResolver(options.shards, options.threads, options.settings(), model);
         ProgressReporter progress = new ProgressReporter(err)) {
+      options.input.profileRanges(files, err::println);
       job.observe(stage -> progress.setActivity(stage.name()));
       ResolutionState resolution = job.resolve(options.input.asSource(files, err::println));
       progress.setActivity("writing");

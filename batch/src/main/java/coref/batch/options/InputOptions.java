@@ -2,12 +2,15 @@ package coref.batch.options;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.batch.formats.CsvQuotes;
+import coref.batch.formats.TableFormat;
+import coref.batch.formats.TableSyntax;
+import coref.batch.profile.InputProfile;
 import coref.batch.tables.ColumnMapping;
-import coref.batch.tables.CsvQuotes;
+import coref.batch.tables.ColumnNames;
 import coref.batch.tables.IdCollisionDetector;
-import coref.batch.tables.NamedFile;
-import coref.batch.tables.TableFormat;
 import coref.batch.tables.TableMentionReader;
+import coref.batch.tables.TableSource;
 import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
 import coref.inference.stages.admission.MentionInput;
@@ -17,44 +20,44 @@ import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.nio.charset.Charset;
-import java.util.LinkedHashMap;
+import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.function.Consumer;
+import java.util.function.Function;
 import java.util.stream.IntStream;
-import picocli.CommandLine.Model.CommandSpec;
+import java.util.stream.Stream;
 import picocli.CommandLine.Option;
-import picocli.CommandLine.Spec;
 
-/** How files become mentions: NDJSON as it is, and CSV or Parquet through a mapping. */
+/** How files become mentions: NDJSON as it is, and tables through a mapping. */
 public final class InputOptions implements Serializable {
   private static final long serialVersionUID = 1L;
 
   public static final String FILES =
-      "Mentions: NDJSON, or a table (.csv, .tsv, either with .gz, .parquet).";
-
-  @Spec(Spec.Target.MIXEE)
-  transient CommandSpec spec;
+      "Mentions: NDJSON, or a table (CSV, Parquet, .xlsx or JSON; also gzipped or in a zip).";
 
   @Option(
       names = "--map",
-      paramLabel = "FIELD=COLUMN",
+      paramLabel = "[FILE:]FIELD=COLUMN",
       description =
           "Which column of a table holds id, type, name, doc, context, revision or an attribute."
-              + " name=first+last joins columns. Other columns are taken by their own names.")
-  Map<String, String> columns = new LinkedHashMap<>();
+              + " name=first+last joins columns. Other columns are taken by their own names."
+              + " Each table takes the maps that fit its columns, or that name it.")
+  List<String> columns = List.of();
 
   @Option(
       names = "--type",
-      paramLabel = "person|company",
-      description = "The type of every row of a table.")
-  Mention.Type type;
+      paramLabel = "[FILE:][WORD=]person|company",
+      description =
+          "The type of every row of a table, or what a word in its column of types means.")
+  List<String> types = List.of();
 
   @Option(
       names = "--ignore",
-      paramLabel = "COLUMN",
-      split = ",",
+      paramLabel = "[FILE:]A,B",
       description = "Columns that are no evidence.")
   List<String> ignored = List.of();
 
@@ -96,13 +99,15 @@ public final class InputOptions implements Serializable {
 
   @Option(
       names = "--encoding",
-      paramLabel = "NAME",
-      description = "Of CSV, such as windows-1252. Default: UTF-8.")
-  void setEncoding(Charset charset) {
-    encoding = charset.name();
-  }
+      paramLabel = "[FILE:]NAME",
+      description = "Of text without a byte order mark, such as windows-1252. Default: UTF-8.")
+  List<String> encodings = List.of();
 
-  private String encoding;
+  @Option(
+      names = "--sheet",
+      paramLabel = "[FILE:]NAME",
+      description = "The sheet of a workbook, or the file of a zip, if it has several.")
+  List<String> sheets = List.of();
 
   @Option(
       names = "--quotes",
@@ -113,31 +118,84 @@ public final class InputOptions implements Serializable {
 
   @Option(
       names = "--format",
-      paramLabel = "csv|parquet",
-      description = "For a table whose name does not tell, such as a pipe.")
+      paramLabel = "csv|parquet|xlsx|json|zip",
+      description = "For a table that comes through a pipe.")
   TableFormat format;
 
-  /** An option that would change nothing is a mistake. */
-  public void check(List<InputFile> files) {
-    KeyedOptions.requireDistinctKeys(spec, "--map");
-    boolean mapped = !columns.isEmpty() || type != null || !ignored.isEmpty() || numbered;
-    if ((mapped || prefixed || lenient)
-        && files.stream().allMatch(file -> formatOf(file).isEmpty())) {
+  // What check has found out about the files, by their paths.
+  private final Map<String, TableFormat> tableFormats = new HashMap<>();
+  private final Set<String> profiled = new HashSet<>();
+  private MappingOptions mapping;
+  private FileScopes encodingOf;
+  private FileScopes sheetOf;
+
+  /**
+   * Finds out what each file is, and which options are for it. It comes before any reading. An
+   * option that would change nothing is a mistake.
+   */
+  public void check(List<InputFile> files) throws IOException {
+    mapping = new MappingOptions(columns, types, ignored, files);
+    encodingOf = new FileScopes("--encoding", encodings, files);
+    sheetOf = new FileScopes("--sheet", sheets, files);
+    InputProfile.choose(files).forEach(file -> profiled.add(file.toString()));
+    findFormats(files);
+    if (quotes != CsvQuotes.AUTO && !hasAny(TableFormat.CSV, TableFormat.ZIP)) {
       throw new BadInputException(
-          "--map, --type, --ignore, --number-rows, --id-prefix and --skip-bad-rows are for tables, and %s is read as NDJSON; add --format csv if it is CSV."
-              .formatted(files.get(0)));
+          "--quotes is for CSV, and %s is not read as that.".formatted(files.get(0)));
     }
-    if ((encoding != null || quotes != CsvQuotes.AUTO)
-        && files.stream().noneMatch(file -> formatOf(file).equals(Optional.of(TableFormat.CSV)))) {
+    if (!encodings.isEmpty() && !hasAny(TableFormat.CSV, TableFormat.JSON, TableFormat.ZIP)) {
       throw new BadInputException(
-          "--encoding and --quotes are for CSV, and %s is not read as that."
-              .formatted(files.get(0)));
+          "--encoding is for CSV and JSON, and %s is neither.".formatted(files.get(0)));
     }
+    if (!sheets.isEmpty() && !hasAny(TableFormat.XLSX, TableFormat.ZIP)) {
+      throw new BadInputException(
+          "--sheet is for workbooks and zips, and %s is neither.".formatted(files.get(0)));
+    }
+    matchOptions(files);
     if (source != null && source.isBlank()) {
       throw new BadInputException("--source is empty; give a name, such as crm.");
     }
     if (source != null && numbered && files.size() > 1) {
       throw new BadInputException("With --number-rows, --source names one table.");
+    }
+  }
+
+  private void findFormats(List<InputFile> files) throws IOException {
+    for (InputFile file : files) {
+      try {
+        (format == null ? TableFormat.of(file) : Optional.of(format))
+            .ifPresent(found -> tableFormats.put(file.toString(), found));
+      } catch (BadInputException e) {
+        throw new BadInputException(file + ": " + e.getMessage());
+      }
+    }
+    boolean hasOptions =
+        !Stream.of(columns, types, ignored, encodings).allMatch(List::isEmpty)
+            || numbered
+            || prefixed
+            || lenient;
+    boolean hasTables = !tableFormats.isEmpty();
+    for (InputFile file : files) {
+      if (formatOf(file).isEmpty() && NdjsonAsTable.applies(file, mapping, hasOptions, hasTables)) {
+        tableFormats.put(file.toString(), TableFormat.JSON);
+      }
+    }
+  }
+
+  private boolean hasAny(TableFormat... formats) {
+    return Stream.of(formats).anyMatch(tableFormats::containsValue);
+  }
+
+  /** Reads headers only until each option has found a table, which is mostly the first. */
+  private void matchOptions(List<InputFile> files) throws IOException {
+    for (InputFile file : files) {
+      if (tableFormats.size() > 1
+          && mapping.hasUnmatched()
+          && formatOf(file).isPresent()
+          && file.size() != InputFile.UNKNOWN_SIZE) {
+        mapping.match(
+            file, table(file, header -> mapping.optimistic(file, header, numbered)).header());
+      }
     }
   }
 
@@ -192,17 +250,59 @@ public final class InputOptions implements Serializable {
     }
   }
 
-  /** The files as {@code resolve} reads them. A table cannot be cut, so one part reads it all. */
+  /**
+   * The files as {@code resolve} reads them. A table, a pipe or a gzipped file cannot be cut, so
+   * one part reads it all, and gives its profile to the notes.
+   */
   public MentionInput asSource(List<InputFile> files, Consumer<String> notes) {
     MentionInput ndjson =
-        new FileMentionInput(files.stream().filter(f -> formatOf(f).isEmpty()).toList());
-    List<InputFile> tables = files.stream().filter(f -> formatOf(f).isPresent()).toList();
+        new FileMentionInput(files.stream().filter(this::isReadInRanges).toList());
+    List<InputFile> whole = files.stream().filter(file -> !isReadInRanges(file)).toList();
     return (part, parts, consumer) -> {
       ndjson.read(part, parts, mention -> consumer.accept(inSource(mention)));
-      for (int i = part; i < tables.size(); i += parts) {
-        read(tables.get(i), notes, consumer);
+      for (int i = part; i < whole.size(); i += parts) {
+        if (formatOf(whole.get(i)).isPresent()) {
+          read(whole.get(i), notes, consumer);
+        } else {
+          readNdjson(whole.get(i), notes, consumer);
+        }
       }
     };
+  }
+
+  private boolean isReadInRanges(InputFile file) {
+    return formatOf(file).isEmpty() && FileMentionInput.isSplittable(file);
+  }
+
+  /** Gives the profiles of the files that {@link #asSource} cuts into ranges. */
+  public void profileRanges(List<InputFile> files, Consumer<String> notes) throws IOException {
+    for (InputFile file : files) {
+      if (isProfiled(file) && isReadInRanges(file)) {
+        InputProfile.ofRanges(file).reportTo(notes);
+      }
+    }
+    if (files.size() > profiled.size()) {
+      notes.accept("Files that are profiled: %d of %d.".formatted(profiled.size(), files.size()));
+    }
+  }
+
+  public boolean isProfiled(InputFile file) {
+    return profiled.contains(file.toString());
+  }
+
+  private void readNdjson(InputFile file, Consumer<String> notes, Consumer<Mention> consumer) {
+    InputProfile profile = new InputProfile(file.toString());
+    new FileMentionInput(List.of(file))
+        .read(
+            0,
+            1,
+            mention -> {
+              profile.add(mention);
+              consumer.accept(inSource(mention));
+            });
+    if (isProfiled(file)) {
+      profile.reportTo(notes);
+    }
   }
 
   /** A mention of NDJSON, with the id that it has in the source. */
@@ -223,20 +323,32 @@ public final class InputOptions implements Serializable {
 
   /** The kind of table that the file is, or nothing for NDJSON. */
   public Optional<TableFormat> formatOf(InputFile file) {
-    return Optional.ofNullable(format).or(() -> TableFormat.of(file.shortName()));
+    return Optional.ofNullable(tableFormats.get(file.toString()));
   }
 
   /** Opens a table. The notes tell the user how it is read. */
   public TableMentionReader open(InputFile file, Consumer<String> notes) throws IOException {
-    ColumnMapping mapping =
-        new ColumnMapping(columns, type, ignored, numbered, prefixed || source != null);
-    return TableMentionReader.open(
-        source == null ? file : new NamedFile(file, source, file.toString()),
-        formatOf(file).orElseThrow(),
-        encoding == null ? UTF_8 : Charset.forName(encoding),
-        quotes,
-        mapping,
-        lenient,
-        notes);
+    TableMentionReader table =
+        TableMentionReader.open(
+            table(file, header -> mapping.of(file, header, numbered, prefixed || source != null)),
+            lenient,
+            notes);
+    return isProfiled(file) ? table.profiled() : table;
+  }
+
+  private TableSource table(InputFile file, Function<ColumnNames, ColumnMapping> columnMapping) {
+    TableSyntax syntax =
+        new TableSyntax(formatOf(file).orElseThrow(), encoding(file), quotes, sheetOf.last(file));
+    return new TableSource(file, source == null ? file.shortName() : source, syntax, columnMapping);
+  }
+
+  private Charset encoding(InputFile file) {
+    String name = encodingOf.last(file);
+    try {
+      return name == null ? UTF_8 : Charset.forName(name);
+    } catch (IllegalArgumentException e) {
+      throw new BadInputException(
+          "--encoding %s is not known; name one such as windows-1252".formatted(name));
+    }
   }
 }

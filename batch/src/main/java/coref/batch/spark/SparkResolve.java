@@ -96,6 +96,7 @@ public final class SparkResolve implements Callable<Integer> {
       progress.setActivity("waiting for an executor");
       long heap = SparkConnection.probe(spark, inputs.get(0), out);
       hadExecutor = true;
+      options.input.profileRanges(inputs, err::println);
       progress.setActivity("converting the inputs");
       List<InputFile> ndjson =
           SparkInputs.asNdjson(spark, inputs, options.input, out, err::println);

@@ -9,12 +9,18 @@ import java.util.Map;
  *
  * @param columns by field or attribute, its column, or several joined by "+"
  * @param type of every row, or null if a column says
+ * @param typeWords what the user's own words in that column mean, by their keys
  * @param numbered whether a row's id is its place in the file
  * @param prefixed whether ids get the file's name in front
  */
 public record ColumnMapping(
     Map<String, String> columns,
     Mention.Type type,
+    Map<String, Mention.Type> typeWords,
     List<String> ignored,
     boolean numbered,
-    boolean prefixed) {}
+    boolean prefixed) {
+  /** Every column is taken by its own name. */
+  public static final ColumnMapping BY_NAME =
+      new ColumnMapping(Map.of(), null, Map.of(), List.of(), false, false);
+}

@@ -1,5 +1,6 @@
 package coref.batch.tables;
 
+import coref.batch.formats.TableFormat;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
 import java.io.Closeable;

@@ -1,5 +1,5 @@
 /**
- * CSV and Parquet. {@link TableMentionReader} reads a table's rows as mentions, by the user's
+ * Tables of mentions. {@link TableMentionReader} reads a table's rows as mentions, by the user's
  * {@link ColumnMapping}, and {@link ParquetOutput} writes the answer as a table.
  */
 package coref.batch.tables;

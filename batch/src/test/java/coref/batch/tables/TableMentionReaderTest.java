@@ -1,5 +1,6 @@
 package coref.batch.tables;
 
+import static coref.batch.tables.ColumnMapping.BY_NAME;
 import static coref.model.mentions.Mention.Type.COMPANY;
 import static coref.model.mentions.Mention.Type.PERSON;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
@@ -8,6 +9,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.junit.jupiter.params.provider.Arguments.arguments;
 
+import coref.batch.formats.CsvQuotes;
+import coref.batch.formats.TableFormat;
+import coref.batch.formats.TableSyntax;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
@@ -31,8 +35,6 @@ import org.junit.jupiter.params.provider.MethodSource;
 import org.junit.jupiter.params.provider.ValueSource;
 
 final class TableMentionReaderTest {
-  private static final ColumnMapping BY_NAME =
-      new ColumnMapping(Map.of(), null, List.of(), false, false);
   private static final String HEADER = "id,type,name\n";
 
   @TempDir Path folder;
@@ -56,7 +58,8 @@ final class TableMentionReaderTest {
   void aMappingRenamesJoinsAndIgnores() throws IOException {
     Path file = csv("first,middle,last,town,pay\n\nAnn,,Lee,\"Leeds\nWest\",9\nBo,B,Day,,1");
     Map<String, String> columns = Map.of("name", "first+middle+last", "city", "Town");
-    assertThat(read(file, new ColumnMapping(columns, PERSON, List.of("pay"), true, false)))
+    assertThat(
+            read(file, new ColumnMapping(columns, PERSON, Map.of(), List.of("pay"), true, false)))
         .containsExactly(
             new Mention("t.csv:3", null, PERSON, "Ann Lee", Map.of("city", "Leeds\nWest"), null),
             new Mention("t.csv:5", null, PERSON, "Bo B Day", Map.of(), null));
@@ -94,7 +97,7 @@ final class TableMentionReaderTest {
   @Test
   void aMappedColumnThatIsMissingIsNamedBesideThoseThatExist() throws IOException {
     ColumnMapping mapping =
-        new ColumnMapping(Map.of("city", "twon"), null, List.of(), false, false);
+        new ColumnMapping(Map.of("city", "twon"), null, Map.of(), List.of(), false, false);
     assertThatThrownBy(() -> read(csv("id,type,name,town\n"), mapping))
         .hasMessageEndingWith(
             "--map city names the column \"twon\", which is missing."
@@ -130,7 +133,8 @@ final class TableMentionReaderTest {
         ParquetOutput table = ParquetOutput.ofMentions(out, 1)) {
       mentions.forEach(mention -> table.add(mention, "e"));
     }
-    ColumnMapping mapping = new ColumnMapping(Map.of(), null, List.of("entity"), false, false);
+    ColumnMapping mapping =
+        new ColumnMapping(Map.of(), null, Map.of(), List.of("entity"), false, false);
     assertThat(read(file, mapping)).isEqualTo(mentions);
 
     Files.writeString(file, HEADER);
@@ -184,7 +188,10 @@ final class TableMentionReaderTest {
     TableFormat format = TableFormat.of(file.toString()).orElseThrow();
     try (TableMentionReader table =
         TableMentionReader.open(
-            LocalFile.of(file), format, encoding, quotes, mapping, lenient, notes::add)) {
+            TableSource.of(
+                LocalFile.of(file), new TableSyntax(format, encoding, quotes, null), mapping),
+            lenient,
+            notes::add)) {
       while (table.next()) {
         mentions.add(table.mention());
       }

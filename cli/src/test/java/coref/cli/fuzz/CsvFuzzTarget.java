@@ -2,7 +2,7 @@ package coref.cli.fuzz;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import coref.batch.tables.TableFormat;
+import coref.batch.formats.TableFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;

@@ -1,7 +1,7 @@
 package coref.cli.fuzz;
 
+import coref.batch.formats.TableFormat;
 import coref.batch.tables.ParquetOutput;
-import coref.batch.tables.TableFormat;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;

@@ -28,5 +28,11 @@ final class LocalFileTest {
     Files.createDirectories(folder.resolve(log).getParent());
     Files.writeString(folder.resolve(log), "{}");
     assertThatThrownBy(() -> LocalFile.list(folder)).hasMessageContaining(kind + " table");
+
+    Path partition = Files.createDirectories(folder.resolve("data/country=GB"));
+    Files.writeString(partition.resolve("part-1.parquet"), "rows");
+    if (!log.startsWith("people/")) {
+      assertThatThrownBy(() -> LocalFile.list(partition)).hasMessageContaining(kind + " table");
+    }
   }
 }

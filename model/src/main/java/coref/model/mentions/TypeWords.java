@@ -1,5 +1,6 @@
 package coref.model.mentions;
 
+import java.text.Normalizer;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Locale;
@@ -8,7 +9,7 @@ import java.util.regex.Pattern;
 
 /** The words by which registers and schemas tell a person from a company. */
 public final class TypeWords {
-  private static final Pattern SEPARATORS = Pattern.compile("[\\s_-]+");
+  private static final Pattern PUNCTUATION = Pattern.compile("[^\\p{L}\\p{N}]+");
   private static final Map<String, Mention.Type> TYPES = new HashMap<>();
 
   static {
@@ -46,11 +47,12 @@ public final class TypeWords {
 
   private TypeWords() {}
 
-  /** The type of a row or a line. Case and separators do not count. */
+  /** The type of a row or a line. Case and punctuation do not count. */
   public static Mention.Type read(String word) {
     Mention.Type type = TYPES.get(word);
     if (type == null && word != null) {
-      type = TYPES.get(SEPARATORS.matcher(word.toLowerCase(Locale.ROOT)).replaceAll(""));
+      String plain = Normalizer.normalize(word, Normalizer.Form.NFKC).toLowerCase(Locale.ROOT);
+      type = TYPES.get(PUNCTUATION.matcher(plain).replaceAll(""));
     }
     return type == null ? MentionJson.type(word) : type;
   }

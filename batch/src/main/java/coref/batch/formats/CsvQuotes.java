@@ -1,4 +1,4 @@
-package coref.batch.tables;
+package coref.batch.formats;
 
 import java.util.Arrays;
 import java.util.List;

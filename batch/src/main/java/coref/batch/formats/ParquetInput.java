@@ -1,4 +1,4 @@
-package coref.batch.tables;
+package coref.batch.formats;
 
 import coref.inference.batch.InputFile;
 import java.io.FilterInputStream;

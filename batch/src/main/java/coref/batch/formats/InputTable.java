@@ -1,4 +1,4 @@
-package coref.batch.tables;
+package coref.batch.formats;
 
 import java.io.Closeable;
 import java.io.IOException;
@@ -8,7 +8,7 @@ import java.util.function.Function;
 import java.util.function.Supplier;
 
 /** Rows of text under named columns, read once. What is malformed throws a BadInputException. */
-interface InputTable extends Closeable {
+public interface InputTable extends Closeable {
   /** How a value that is not text becomes text. */
   enum Reading {
     VALUE,
@@ -20,14 +20,18 @@ interface InputTable extends Closeable {
    * One row.
    *
    * @param cells one for each column, or fewer or more if the row is ragged; "" where it has none
-   * @param pairs what Parquet's columns of maps and structs hold, by column
+   * @param pairs what the columns of maps and structs hold, by column
    * @param reread the same row, with its values read for another purpose
    */
   record InputRow(
       List<String> cells, Map<Integer, NestedCell> pairs, Function<Reading, InputRow> reread) {
-    /** A row of plain text, which every version reads alike. */
+    /** A row of text, which is the same for every purpose. */
+    InputRow(List<String> cells, Map<Integer, NestedCell> pairs) {
+      this(cells, pairs, reading -> new InputRow(cells, pairs));
+    }
+
     InputRow(List<String> cells) {
-      this(cells, Map.of(), reading -> new InputRow(cells));
+      this(cells, Map.of());
     }
   }
 
@@ -39,6 +43,10 @@ interface InputTable extends Closeable {
   /** The next row, or null at the end. */
   InputRow next() throws IOException;
 
-  /** Where the row last read begins: its line in CSV, and its count from 1 in Parquet. */
+  /** Where the row last read begins: its line or its row, and in Parquet its count from 1. */
   long number();
+
+  default long linesAboveHeader() {
+    return 0;
+  }
 }

@@ -1,4 +1,4 @@
-package coref.batch.tables;
+package coref.batch.formats;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.JsonNode;

@@ -1,4 +1,4 @@
-package coref.batch.tables;
+package coref.batch.formats;
 
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.core.JsonToken;
@@ -6,29 +6,17 @@ import com.fasterxml.jackson.core.StreamReadConstraints;
 import com.fasterxml.jackson.dataformat.csv.CsvFactory;
 import com.fasterxml.jackson.dataformat.csv.CsvParser;
 import com.fasterxml.jackson.dataformat.csv.CsvSchema;
-import coref.inference.batch.StrictGzipInputStream;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
-import java.io.BufferedReader;
-import java.io.EOFException;
 import java.io.IOException;
-import java.io.InputStream;
-import java.io.InputStreamReader;
-import java.io.PushbackInputStream;
 import java.io.Reader;
-import java.nio.charset.CharacterCodingException;
 import java.nio.charset.Charset;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.List;
-import java.util.zip.ZipException;
+import java.util.function.Predicate;
 
-/** RFC 4180 with a header, plain or gzipped. The header shows which separator is in use. */
+/** RFC 4180 with a header, which a {@link CsvPreamble} finds. */
 final class CsvTable implements InputTable {
-  private static final String SEPARATORS = ",\t;|";
-  private static final int HEADER_CHARS = 1 << 16;
-  private static final int BYTE_ORDER_MARK = 0xFEFF;
-  private static final byte[] GZIP = {0x1f, (byte) 0x8b};
   private static final CsvFactory CSV =
       CsvFactory.builder()
           .streamReadConstraints(
@@ -40,18 +28,31 @@ final class CsvTable implements InputTable {
   private final char separator;
   private final CsvParser parser;
   private final List<String> columns;
+  private final long linesAboveHeader;
   private long number = 1;
-  private long nextNumber = 1;
+  private long nextNumber;
 
-  CsvTable(InputStream in, Charset encoding, CsvQuotes quotes) throws IOException {
-    this.encoding = encoding;
+  /** Closes the file if it fails. */
+  static CsvTable open(TextFile file, CsvQuotes quotes, Predicate<List<String>> isHeader)
+      throws IOException {
+    try {
+      return new CsvTable(file, quotes, isHeader);
+    } catch (BadInputException | IOException e) {
+      file.text().close();
+      throw e;
+    }
+  }
+
+  private CsvTable(TextFile file, CsvQuotes quotes, Predicate<List<String>> isHeader)
+      throws IOException {
+    this.encoding = file.encoding();
     this.quotes = quotes;
     try {
-      Reader text = new BufferedReader(new InputStreamReader(unzipped(in), encoding.newDecoder()));
-      separator = separator(text, quotes);
-      parser = CSV.createParser(text);
-      CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
-      parser.setSchema(quotes == CsvQuotes.OFF ? schema.withoutQuoteChar() : schema);
+      CsvPreamble preamble = new CsvPreamble(file.text(), quotes, isHeader);
+      separator = preamble.separator();
+      linesAboveHeader = preamble.lines();
+      nextNumber = linesAboveHeader + 1;
+      parser = parser(file.text(), separator, quotes);
     } catch (IOException e) {
       throw explained(e);
     }
@@ -62,32 +63,11 @@ final class CsvTable implements InputTable {
     columns = header.cells();
   }
 
-  private static InputStream unzipped(InputStream in) throws IOException {
-    PushbackInputStream stream = new PushbackInputStream(in, GZIP.length);
-    byte[] start = stream.readNBytes(GZIP.length);
-    stream.unread(start);
-    return Arrays.equals(start, GZIP) ? new StrictGzipInputStream(stream) : stream;
-  }
-
-  /** The commonest outside quotes in the first line. Leaves the reader after a byte order mark. */
-  private static char separator(Reader text, CsvQuotes quotes) throws IOException {
-    text.mark(1);
-    if (text.read() != BYTE_ORDER_MARK) {
-      text.reset();
-    }
-    text.mark(HEADER_CHARS + 1);
-    int[] counts = new int[SEPARATORS.length()];
-    int best = 0;
-    boolean quoted = false;
-    for (int i = 0, c; i < HEADER_CHARS && (c = text.read()) >= 0 && c != '\n'; i++) {
-      quoted ^= c == '"' && quotes != CsvQuotes.OFF;
-      int which = quoted ? -1 : SEPARATORS.indexOf(c);
-      if (which >= 0 && ++counts[which] > counts[best]) {
-        best = which;
-      }
-    }
-    text.reset();
-    return SEPARATORS.charAt(best);
+  static CsvParser parser(Reader text, char separator, CsvQuotes quotes) throws IOException {
+    CsvParser parser = CSV.createParser(text);
+    CsvSchema schema = CsvSchema.emptySchema().withColumnSeparator(separator);
+    parser.setSchema(quotes == CsvQuotes.OFF ? schema.withoutQuoteChar() : schema);
+    return parser;
   }
 
   @Override
@@ -108,7 +88,8 @@ final class CsvTable implements InputTable {
           throw new BadInputException(
               "a double quote begins a value that seems to swallow the next rows; pass --quotes off if quotes are part of the values, or --quotes on if the value does span lines");
         }
-        if (!cells.stream().allMatch(String::isBlank)) {
+        // Files that were joined end to end repeat their header.
+        if (!cells.stream().allMatch(String::isBlank) && !cells.equals(columns)) {
           return new InputRow(cells);
         }
       }
@@ -142,24 +123,21 @@ final class CsvTable implements InputTable {
 
   /** Throws if the fault is the file's. */
   private IOException explained(IOException failure) {
-    if (failure instanceof CharacterCodingException) {
-      throw new BadInputException(
-          "this line or a later one is not %s; name the encoding, as in --encoding windows-1252"
-              .formatted(encoding));
-    }
     if (failure instanceof JacksonException) {
       throw new BadInputException(
           "broken CSV; a value in quotes has to end in one, and a quote inside it is written twice. If quotes are part of the values, pass --quotes off");
     }
-    if (failure instanceof ZipException || failure instanceof EOFException) {
-      throw new BadInputException("the compressed file is damaged or cut short; fetch it again");
-    }
-    return failure;
+    return TextFile.explained(failure, encoding);
   }
 
   @Override
   public long number() {
     return number;
+  }
+
+  @Override
+  public long linesAboveHeader() {
+    return linesAboveHeader;
   }
 
   @Override

@@ -1,10 +1,10 @@
-package coref.batch.tables;
+package coref.batch.formats;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.core.io.NumberOutput;
-import coref.batch.tables.InputTable.Reading;
+import coref.batch.formats.InputTable.Reading;
 import coref.model.mentions.BadInputException;
 import java.math.BigDecimal;
 import java.math.BigInteger;

@@ -1,4 +1,4 @@
-package coref.batch.tables;
+package coref.batch.formats;
 
 import java.io.IOException;
 import java.io.InputStream;

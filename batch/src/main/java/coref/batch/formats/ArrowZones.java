@@ -1,4 +1,4 @@
-package coref.batch.tables;
+package coref.batch.formats;
 
 import static java.nio.ByteOrder.LITTLE_ENDIAN;
 import static java.nio.charset.StandardCharsets.UTF_8;

@@ -1,0 +1,115 @@
+package coref.batch.formats;
+
+import com.fasterxml.jackson.core.JacksonException;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.dataformat.csv.CsvParser;
+import coref.model.mentions.BadInputException;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.io.StringReader;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+import org.apache.commons.io.IOUtils;
+
+/** What a CSV has up to its header: Excel's "sep=;", a title, and which separator is in use. */
+final class CsvPreamble {
+  private static final String SEPARATORS = ",\t;|";
+  private static final int MAX_CHARS = 1 << 16;
+  private static final Pattern HINT = Pattern.compile("(?i)\"?sep=([^\r\n])\"?[,;\t|]*\\s*");
+
+  private final BufferedReader text;
+  private final CsvQuotes quotes;
+  private final List<String> rows = new ArrayList<>();
+  private final String skipped;
+  private final char separator;
+  private Character hinted;
+  private int chars;
+
+  /** Leaves the reader at the start of the header. */
+  CsvPreamble(BufferedReader text, CsvQuotes quotes, Predicate<List<String>> isHeader)
+      throws IOException {
+    this.text = text;
+    this.quotes = quotes;
+    text.mark(MAX_CHARS + 1);
+    int header = HeaderSearch.find(this::nextRow, isHeader);
+    separator = separatorOf(rows.isEmpty() ? "" : rows.get(header));
+    skipped = String.join("", rows.subList(0, header));
+    text.reset();
+    IOUtils.skipFully(text, skipped.length());
+  }
+
+  char separator() {
+    return separator;
+  }
+
+  /** How many lines are above the header. */
+  long lines() {
+    return skipped.lines().count();
+  }
+
+  private List<String> nextRow() throws IOException {
+    StringBuilder row = new StringBuilder();
+    boolean quoted = false;
+    for (int c; chars < MAX_CHARS && (c = text.read()) >= 0; ) {
+      chars++;
+      if (c == '\n' && row.isEmpty() && !rows.isEmpty() && lastRow().endsWith("\r")) {
+        rows.set(rows.size() - 1, lastRow() + '\n');
+        continue;
+      }
+      row.append((char) c);
+      quoted ^= c == '"' && quotes != CsvQuotes.OFF;
+      if (!quoted && (c == '\n' || c == '\r')) {
+        break;
+      }
+    }
+    if (row.isEmpty()) {
+      return null;
+    }
+    rows.add(row.toString());
+    if (rows.size() > 1) {
+      return cells(lastRow());
+    }
+    if (lastRow().indexOf(0) >= 0) {
+      throw new BadInputException(
+          "this is no text, or is UTF-16 without its mark; if so, pass --encoding UTF-16LE");
+    }
+    Matcher hint = HINT.matcher(row);
+    hinted = hint.matches() ? hint.group(1).charAt(0) : null;
+    return hinted == null ? cells(lastRow()) : List.of();
+  }
+
+  private String lastRow() {
+    return rows.get(rows.size() - 1);
+  }
+
+  private List<String> cells(String row) throws IOException {
+    List<String> cells = new ArrayList<>();
+    try (CsvParser parser = CsvTable.parser(new StringReader(row), separatorOf(row), quotes)) {
+      parser.nextToken();
+      while (parser.nextToken() == JsonToken.VALUE_STRING) {
+        cells.add(parser.getText());
+      }
+      return cells;
+    } catch (JacksonException titleWithQuotes) {
+      return List.of(row);
+    }
+  }
+
+  /** The commonest outside quotes. */
+  private char separatorOf(String row) {
+    int[] counts = new int[SEPARATORS.length()];
+    int best = 0;
+    boolean quoted = false;
+    for (int i = 0; i < row.length(); i++) {
+      quoted ^= row.charAt(i) == '"' && quotes != CsvQuotes.OFF;
+      int which = quoted ? -1 : SEPARATORS.indexOf(row.charAt(i));
+      if (which >= 0 && ++counts[which] > counts[best]) {
+        best = which;
+      }
+    }
+    return hinted == null ? SEPARATORS.charAt(best) : hinted;
+  }
+}

@@ -1,0 +1,135 @@
+package coref.batch.formats;
+
+import coref.inference.batch.InputFile;
+import coref.model.mentions.BadInputException;
+import java.io.IOException;
+import java.io.InputStream;
+import java.util.ArrayList;
+import java.util.Iterator;
+import java.util.List;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
+import org.dhatim.fastexcel.reader.ReadableWorkbook;
+import org.dhatim.fastexcel.reader.ReadingOptions;
+import org.dhatim.fastexcel.reader.Row;
+import org.dhatim.fastexcel.reader.Sheet;
+import org.dhatim.fastexcel.reader.SheetVisibility;
+
+/** One sheet of an Excel workbook. The file and its distinct texts are held in memory. */
+final class WorkbookTable implements InputTable {
+  private final ReadableWorkbook workbook;
+  private final WorkbookText text;
+  private final Iterator<Row> rows;
+  private final List<String> columns;
+  private final long rowsAbove;
+  private long number = 1;
+
+  /** Without a name, it is the only visible sheet that has anything in it. */
+  WorkbookTable(InputFile file, String sheetName, Predicate<List<String>> isHeader)
+      throws IOException {
+    try (InputStream in = file.open(0)) {
+      workbook = new ReadableWorkbook(in, new ReadingOptions(true, true));
+      text = new WorkbookText(workbook.isDate1904());
+      Sheet sheet = choose(sheetName);
+      int header;
+      try (Stream<Row> head = sheet.openStream()) {
+        Iterator<Row> first = head.iterator();
+        header = HeaderSearch.find(() -> first.hasNext() ? cells(first.next()) : null, isHeader);
+      }
+      rows = sheet.openStream().skip(header).iterator();
+      Row row = rows.next();
+      columns = cells(row);
+      rowsAbove = row.getRowNum() - 1L;
+    } catch (IOException | RuntimeException | OutOfMemoryError e) {
+      throw explained(e);
+    }
+  }
+
+  private Sheet choose(String name) throws IOException {
+    List<Sheet> filled = new ArrayList<>();
+    for (Sheet sheet : workbook.getSheets().toList()) {
+      try (Stream<Row> all = sheet.openStream()) {
+        if (all.anyMatch(row -> !cells(row).stream().allMatch(String::isBlank))) {
+          filled.add(sheet);
+        }
+      }
+    }
+    List<Sheet> chosen =
+        filled.stream()
+            .filter(
+                sheet ->
+                    name == null
+                        ? sheet.getVisibility() == SheetVisibility.VISIBLE
+                        : sheet.getName().equalsIgnoreCase(name))
+            .toList();
+    if (chosen.size() == 1) {
+      return chosen.get(0);
+    }
+    throw new BadInputException(
+        filled.isEmpty()
+            ? "the workbook is empty; expected a header, then one mention a row"
+            : "choose a sheet of the workbook with --sheet NAME. Those with rows are: "
+                + String.join(", ", filled.stream().map(Sheet::getName).toList()));
+  }
+
+  private List<String> cells(Row row) {
+    List<String> cells = new ArrayList<>(row.getCellCount());
+    row.forEach(cell -> cells.add(cell == null ? "" : text.of(cell)));
+    return cells;
+  }
+
+  @Override
+  public List<String> columns() {
+    return columns;
+  }
+
+  @Override
+  public InputRow next() {
+    try {
+      while (rows.hasNext()) {
+        Row row = rows.next();
+        // A row need not say which it is.
+        number = Math.max(number + 1, row.getRowNum());
+        List<String> cells = cells(row);
+        while (cells.size() < columns.size()) {
+          cells.add("");
+        }
+        // Cells to the right of the header are columns without a name.
+        cells = cells.subList(0, columns.size());
+        if (!cells.stream().allMatch(String::isBlank)) {
+          return new InputRow(cells);
+        }
+      }
+      return null;
+    } catch (RuntimeException | OutOfMemoryError e) {
+      throw explained(e);
+    }
+  }
+
+  /** The library has no one exception for a damaged file. */
+  private static BadInputException explained(Throwable failure) {
+    if (failure instanceof BadInputException bad) {
+      return bad;
+    }
+    return new BadInputException(
+        failure instanceof OutOfMemoryError
+            ? "the workbook needs more memory than is left; save it as CSV, or raise the heap, as in COREF_JAVA_OPTS=-Xmx8g"
+            : "this is no Excel workbook, or a damaged one (%s); save it again as .xlsx or CSV"
+                .formatted(failure.getMessage()));
+  }
+
+  @Override
+  public long number() {
+    return number;
+  }
+
+  @Override
+  public long linesAboveHeader() {
+    return rowsAbove;
+  }
+
+  @Override
+  public void close() throws IOException {
+    workbook.close();
+  }
+}

@@ -1,0 +1,60 @@
+package coref.batch.tables;
+
+import coref.batch.formats.InputTable;
+import coref.batch.formats.PartitionedTable;
+import coref.batch.formats.TableSyntax;
+import coref.inference.batch.InputFile;
+import coref.model.mentions.BadInputException;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.function.Function;
+
+/**
+ * A file, and all that is needed to read it as a table of mentions.
+ *
+ * @param idPrefix what stands in front of its ids, if the mapping asks for that
+ * @param mapping what the user has said about a table with this header
+ */
+public record TableSource(
+    InputFile file,
+    String idPrefix,
+    TableSyntax syntax,
+    Function<ColumnNames, ColumnMapping> mapping) {
+
+  public static TableSource of(InputFile file, TableSyntax syntax, ColumnMapping mapping) {
+    return new TableSource(file, file.shortName(), syntax, header -> mapping);
+  }
+
+  /** Reads no more than is needed to tell its columns. */
+  public ColumnNames header() throws IOException {
+    try (InputTable table = open()) {
+      return new ColumnNames(table.columns());
+    } catch (BadInputException e) {
+      throw new BadInputException(file + ": " + e.getMessage());
+    }
+  }
+
+  InputTable open() throws IOException {
+    Map<String, String> partition = PartitionedTable.partitionOf(file);
+    InputTable table =
+        syntax.open(
+            syntax.readsTwice() ? NamedFile.rereadable(file) : file,
+            row -> isHeader(PartitionedTable.withPartition(row, partition)));
+    return partition.isEmpty() ? table : new PartitionedTable(table, partition);
+  }
+
+  ColumnLayout layout(List<String> columns) {
+    ColumnNames header = new ColumnNames(columns);
+    return new ColumnLayout(header, mapping.apply(header));
+  }
+
+  private boolean isHeader(List<String> row) {
+    try {
+      layout(row);
+      return true;
+    } catch (BadInputException lacksAColumn) {
+      return false;
+    }
+  }
+}
