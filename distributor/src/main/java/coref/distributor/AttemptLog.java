@@ -37,7 +37,7 @@ final class AttemptLog {
   void startEpoch(long epoch) throws IOException {
     lastFailure = null;
     if (attempts == null) {
-      attempts = pointer.attempts();
+      attempts = pointer.progress().attempts();
       if (attempts.epoch() == epoch && attempts.running()) {
         failed("DistributorStopped", "The distributor was stopped or died while building it");
       }
@@ -144,7 +144,7 @@ final class AttemptLog {
   void idle() throws IOException, DeposedException {
     EpochAttempts none = EpochAttempts.of(attempts.epoch());
     if (!attempts.equals(none)) {
-      pointer.record(none);
+      pointer.progress().record(none);
       attempts = none;
     }
   }
@@ -153,7 +153,7 @@ final class AttemptLog {
   private void store(EpochAttempts next) {
     attempts = next;
     try {
-      pointer.record(next);
+      pointer.progress().record(next);
     } catch (IOException | DeposedException e) {
       LOG.warn("could not record the attempts at epoch {}: {}", next.epoch(), e.toString());
     }

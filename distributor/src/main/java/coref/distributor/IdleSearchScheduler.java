@@ -88,7 +88,7 @@ final class IdleSearchScheduler {
     if (delay == null || System.nanoTime() - notBefore < 0 || !base.resolution().settled()) {
       return false;
     }
-    progress = progress == null ? pointer.idleProgress() : progress;
+    progress = progress == null ? pointer.progress().idleProgress() : progress;
     long score = base.resolution().score();
     if (!progress.hasWork(base.resolution())) {
       return false;
@@ -154,7 +154,7 @@ final class IdleSearchScheduler {
   private void record(IdleSearchProgress next) throws DeposedException {
     progress = next;
     try {
-      pointer.record(next);
+      pointer.progress().record(next);
     } catch (IOException e) {
       LOG.warn("idle search: could not record its progress: {}", e.toString());
     }

@@ -37,10 +37,10 @@ final class QuarantineRetrySchedule {
     if (quarantine.pending() > 0) {
       waitingSince = now;
     } else if (now - waitingSince >= FIRST_DELAY.toNanos() << Math.min(retries, MAX_DOUBLINGS)) {
-      pointer.requestRetry();
+      pointer.requests().requestRetry();
       retries++;
       waitingSince = now;
     }
-    return pointer.retryRequests() > quarantine.retryRequests();
+    return pointer.requests().retryRequests() > quarantine.retryRequests();
   }
 }

@@ -28,7 +28,7 @@ final class RefitRetrySchedule {
 
   /** How many refits have been requested, by operators or by this. */
   long requests(Manifest published) throws IOException {
-    long requests = Math.max(published.refitRequests(), pointer.refitRequests());
+    long requests = Math.max(published.refitRequests(), pointer.requests().refitRequests());
     ModelRef model = published.resolution().model();
     if (model == null
         || model.refitGivenUp() == null
@@ -38,7 +38,7 @@ final class RefitRetrySchedule {
     } else if (waitingSince == null) {
       waitingSince = clock.getAsLong();
     } else if (clock.getAsLong() - waitingSince >= delayNanos(model.timesGivenUp())) {
-      pointer.requestRefit();
+      pointer.requests().requestRefit();
       waitingSince = null;
     }
     return requests;

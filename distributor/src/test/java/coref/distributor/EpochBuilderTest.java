@@ -596,13 +596,13 @@ final class EpochBuilderTest {
     assertThatThrownBy(() -> assertThat(snapshot.resolution().contradicted()).isZero())
         .isInstanceOf(AssertionError.class);
 
-    local.storage.pointer().requestRetry();
+    local.storage.pointer().requests().requestRetry();
     build(0, i -> null);
     assertThat(snapshot.resolution().quarantine().pending()).isZero();
     requireExactAndObeyed();
 
     use(small);
-    local.storage.pointer().requestRetry();
+    local.storage.pointer().requests().requestRetry();
     build(0, i -> null);
     assertThat(quarantined()).isEmpty();
     assertThat(snapshot.resolution().contradicted()).isZero();

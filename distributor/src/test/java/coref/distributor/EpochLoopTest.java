@@ -162,7 +162,7 @@ final class EpochLoopTest {
                   if (method.getName().equals("at") && arguments[0].equals(unreadableEpoch)) {
                     throw new IOException("no copy of its manifest can be read");
                   }
-                  idleTurns.addAndGet(method.getName().equals("refitRequests") ? 1 : 0);
+                  idleTurns.addAndGet(method.getName().equals("requests") ? 1 : 0);
                   return method.invoke(pointer(), arguments);
                 });
     record Parts(IngestLog log, BlobStore blobs, EpochPointer pointer) implements Storage {
@@ -260,10 +260,10 @@ final class EpochLoopTest {
     Path copy = Files.write(folder.resolve("copy"), withoutA);
     open();
     start(local.storage, candidate -> {}, SETTINGS);
-    await(() -> "LostLedgers".equals(pointer().attempts().cause()));
+    await(() -> "LostLedgers".equals(pointer().progress().attempts().cause()));
 
     duringAnEpoch = () -> copy.toFile().renameTo(file.toFile());
-    pointer().consent(new DataLoss.SalvageConsent(pointer().dataLoss().fingerprint(), List.of()));
+    pointer().requests().consent(new DataLoss.SalvageConsent(pointer().progress().dataLoss().fingerprint(), List.of()));
     await(() -> pointer().latest().epoch() > 0);
     assertThat(idsIn(pointer().latest())).containsOnly("b", "c");
   }
@@ -309,7 +309,7 @@ final class EpochLoopTest {
 
   @Test
   void aRequestForARefitIsTakenUpOnceEvenIfItsFirstAttemptFails() throws Exception {
-    pointer().requestRefit();
+    pointer().requests().requestRefit();
     start(
         candidate -> {
           if (refits.size() == 1) {
@@ -354,15 +354,15 @@ final class EpochLoopTest {
   @Test
   void failuresAreRememberedAcrossARestartWhichCountsAsOne() throws Exception {
     append("a");
-    pointer().record(EpochAttempts.of(1).failed("IOException", "no room", 1).running(null));
+    pointer().progress().record(EpochAttempts.of(1).failed("IOException", "no room", 1).running(null));
     local.close();
     open();
     List<EpochAttempts> seen = new CopyOnWriteArrayList<>();
-    start(candidate -> seen.add(pointer().attempts()));
+    start(candidate -> seen.add(pointer().progress().attempts()));
     Manifest published = awaitIdle();
     assertThat(seen.get(0).failures()).isEqualTo(2);
     assertThat(seen.get(0).cause()).isEqualTo("DistributorStopped");
-    assertThat(pointer().attempts().areFailingAfter(published)).isFalse();
+    assertThat(pointer().progress().attempts().areFailingAfter(published)).isFalse();
   }
 
   @Test
@@ -415,7 +415,7 @@ final class EpochLoopTest {
   @Test
   void aNewDistributorDiscardsALongAttemptOfItsPredecessorBeforeItBeginsAgain() throws Exception {
     Manifest lost = build("a", "b", "c", "d", "e", "f", "g", "h");
-    pointer().record(EpochAttempts.of(1).running(null));
+    pointer().progress().record(EpochAttempts.of(1).running(null));
     Set<Long> whileBuilding = new ConcurrentSkipListSet<>();
     start(
         candidate -> whileBuilding.addAll(storedBlobs()),

@@ -100,7 +100,7 @@ final class FullDiskTest {
     snapshot = files.pointer().latest();
     send(BASE);
     publish();
-    files.pointer().requestRefit();
+    files.pointer().requests().requestRefit();
     publish();
     assertThat(resolution().refit().phase()).isEqualTo(RefitPhase.RESCORING);
   }
@@ -154,7 +154,7 @@ final class FullDiskTest {
     disk.leave(LITTLE);
     publish();
     now += DiskBudget.REFIT_SPACE_TIMEOUT.toNanos();
-    files.pointer().requestRefit();
+    files.pointer().requests().requestRefit();
     publish();
     assertThat(resolution().refit()).isNotNull();
   }
@@ -332,7 +332,7 @@ final class FullDiskTest {
       try {
         snapshot =
             builder.build(
-                snapshot, files.log().cut(snapshot.cut()), files.pointer().refitRequests());
+                snapshot, files.log().cut(snapshot.cut()), files.pointer().requests().refitRequests());
         files.pointer().publish(snapshot);
         collector.onPublished(snapshot);
         collector.collect();

@@ -135,7 +135,7 @@ final class IdleSearchSchedulerTest {
     await(() -> scans.get() > 0);
     appendPeople(100, 101);
     await(() -> pointer().latest().resolution().mentions() == 303);
-    assertThat(pointer().attempts().failures()).isZero();
+    assertThat(pointer().progress().attempts().failures()).isZero();
     assertThat(loop.status().failuresInARow()).isZero();
     assertThat(pointer().latest().epoch()).isEqualTo(2);
   }
@@ -186,9 +186,9 @@ final class IdleSearchSchedulerTest {
         () -> {
           Manifest latest = pointer().latest();
           return latest.resolution().mentions() == mentions
-              && !pointer().idleProgress().hasWork(latest.resolution());
+              && !pointer().progress().idleProgress().hasWork(latest.resolution());
         });
-    return pointer().idleProgress();
+    return pointer().progress().idleProgress();
   }
 
   private static void await(Callable<Boolean> condition) throws Exception {

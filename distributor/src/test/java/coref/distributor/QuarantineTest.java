@@ -178,10 +178,10 @@ final class QuarantineTest {
         .matches(found -> found.id().equals("m70") && found.reason().error().contains("planted"));
     assertThat(entityOf.get("m69")).isEqualTo(entityOf.get("m71"));
 
-    pointer.requestRetry();
+    pointer.requests().requestRetry();
     assertThat(publish().quarantine()).isEqualTo(new ResolutionState.QuarantineCounts(1, 0, 1));
     buggyStage = "none";
-    pointer.requestRetry();
+    pointer.requests().requestRetry();
     publish();
     assertThat(quarantine()).isEmpty();
     assertThat(entityOf.get("m70")).isEqualTo(entityOf.get("m71"));
@@ -250,7 +250,7 @@ final class QuarantineTest {
     send(List.of(mention(1, POISON, 1), mention(60, POISON, 0)));
     publish();
     decide("m60", "m40", 2);
-    pointer.requestRefit();
+    pointer.requests().requestRefit();
     assertThat(settle().contradicted()).isEqualTo(2);
     assertThat(quarantine()).extracting(QuarantinedMention::id).containsOnly("m1", "m60");
 
@@ -274,7 +274,7 @@ final class QuarantineTest {
     assertThat(pointer.latest().resolution().contradicted()).as("they are apart").isOne();
 
     buggyStage = "none";
-    pointer.requestRetry();
+    pointer.requests().requestRetry();
     assertThat(publish().contradicted()).isZero();
     assertThat(entityOf.get("m1")).isEqualTo(entityOf.get("m30"));
   }
@@ -336,7 +336,7 @@ final class QuarantineTest {
           .hasMessageContaining("it is gone");
     }
 
-    assertThat(pointer.attempts().blamed()).isEmpty();
+    assertThat(pointer.progress().attempts().blamed()).isEmpty();
   }
 
   @Test
@@ -381,7 +381,7 @@ final class QuarantineTest {
             throw new IllegalStateException(new OutOfMemoryError("Java heap space"));
           }
         };
-    pointer.requestRefit();
+    pointer.requests().requestRefit();
     assertThat(settle().generation()).isNotEqualTo(generation);
   }
 
@@ -393,7 +393,7 @@ final class QuarantineTest {
     int generation = publish().generation();
     killDistributorsInTheFit(kills);
     send(60, 66, id -> false);
-    pointer.requestRefit();
+    pointer.requests().requestRefit();
 
     int waited = 0;
     while (settle().model().refitGivenUp() != null) {
@@ -412,7 +412,7 @@ final class QuarantineTest {
     send(0, 60, id -> false);
     publish();
     killDistributorsInTheFit(Integer.MAX_VALUE);
-    pointer.requestRefit();
+    pointer.requests().requestRefit();
     for (int minutes : List.of(1, 4, 16)) {
       send(sent.size(), sent.size() + 3, id -> false);
       assertThat(settle().model().refitGivenUp()).isNotNull();
@@ -457,11 +457,11 @@ final class QuarantineTest {
           }
         };
     send(60, 200, id -> false);
-    pointer.requestRefit();
+    pointer.requests().requestRefit();
     assertThat(publish().refit()).isNull();
     assertThat(pointer.latest().resolution().model().refitGivenUp()).contains("memory");
     assertThat(pointer.latest().report().totals().get("passes")).isLessThan(10);
-    assertThat(pointer.attempts().failures()).isZero();
+    assertThat(pointer.progress().attempts().failures()).isZero();
   }
 
   @Test
@@ -471,7 +471,7 @@ final class QuarantineTest {
     List<Integer> due = new ArrayList<>();
     for (int tick = 1; tick <= 8; tick++) {
       clock.addAndGet(QuarantineRetrySchedule.FIRST_DELAY.toNanos());
-      if (schedule.isDue(new ResolutionState.QuarantineCounts(1, 0, pointer.retryRequests()))) {
+      if (schedule.isDue(new ResolutionState.QuarantineCounts(1, 0, pointer.requests().retryRequests()))) {
         due.add(tick);
       }
     }
@@ -526,7 +526,7 @@ final class QuarantineTest {
     for (int attempt = 0; attempt < 40; attempt++) {
       try {
         pointer.publish(
-            builder.build(base, local.storage.log().cut(base.cut()), pointer.refitRequests()));
+            builder.build(base, local.storage.log().cut(base.cut()), pointer.requests().refitRequests()));
         return checked(pointer.latest());
       } catch (RuntimeException e) {
         last = e;

@@ -289,38 +289,38 @@ public abstract class StorageContract {
 
   @Test
   void aRequestForARefitOutlivesARestart() throws Exception {
-    long before = storage.pointer().refitRequests();
-    storage.pointer().requestRefit();
+    long before = storage.pointer().requests().refitRequests();
+    storage.pointer().requests().requestRefit();
     reopen();
-    assertThat(storage.pointer().refitRequests()).isEqualTo(before + 1);
+    assertThat(storage.pointer().requests().refitRequests()).isEqualTo(before + 1);
   }
 
   @Test
   void requestsForARetryAreCountedAndOutliveARestart() throws Exception {
-    long before = storage.pointer().retryRequests();
-    storage.pointer().requestRetry();
-    storage.pointer().requestRetry();
+    long before = storage.pointer().requests().retryRequests();
+    storage.pointer().requests().requestRetry();
+    storage.pointer().requests().requestRetry();
     reopen();
-    assertThat(storage.pointer().retryRequests()).isEqualTo(before + 2);
+    assertThat(storage.pointer().requests().retryRequests()).isEqualTo(before + 2);
   }
 
   @Test
   void theRecordOfAttemptsOutlivesARestart() throws Exception {
     EpochAttempts attempts =
         EpochAttempts.of(7).running(PassScope.of(PassScope.Kind.ISOLATED, KeyRange.ALL));
-    storage.pointer().record(attempts);
+    storage.pointer().progress().record(attempts);
     attempts = attempts.failed("IOException", "no room", 1);
-    storage.pointer().record(attempts);
+    storage.pointer().progress().record(attempts);
     reopen();
-    assertThat(storage.pointer().attempts()).isEqualTo(attempts);
+    assertThat(storage.pointer().progress().attempts()).isEqualTo(attempts);
   }
 
   @Test
   void ticketsRiseThroughARestart() throws Exception {
-    long first = storage.pointer().nextTicket();
-    long second = storage.pointer().nextTicket();
+    long first = storage.pointer().tickets().nextTicket();
+    long second = storage.pointer().tickets().nextTicket();
     reopen();
     assertThat(first).isPositive();
-    assertThat(second).isStrictlyBetween(first, storage.pointer().nextTicket());
+    assertThat(second).isStrictlyBetween(first, storage.pointer().tickets().nextTicket());
   }
 }

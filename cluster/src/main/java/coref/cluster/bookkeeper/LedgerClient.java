@@ -263,9 +263,25 @@ public final class LedgerClient implements AutoCloseable {
     return LedgerZnodes.list(zooKeeper, List.of(LedgerIds.STREAMS));
   }
 
+  /** Reads whether a write is still there. */
+  public interface ReadBack {
+    boolean findsWrite() throws IOException;
+  }
+
   /** Returns once all that ZooKeeper has committed is on {@linkplain ThreeDisks three disks}. */
   public void awaitThreeDisks() throws IOException {
     disks.await(zooKeeper);
+  }
+
+  /**
+   * Returns once a committed write is on three disks. Waiting alone does not show that: two voters
+   * may have lost their disks meanwhile, and the write with them.
+   */
+  public void confirmDurable(ReadBack readBack) throws IOException {
+    awaitThreeDisks();
+    if (!readBack.findsWrite()) {
+      throw ThreeDisks.lost();
+    }
   }
 
   void commitOnThreeDisks(Op write) throws IOException {

@@ -86,10 +86,8 @@ final class LedgerBlobStore implements BlobStore {
     int folder = many ? ThreadLocalRandom.current().nextInt(LedgerIds.STREAMS) : 0;
     long id = put(file, epoch, folder, Map.of());
     if (epoch >= STAGED_CLAIM) { // For the others, the publish of their epoch does this.
-      ledgers.get().awaitThreeDisks();
-      if (!LedgerZnodes.areClosed(ledgers.get().zooKeeper(), List.of(id))) {
-        throw ThreeDisks.lost();
-      }
+      LedgerClient client = ledgers.get();
+      client.confirmDurable(() -> LedgerZnodes.areClosed(client.zooKeeper(), List.of(id)));
     }
     return id;
   }

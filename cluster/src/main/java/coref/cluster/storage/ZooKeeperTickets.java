@@ -3,6 +3,9 @@ package coref.cluster.storage;
 import static coref.cluster.storage.EpochPointerState.TICKETS;
 import static java.util.Comparator.comparingLong;
 
+import coref.store.snapshot.DistributorProgress;
+import coref.store.snapshot.OperatorRequests;
+import coref.store.snapshot.TicketCounter;
 import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
@@ -19,7 +22,7 @@ import org.apache.zookeeper.ZooKeeper;
  * and others draw the same numbers again. So a ticket that has to last is drawn in one transaction
  * with a <em>witness</em>: a child with a random name, which is lost if and only if the ticket is.
  */
-final class ZooKeeperTickets {
+record ZooKeeperTickets(PointerZnodes znodes, EpochPointerReader latest) implements TicketCounter {
   /** A provisional ticket is the name of its witness: a version, and random bits above it. */
   private static final int VERSION_BITS = 31;
 
@@ -30,19 +33,26 @@ final class ZooKeeperTickets {
   private static final String CONFIRMING = "confirming-";
   private static final byte[] EMPTY = {};
 
-  private ZooKeeperTickets() {}
-
-  static long next(ZooKeeper session) throws IOException {
+  @Override
+  public long nextTicket() throws IOException {
+    latest.read();
+    ZooKeeper session = znodes.session();
     return ZooKeeperClients.call(() -> session.setData(TICKETS, EMPTY, -1)).getVersion();
   }
 
-  static long nextConfirmed(ZooKeeper session, ThreeDisks disks) throws IOException {
+  @Override
+  public long nextConfirmedTicket() throws IOException {
+    latest.read();
+    ZooKeeper session = znodes.session();
     OpResult drawn =
-        disks.commit(session, Op.setData(TICKETS, EMPTY, -1), TICKETS + "/" + CONFIRMING);
+        latest.disks().commit(session, Op.setData(TICKETS, EMPTY, -1), TICKETS + "/" + CONFIRMING);
     return ((OpResult.SetDataResult) drawn).getStat().getVersion();
   }
 
-  static long nextProvisional(ZooKeeper session) throws IOException {
+  @Override
+  public long nextProvisionalTicket() throws IOException {
+    latest.read();
+    ZooKeeper session = znodes.session();
     long random = ThreadLocalRandom.current().nextLong(1, 1L << RANDOM_BITS);
     return ZooKeeperClients.call(
         () -> {
@@ -68,8 +78,9 @@ final class ZooKeeperTickets {
         });
   }
 
-  static long placeOf(ZooKeeper session, long ticket) throws IOException {
-    return ticket == versionOf(ticket) || exists(session, witnessOf(ticket))
+  @Override
+  public long placeOf(long ticket) throws IOException {
+    return ticket == versionOf(ticket) || exists(znodes.session(), witnessOf(ticket))
         ? versionOf(ticket)
         : 0;
   }

@@ -180,14 +180,14 @@ class ClusterStorageTest extends StorageContract {
     try (Storage storage = open()) {
       EpochPointer pointer = storage.pointer();
       storage.blobs().list(); // A client that is still connecting would outlive the cluster.
-      long before = pointer.nextTicket();
-      long ticket = pointer.nextProvisionalTicket();
-      long later = pointer.nextProvisionalTicket();
-      assertThat(pointer.placeOf(ticket)).isEqualTo(before + 1);
+      long before = pointer.tickets().nextTicket();
+      long ticket = pointer.tickets().nextProvisionalTicket();
+      long later = pointer.tickets().nextProvisionalTicket();
+      assertThat(pointer.tickets().placeOf(ticket)).isEqualTo(before + 1);
 
       curator.delete().forPath(EpochPointerState.TICKETS + "/" + ticket);
-      assertThat(pointer.placeOf(ticket)).isZero();
-      assertThat(pointer.placeOf(later)).isEqualTo(before + 2);
+      assertThat(pointer.tickets().placeOf(ticket)).isZero();
+      assertThat(pointer.tickets().placeOf(later)).isEqualTo(before + 2);
     }
   }
 

@@ -156,7 +156,7 @@ class StorageFaultsTest {
       assertThat(StorageTestCluster.retry(elsewhere::auditEnd)).isEqualTo(confirmed);
       assertThatIOException().isThrownBy(elsewhere::readDurableUsers);
       assertThatIOException().isThrownBy(storage.pointer().purges()::requestPurge);
-      assertThatIOException().isThrownBy(storage.pointer()::requestRefit);
+      assertThatIOException().isThrownBy(storage.pointer().requests()::requestRefit);
       assertThatIOException().isThrownBy(() -> storage.pointer().publish(next));
       assertThatThrownBy(unconfirmed::get).hasCauseInstanceOf(IOException.class);
       StorageTestCluster.signal("CONT", voter);
@@ -289,7 +289,7 @@ class StorageFaultsTest {
     List<FutureTask<?>> others =
         List.of(
             new FutureTask<>(() -> access.replaceUsers(users, new byte[1], new byte[1])),
-            new FutureTask<>(client.pointer()::nextConfirmedTicket));
+            new FutureTask<>(client.pointer().tickets()::nextConfirmedTicket));
     others.forEach(writer -> new Thread(writer).start());
     boolean undone = false;
     while (others.stream().noneMatch(FutureTask::isDone) && !undone) {

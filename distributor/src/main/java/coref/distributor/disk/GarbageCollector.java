@@ -173,7 +173,7 @@ public final class GarbageCollector implements AutoCloseable {
     ErasureState erasures = latest.erasures();
     long beyondGrace = publishedFor(Math.min(retentionNanos, PURGE_GRACE.toNanos()));
     expired = Math.max(expired, Math.min(beyondGrace, Math.min(roomNeededBefore, latest.epoch())));
-    if (expired > retired && storage.pointer().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
+    if (expired > retired && storage.pointer().progress().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
       expired = retired; // A salvage finds rows of a lost segment in the snapshot before it.
     }
     Set<Long> leased =
@@ -256,10 +256,10 @@ public final class GarbageCollector implements AutoCloseable {
   private void shareAges() throws DeposedException {
     try {
       if (!agesInherited && newest != null) {
-        inherit(storage.pointer().ages());
+        inherit(storage.pointer().progress().ages());
       }
       if (agesInherited && retired < newest.epoch() && newest.epoch() > 0) {
-        storage.pointer().record(ages());
+        storage.pointer().progress().record(ages());
       }
     } catch (IOException e) {
       LOG.debug("The epochs' ages are not shared for now: {}", e.toString());

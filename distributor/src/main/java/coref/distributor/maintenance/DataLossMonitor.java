@@ -130,11 +130,11 @@ final class DataLossMonitor implements AutoCloseable {
       EpochPointer pointer = storage.pointer();
       if (!now.ledgers().isEmpty()) {
         LOG.error("{} They are {}", now.advice(), now.ledgers());
-      } else if (!pointer.consent().equals(DataLoss.SalvageConsent.NONE)) {
-        pointer.consent(DataLoss.SalvageConsent.NONE);
+      } else if (!pointer.requests().consent().equals(DataLoss.SalvageConsent.NONE)) {
+        pointer.requests().consent(DataLoss.SalvageConsent.NONE);
       }
-      if (stored != null || !now.equals(pointer.dataLoss())) {
-        pointer.record(now);
+      if (stored != null || !now.equals(pointer.progress().dataLoss())) {
+        pointer.progress().record(now);
       }
       stored = now;
     }

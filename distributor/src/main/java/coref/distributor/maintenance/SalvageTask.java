@@ -32,7 +32,7 @@ final class SalvageTask implements MaintenanceTask {
   @Override
   public Optional<Problem> status(Manifest published) throws IOException {
     loss = monitor.onPublished(published);
-    return loss.irreplaceable().isEmpty() || storage.pointer().consent().covers(loss)
+    return loss.irreplaceable().isEmpty() || storage.pointer().requests().consent().covers(loss)
         ? Optional.empty()
         : Optional.of(new Problem("LostLedgers", loss.advice(), /* stopsEpochs= */ true));
   }

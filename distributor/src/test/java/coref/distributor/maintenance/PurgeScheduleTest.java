@@ -175,7 +175,7 @@ final class PurgeScheduleTest {
                   }))
           .start();
 
-      await(() -> String.valueOf(pointer.attempts().error()).contains("A purge needs"));
+      await(() -> String.valueOf(pointer.progress().attempts().error()).contains("A purge needs"));
       append(storage, person("c"));
       await(() -> pointer.latest().resolution().mentions() == 2);
       assertThat(pointer.purges().pending(pointer.latest().erasures()).erasures()).isOne();

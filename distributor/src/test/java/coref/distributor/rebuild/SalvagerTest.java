@@ -2,6 +2,7 @@ package coref.distributor.rebuild;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.store.snapshot.DistributorProgress;
 import coref.inference.schema.ResolutionState;
 import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;
@@ -33,8 +34,8 @@ final class SalvagerTest {
     Manifest before = snapshot(1, LOST - 1);
     InvocationHandler secondIsLost =
         (proxy, method, arguments) -> {
-          if (method.getName().equals("attempts")) {
-            return EpochAttempts.NONE;
+          if (method.getName().equals("progress")) {
+            return Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {DistributorProgress.class}, (progress, asked, none) -> EpochAttempts.NONE);
           }
           if (arguments[0].equals(2L)) {
             throw new IOException("no copy of its manifest can be read");

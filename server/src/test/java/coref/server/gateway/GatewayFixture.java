@@ -6,6 +6,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
+import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.rpc.EventLoop;
@@ -364,23 +365,30 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   }
 
   private EpochPointer pointerThatCanBeCutOff() {
-    return (EpochPointer)
+    return isolatable(EpochPointer.class, () -> files.pointer());
+  }
+
+  /** Fails while it is cut off, and so do the parts of it that would need a quorum. */
+  private <T> T isolatable(Class<T> type, Supplier<?> real) {
+    return type.cast(
         Proxy.newProxyInstance(
             getClass().getClassLoader(),
-            new Class<?>[] {EpochPointer.class},
+            new Class<?>[] {type},
             (proxy, method, arguments) -> {
-              if (cutOff && !Set.of("pollInterval", "leases").contains(method.getName())) {
+              boolean isPart = Set.of("progress", "requests", "tickets").contains(method.getName());
+              if (cutOff && !isPart && !Set.of("pollInterval", "leases").contains(method.getName())) {
                 if (method.getExceptionTypes().length == 0) {
                   return Optional.empty();
                 }
                 throw new IOException("no quorum");
               }
               try {
-                return method.invoke(files.pointer(), arguments);
+                Object result = method.invoke(real.get(), arguments);
+                return isPart ? isolatable(method.getReturnType(), () -> result) : result;
               } catch (InvocationTargetException e) {
                 throw e.getCause();
               }
-            });
+            }));
   }
 
   private final class BreakableLog implements IngestLog, IngestLog.Appender {

@@ -298,7 +298,7 @@ class QueryEndpointsTest {
         }
       }
     }
-    assertThat(fixture.files.pointer().refitRequests()).isEqualTo(1);
+    assertThat(fixture.files.pointer().requests().refitRequests()).isEqualTo(1);
   }
 
   private TestResponse call(Route route, String token) throws IOException, InterruptedException {

@@ -141,7 +141,7 @@ class SalvageTest {
   void anEmptyListOfNodesThatAreGoneGivesUpNone() throws Exception {
     lose(0, segment -> false);
     var awaited = new DataLoss.LostLedger(1, DataLoss.Kind.RECORD, 0, null, List.of("n3"));
-    fixture.files.pointer().record(new DataLoss(newest.epoch(), List.of(awaited)));
+    fixture.files.pointer().progress().record(new DataLoss(newest.epoch(), List.of(awaited)));
 
     assertThatThrownBy(() -> fixture.client().post("/v1/salvage?nodes_are_gone=true&gone=", ""))
         .hasMessageContaining("409");
@@ -151,7 +151,7 @@ class SalvageTest {
   void aConsentThatHasNotSeenTheLastSalvageIsRefused() throws Exception {
     lose(0, segment -> false);
     var gone = new DataLoss.LostLedger(1, DataLoss.Kind.RECORD, 0, null, List.of());
-    fixture.files.pointer().record(new DataLoss(newest.epoch(), List.of(gone)));
+    fixture.files.pointer().progress().record(new DataLoss(newest.epoch(), List.of(gone)));
 
     assertThatThrownBy(() -> fixture.client().post("/v1/salvage?after=1", ""))
         .hasMessageContaining("409")

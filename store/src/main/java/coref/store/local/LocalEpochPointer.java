@@ -2,6 +2,9 @@ package coref.store.local;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import coref.store.snapshot.DistributorProgress;
+import coref.store.snapshot.OperatorRequests;
+import coref.store.snapshot.TicketCounter;
 import coref.store.DurableFiles;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAges;
@@ -32,13 +35,9 @@ final class LocalEpochPointer implements EpochPointer {
   private volatile long oldest;
   private volatile Set<Long> held = Set.of();
   private final LocalEpochLeases leases;
-  private volatile long refitRequests;
-  private volatile EpochAttempts attempts = EpochAttempts.NONE;
-  private volatile IdleSearchProgress idleProgress = IdleSearchProgress.NONE;
-  private volatile long retryRequests;
-  private volatile DataLoss dataLoss = DataLoss.NONE;
-  private volatile DataLoss.SalvageConsent consent = DataLoss.SalvageConsent.NONE;
-  private long tickets;
+  private final OperatorRequests requests;
+  private final TicketCounter tickets;
+  private final DistributorProgress progress;
 
   /** Without a manifest, it starts at epoch 0 if {@code mayBeNew}. */
   LocalEpochPointer(Path folder, int shards, boolean mayBeNew, PurgeTracker purges)
@@ -71,19 +70,9 @@ final class LocalEpochPointer implements EpochPointer {
     } else {
       throw new IOException(folder + " has lost its manifests. Restore the folder from a backup");
     }
-    refitRequests = MirroredFile.readCounter(refitFile());
-    retryRequests = MirroredFile.readCounter(retryFile());
-    tickets = MirroredFile.readCounter(ticketFile());
-    Optional<String> loss = DurableFiles.readChecked(lossFile());
-    if (loss.isPresent()) {
-      dataLoss = DataLoss.fromBytes(loss.get().getBytes(UTF_8));
-    }
-    if (Files.exists(attemptsFile())) {
-      attempts = EpochAttempts.fromBytes(Files.readAllBytes(attemptsFile()));
-    }
-    if (Files.exists(idleFile())) {
-      idleProgress = IdleSearchProgress.fromBytes(Files.readAllBytes(idleFile()));
-    }
+    requests = new LocalOperatorRequests(folder, this::latest);
+    tickets = new LocalTicketCounter(folder.resolve("tickets"));
+    progress = new LocalDistributorProgress(folder);
   }
 
   /** The log that the missing snapshot has taken up is trimmed, so an older one would lack it. */
@@ -178,96 +167,18 @@ final class LocalEpochPointer implements EpochPointer {
   }
 
   @Override
-  public EpochAttempts attempts() {
-    return attempts;
-  }
-
-  /** It is reported even if the disk is full. It has to outlast the process, but no power cut. */
-  @Override
-  public void record(EpochAttempts next) throws IOException {
-    attempts = next;
-    Files.write(attemptsFile(), next.toBytes());
+  public DistributorProgress progress() {
+    return progress;
   }
 
   @Override
-  public IdleSearchProgress idleProgress() {
-    return idleProgress;
+  public OperatorRequests requests() {
+    return requests;
   }
 
   @Override
-  public void record(IdleSearchProgress next) throws IOException {
-    idleProgress = next;
-    Files.write(idleFile(), next.toBytes());
-  }
-
-  @Override
-  public EpochAges ages() throws IOException {
-    return DurableFiles.readChecked(agesFile()).map(EpochAges::fromText).orElse(EpochAges.NONE);
-  }
-
-  @Override
-  public void record(EpochAges ages) throws IOException {
-    DurableFiles.replaceChecked(agesFile(), ages.toText());
-  }
-
-  @Override
-  public DataLoss dataLoss() {
-    return dataLoss;
-  }
-
-  /** The file answers for the moments after a restart, until the loss is found again. */
-  @Override
-  public void record(DataLoss found) {
-    dataLoss = found;
-    try {
-      if (found.ledgers().isEmpty()) {
-        Files.deleteIfExists(lossFile());
-      } else {
-        DurableFiles.replaceChecked(lossFile(), new String(found.toBytes(), UTF_8) + "\n");
-      }
-    } catch (IOException e) {
-      LOG.warn("{} stays behind for now: {}", lossFile(), e.toString());
-    }
-  }
-
-  @Override
-  public DataLoss.SalvageConsent consent() {
-    return consent;
-  }
-
-  @Override
-  public void consent(DataLoss.SalvageConsent given) {
-    consent = given;
-  }
-
-  @Override
-  public synchronized void requestRefit() throws IOException {
-    long requests = Math.max(refitRequests, latest.refitRequests()) + 1;
-    MirroredFile.writeCounter(refitFile(), requests);
-    refitRequests = requests;
-  }
-
-  @Override
-  public long refitRequests() {
-    return refitRequests;
-  }
-
-  @Override
-  public synchronized void requestRetry() throws IOException {
-    long requests = Math.max(retryRequests, latest.resolution().quarantine().retryRequests()) + 1;
-    MirroredFile.writeCounter(retryFile(), requests);
-    retryRequests = requests;
-  }
-
-  @Override
-  public long retryRequests() {
-    return retryRequests;
-  }
-
-  @Override
-  public synchronized long nextTicket() throws IOException {
-    MirroredFile.writeCounter(ticketFile(), tickets + 1);
-    return ++tickets;
+  public TicketCounter tickets() {
+    return tickets;
   }
 
   @Override
@@ -290,33 +201,5 @@ final class LocalEpochPointer implements EpochPointer {
 
   private Path newestFile() {
     return folder.resolve("newest");
-  }
-
-  private Path refitFile() {
-    return folder.resolve("refit-requests");
-  }
-
-  private Path retryFile() {
-    return folder.resolve("retry-requests");
-  }
-
-  private Path lossFile() {
-    return folder.resolve("lost");
-  }
-
-  private Path agesFile() {
-    return folder.resolve("ages");
-  }
-
-  private Path idleFile() {
-    return folder.resolve("idle-search");
-  }
-
-  private Path attemptsFile() {
-    return folder.resolve("attempts");
-  }
-
-  private Path ticketFile() {
-    return folder.resolve("tickets");
   }
 }

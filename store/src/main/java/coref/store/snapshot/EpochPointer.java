@@ -62,90 +62,11 @@ public interface EpochPointer {
     return Set.of();
   }
 
-  /** What the distributor last recorded. It may lag, and may be of an epoch that is published. */
-  EpochAttempts attempts() throws IOException;
+  DistributorProgress progress();
 
-  /**
-   * Replaces the record of attempts.
-   *
-   * @throws DeposedException unless the caller leads
-   */
-  void record(EpochAttempts attempts) throws IOException, DeposedException;
+  OperatorRequests requests();
 
-  /** How far the idle search had come when it last said so. It may lag. */
-  IdleSearchProgress idleProgress() throws IOException;
-
-  /**
-   * Replaces the record of the idle search.
-   *
-   * @throws DeposedException unless the caller leads
-   */
-  void record(IdleSearchProgress progress) throws IOException, DeposedException;
-
-  /** What a distributor last recorded. It may lag. */
-  EpochAges ages() throws IOException;
-
-  /**
-   * Replaces the record of ages.
-   *
-   * @throws DeposedException unless the caller leads
-   */
-  void record(EpochAges ages) throws IOException, DeposedException;
-
-  /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
-  DataLoss dataLoss() throws IOException;
-
-  /**
-   * Replaces the record of damage.
-   *
-   * @throws DeposedException unless the caller leads
-   */
-  void record(DataLoss dataLoss) throws IOException, DeposedException;
-
-  /** What an operator last agreed to give up. It may lag. */
-  DataLoss.SalvageConsent consent() throws IOException;
-
-  /** Replaces that. Any node may. */
-  void consent(DataLoss.SalvageConsent consent) throws IOException;
-
-  /** Asks for a refit, durably. Any node may. */
-  void requestRefit() throws IOException;
-
-  /** How many refits were ever asked for. A manifest says how many of them it has processed. */
-  long refitRequests() throws IOException;
-
-  /** Asks, durably, that all quarantined mentions are tried again. Any node may. */
-  void requestRetry() throws IOException;
-
-  /** How many such retries were ever asked for. A resolution says how many it has processed. */
-  long retryRequests() throws IOException;
-
-  /**
-   * A number from 1 on that is higher than any returned before this call began, at any node. It
-   * puts the analysts' decisions and revocations in order, which the streams of the log do not.
-   */
-  long nextTicket() throws IOException;
-
-  /** As {@link #nextTicket}, but no loss of disks that the service outlasts has it given again. */
-  default long nextConfirmedTicket() throws IOException {
-    return nextTicket();
-  }
-
-  /**
-   * A ticket for a client that cannot wait for three disks: a right must be revocable while one is
-   * away. It is no place in the order, but {@link #placeOf} makes it one.
-   */
-  default long nextProvisionalTicket() throws IOException {
-    return nextTicket();
-  }
-
-  /**
-   * Call it after drawing another ticket. A provisional one that was lost with its disks, or is too
-   * old to tell, has the place 0, and so outranks nothing.
-   */
-  default long placeOf(long ticket) throws IOException {
-    return ticket;
-  }
+  TicketCounter tickets();
 
   PurgeTracker purges();
 

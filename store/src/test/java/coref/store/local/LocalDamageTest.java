@@ -49,7 +49,7 @@ class LocalDamageTest {
   void usersAndCountersOutlastDamageToAnyOneFile() throws Exception {
     try (LocalStorage storage = LocalStorage.open(folder, 1)) {
       storage.access().replaceUsers(storage.access().readUsers(), USERS, USERS);
-      storage.pointer().nextTicket();
+      storage.pointer().tickets().nextTicket();
       storage.pointer().purges().requestPurge();
       storage.pointer().purges().countErasureRequest();
     }
@@ -72,7 +72,7 @@ class LocalDamageTest {
             assertThat(storage.pointer().purges().purgeRequests()).as("%s", file).isOne();
             assertThat(storage.pointer().purges().erasureRequests()).as("%s", file).isOne();
             Files.write(file, sound);
-            assertThat(storage.pointer().nextTicket()).as("%s", file).isEqualTo(++lastTicket);
+            assertThat(storage.pointer().tickets().nextTicket()).as("%s", file).isEqualTo(++lastTicket);
           }
         }
       }
@@ -84,7 +84,7 @@ class LocalDamageTest {
     try (LocalStorage storage = LocalStorage.open(folder, 1)) {
       publish(storage, Cut.EMPTY, new FormatVersions(4, 4, 1, 0));
       storage.access().replaceUsers(storage.access().readUsers(), new byte[1], USERS);
-      storage.pointer().nextTicket();
+      storage.pointer().tickets().nextTicket();
       storage.pointer().purges().requestPurge();
     }
     Files.write(folder.resolve("access/users.json"), USERS);
@@ -92,7 +92,7 @@ class LocalDamageTest {
     Files.writeString(folder.resolve("epochs/erasures/purge-requests"), "3\n");
 
     try (LocalStorage storage = LocalStorage.open(folder, 1)) {
-      assertThat(storage.pointer().nextTicket()).isEqualTo(21);
+      assertThat(storage.pointer().tickets().nextTicket()).isEqualTo(21);
       assertThat(storage.pointer().purges().purgeRequests()).isEqualTo(3);
       assertThat(storage.access().readUsers().bytes()).isEqualTo(USERS);
     }

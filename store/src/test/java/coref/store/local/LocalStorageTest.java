@@ -112,10 +112,10 @@ final class LocalStorageTest extends StorageContract {
             0, List.of(new DataLoss.LostLedger(7, DataLoss.Kind.RECORD, 0, null, List.of())));
     for (DataLoss recorded : List.of(loss, DataLoss.NONE)) {
       try (Storage storage = LocalStorage.open(other, 3)) {
-        storage.pointer().record(recorded);
+        storage.pointer().progress().record(recorded);
       }
       try (Storage storage = LocalStorage.open(other, 3)) {
-        assertThat(storage.pointer().dataLoss()).isEqualTo(recorded);
+        assertThat(storage.pointer().progress().dataLoss()).isEqualTo(recorded);
       }
     }
   }

@@ -91,10 +91,7 @@ final class HistoryMark {
                   last == 0 ? create(znode) : Op.delete(znode + "/" + last, -1),
                   create(znode + "/" + (last + 1))));
         });
-    ledgers.awaitThreeDisks();
-    if (numberIn(read(List.of()).get(0)) <= last) {
-      throw ThreeDisks.lost();
-    }
+    ledgers.confirmDurable(() -> numberIn(read(List.of()).get(0)) > last);
     reached = last + 1;
     try {
       DurableFiles.replaceChecked(file, znode.substring(ROOT.length() + 1) + " " + reached + "\n");

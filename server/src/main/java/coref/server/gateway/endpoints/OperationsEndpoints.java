@@ -15,6 +15,7 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.OperatorRequests;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.PurgeTracker;
@@ -125,7 +126,7 @@ public final class OperationsEndpoints {
                 () -> {
                   EpochPointer pointer = deployment.storage().pointer();
                   metrics.recordSnapshot(
-                      pointer.attempts(), pointer.dataLoss(), pointer.idleProgress());
+                      pointer.progress().attempts(), pointer.progress().dataLoss(), pointer.progress().idleProgress());
                   metrics.recordStalled(deployment.isStalled(ingest.oldestWaiting()));
                   return null;
                 })
@@ -146,7 +147,7 @@ public final class OperationsEndpoints {
 
   private EpochHealth epochHealth(Manifest snapshot) throws IOException {
     return EpochHealth.of(
-        deployment.storage().pointer().attempts(),
+        deployment.storage().pointer().progress().attempts(),
         snapshot,
         deployment.isStalled(ingest.oldestWaiting()));
   }
@@ -155,7 +156,7 @@ public final class OperationsEndpoints {
       throws IOException {
     EpochHealth health = epochHealth(snapshot);
     var lost = SalvageEndpoints.describe(deployment.storage().pointer(), snapshot);
-    IdleSearchProgress idle = deployment.storage().pointer().idleProgress();
+    IdleSearchProgress idle = deployment.storage().pointer().progress().idleProgress();
     PurgeTracker.Pending pending = pendingErasures(snapshot);
     long purgeRequests = deployment.storage().pointer().purges().purgeRequests();
     return ApiResponse.object(
@@ -190,23 +191,23 @@ public final class OperationsEndpoints {
   }
 
   public CompletableFuture<ApiResponse> refit(ApiRequest request) {
-    return storeRequest(EpochPointer::requestRefit);
+    return storeRequest(OperatorRequests::requestRefit);
   }
 
   public CompletableFuture<ApiResponse> retryQuarantine(ApiRequest request) {
-    return storeRequest(EpochPointer::requestRetry);
+    return storeRequest(OperatorRequests::requestRetry);
   }
 
   /** A durable request for the next epoch. */
   private interface DurableRequest {
-    void store(EpochPointer pointer) throws IOException;
+    void store(OperatorRequests requests) throws IOException;
   }
 
   private CompletableFuture<ApiResponse> storeRequest(DurableRequest request) {
     return blocking
         .call(
             () -> {
-              request.store(deployment.storage().pointer());
+              request.store(deployment.storage().pointer().requests());
               deployment.wake();
               return saying("requested").withStatus(202);
             })

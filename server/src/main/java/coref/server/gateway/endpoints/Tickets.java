@@ -24,11 +24,11 @@ public record Tickets(Deployment deployment, BoundedThreadPool blocking) {
   record Places(long begun, long now) {}
 
   public CompletableFuture<ApiResponse> drawForUsers(ApiRequest request) {
-    return draw(() -> pointer().nextProvisionalTicket());
+    return draw(() -> pointer().tickets().nextProvisionalTicket());
   }
 
   CompletableFuture<ApiResponse> drawForDecision() {
-    return draw(() -> pointer().nextConfirmedTicket());
+    return draw(() -> pointer().tickets().nextConfirmedTicket());
   }
 
   private CompletableFuture<ApiResponse> draw(Callable<Long> next) {
@@ -44,14 +44,14 @@ public record Tickets(Deployment deployment, BoundedThreadPool blocking) {
 
   /** Of a change of users. It blocks. */
   Places of(ApiRequest request) throws IOException {
-    long now = pointer().nextTicket();
+    long now = pointer().tickets().nextTicket();
     return new Places(
-        isIn(request) ? before(now, request, pointer().placeOf(given(request))) : now, now);
+        isIn(request) ? before(now, request, pointer().tickets().placeOf(given(request))) : now, now);
   }
 
   /** It blocks. */
   long placeOfDecision(ApiRequest request) throws IOException {
-    long now = pointer().nextConfirmedTicket();
+    long now = pointer().tickets().nextConfirmedTicket();
     return isIn(request) ? before(now, request, given(request)) : now;
   }
 

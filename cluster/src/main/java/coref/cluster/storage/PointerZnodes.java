@@ -1,0 +1,104 @@
+package coref.cluster.storage;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.DistributorProgress;
+import coref.store.snapshot.OperatorRequests;
+import coref.store.snapshot.TicketCounter;
+import com.google.common.collect.Lists;
+import coref.cluster.bookkeeper.naming.LedgerIds;
+import coref.cluster.bookkeeper.naming.LedgerZnodes;
+import coref.cluster.zookeeper.ThreeDisks;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.BlobStore;
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochAges;
+import coref.store.snapshot.EpochAttempts;
+import coref.store.snapshot.EpochLeases;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.IdleSearchProgress;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.zookeeper.KeeperException;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Reads and writes the epoch pointer's znodes, and the small ones beside it.
+ *
+ * @param leaderZnode present in the distributor, whose writes succeed only while that znode exists
+ */
+record PointerZnodes(CuratorFramework curator, EpochPointerReader latest, Optional<String> leaderZnode) {
+  Optional<byte[]> read(String znode) throws IOException {
+    return ZooKeeperClients.call(
+        () -> {
+          try {
+            return Optional.of(curator.getData().forPath(znode));
+          } catch (KeeperException.NoNodeException e) {
+            return Optional.empty();
+          }
+        });
+  }
+
+  void writeAsLeader(String znode, byte[] bytes) throws IOException, DeposedException {
+    commitAsLeader(put(znode, bytes));
+  }
+
+  /** For an operator's request, which is then acknowledged. */
+  void writeDurably(String znode, byte[] bytes) throws IOException {
+    try {
+      latest.disks().commit(session(), put(znode, bytes));
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof KeeperException.NodeExistsException)) {
+        throw e;
+      }
+      latest.disks().commit(session(), Op.setData(znode, bytes, -1));
+    }
+  }
+
+  private Op put(String znode, byte[] bytes) throws IOException {
+    boolean exists = ZooKeeperClients.call(() -> curator.checkExists().forPath(znode)) != null;
+    return exists ? Op.setData(znode, bytes, -1) : EpochPointerReader.create(znode, bytes);
+  }
+
+  ZooKeeper session() throws IOException {
+    return ZooKeeperClients.call(curator.getZookeeperClient()::getZooKeeper);
+  }
+
+  void commitAsLeader(Op... changes) throws IOException, DeposedException {
+    String leader =
+        leaderZnode.orElseThrow(() -> new DeposedException("this process does not lead"));
+    List<Op> ops = new ArrayList<>(List.of(Op.check(leader, -1)));
+    ops.addAll(List.of(changes));
+    try {
+      ZooKeeperClients.call(() -> curator.getZookeeperClient().getZooKeeper().multi(ops));
+    } catch (IOException e) {
+      if (e.getCause() instanceof KeeperException refusal
+          && refusal.getResults() != null
+          && refusal.getResults().get(0) instanceof OpResult.ErrorResult check
+          && check.getErr() == KeeperException.Code.NONODE.intValue()) {
+        throw new DeposedException("the leader's znode %s is gone".formatted(leader));
+      }
+      throw e;
+    }
+  }
+}

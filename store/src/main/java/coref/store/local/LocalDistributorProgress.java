@@ -1,0 +1,120 @@
+package coref.store.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.store.snapshot.DistributorProgress;
+import coref.store.snapshot.OperatorRequests;
+import coref.store.snapshot.TicketCounter;
+import coref.store.DurableFiles;
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochAges;
+import coref.store.snapshot.EpochAttempts;
+import coref.store.snapshot.EpochLeases;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.IdleSearchProgress;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** One small file for each record. */
+final class LocalDistributorProgress implements DistributorProgress {
+  private static final Logger LOG = LoggerFactory.getLogger(LocalDistributorProgress.class);
+
+  private final Path folder;
+  private volatile EpochAttempts attempts = EpochAttempts.NONE;
+  private volatile IdleSearchProgress idleProgress = IdleSearchProgress.NONE;
+  private volatile DataLoss dataLoss = DataLoss.NONE;
+
+  LocalDistributorProgress(Path folder) throws IOException {
+    this.folder = folder;
+    Optional<String> loss = DurableFiles.readChecked(lossFile());
+    if (loss.isPresent()) {
+      dataLoss = DataLoss.fromBytes(loss.get().getBytes(UTF_8));
+    }
+    if (Files.exists(attemptsFile())) {
+      attempts = EpochAttempts.fromBytes(Files.readAllBytes(attemptsFile()));
+    }
+    if (Files.exists(idleFile())) {
+      idleProgress = IdleSearchProgress.fromBytes(Files.readAllBytes(idleFile()));
+    }
+  }
+
+  @Override
+  public EpochAttempts attempts() {
+    return attempts;
+  }
+
+  /** It is reported even if the disk is full. It has to outlast the process, but no power cut. */
+  @Override
+  public void record(EpochAttempts next) throws IOException {
+    attempts = next;
+    Files.write(attemptsFile(), next.toBytes());
+  }
+
+  @Override
+  public IdleSearchProgress idleProgress() {
+    return idleProgress;
+  }
+
+  @Override
+  public void record(IdleSearchProgress next) throws IOException {
+    idleProgress = next;
+    Files.write(idleFile(), next.toBytes());
+  }
+
+  @Override
+  public EpochAges ages() throws IOException {
+    return DurableFiles.readChecked(agesFile()).map(EpochAges::fromText).orElse(EpochAges.NONE);
+  }
+
+  @Override
+  public void record(EpochAges ages) throws IOException {
+    DurableFiles.replaceChecked(agesFile(), ages.toText());
+  }
+
+  @Override
+  public DataLoss dataLoss() {
+    return dataLoss;
+  }
+
+  /** The file answers for the moments after a restart, until the loss is found again. */
+  @Override
+  public void record(DataLoss found) {
+    dataLoss = found;
+    try {
+      if (found.ledgers().isEmpty()) {
+        Files.deleteIfExists(lossFile());
+      } else {
+        DurableFiles.replaceChecked(lossFile(), new String(found.toBytes(), UTF_8) + "\n");
+      }
+    } catch (IOException e) {
+      LOG.warn("{} stays behind for now: {}", lossFile(), e.toString());
+    }
+  }
+
+  private Path lossFile() {
+    return folder.resolve("lost");
+  }
+
+  private Path agesFile() {
+    return folder.resolve("ages");
+  }
+
+  private Path idleFile() {
+    return folder.resolve("idle-search");
+  }
+
+  private Path attemptsFile() {
+    return folder.resolve("attempts");
+  }
+
+}

@@ -1,0 +1,86 @@
+package coref.store.local;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import coref.store.snapshot.DistributorProgress;
+import coref.store.snapshot.OperatorRequests;
+import coref.store.snapshot.TicketCounter;
+import java.util.function.Supplier;
+import coref.store.DurableFiles;
+import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.EpochAges;
+import coref.store.snapshot.EpochAttempts;
+import coref.store.snapshot.EpochLeases;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.IdleSearchProgress;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.PurgeTracker;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.NoSuchFileException;
+import java.nio.file.Path;
+import java.util.Arrays;
+import java.util.HashSet;
+import java.util.Optional;
+import java.util.Set;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/** The counts of requests are files. A consent is not stored, so a restart asks for it again. */
+final class LocalOperatorRequests implements OperatorRequests {
+  private final Path folder;
+  private final Supplier<Manifest> latest;
+  private volatile long refitRequests;
+  private volatile long retryRequests;
+  private volatile DataLoss.SalvageConsent consent = DataLoss.SalvageConsent.NONE;
+
+  LocalOperatorRequests(Path folder, Supplier<Manifest> latest) throws IOException {
+    this.folder = folder;
+    this.latest = latest;
+    refitRequests = MirroredFile.readCounter(refitFile());
+    retryRequests = MirroredFile.readCounter(retryFile());
+  }
+
+  @Override
+  public DataLoss.SalvageConsent consent() {
+    return consent;
+  }
+
+  @Override
+  public void consent(DataLoss.SalvageConsent given) {
+    consent = given;
+  }
+
+  @Override
+  public synchronized void requestRefit() throws IOException {
+    long requests = Math.max(refitRequests, latest.get().refitRequests()) + 1;
+    MirroredFile.writeCounter(refitFile(), requests);
+    refitRequests = requests;
+  }
+
+  @Override
+  public long refitRequests() {
+    return refitRequests;
+  }
+
+  @Override
+  public synchronized void requestRetry() throws IOException {
+    long requests = Math.max(retryRequests, latest.get().resolution().quarantine().retryRequests()) + 1;
+    MirroredFile.writeCounter(retryFile(), requests);
+    retryRequests = requests;
+  }
+
+  @Override
+  public long retryRequests() {
+    return retryRequests;
+  }
+
+  private Path refitFile() {
+    return folder.resolve("refit-requests");
+  }
+
+  private Path retryFile() {
+    return folder.resolve("retry-requests");
+  }
+
+}

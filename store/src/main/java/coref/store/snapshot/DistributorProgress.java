@@ -1,0 +1,48 @@
+package coref.store.snapshot;
+
+import coref.store.snapshot.EpochPointer.DeposedException;
+import java.io.IOException;
+
+/** What the distributor stores beside the snapshots, for the status and for its successor. */
+public interface DistributorProgress {
+  /** What the distributor last recorded. It may lag, and may be of an epoch that is published. */
+  EpochAttempts attempts() throws IOException;
+
+  /**
+   * Replaces the record of attempts.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(EpochAttempts attempts) throws IOException, DeposedException;
+
+  /** How far the idle search had come when it last said so. It may lag. */
+  IdleSearchProgress idleProgress() throws IOException;
+
+  /**
+   * Replaces the record of the idle search.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(IdleSearchProgress progress) throws IOException, DeposedException;
+
+  /** What a distributor last recorded. It may lag. */
+  EpochAges ages() throws IOException;
+
+  /**
+   * Replaces the record of ages.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(EpochAges ages) throws IOException, DeposedException;
+
+  /** What the distributor last found to be lost. It may lag, and may be of an older snapshot. */
+  DataLoss dataLoss() throws IOException;
+
+  /**
+   * Replaces the record of damage.
+   *
+   * @throws DeposedException unless the caller leads
+   */
+  void record(DataLoss dataLoss) throws IOException, DeposedException;
+
+}

@@ -1,0 +1,25 @@
+package coref.store.snapshot;
+
+import java.io.IOException;
+
+/** What operators have asked of the distributor, or have allowed it. */
+public interface OperatorRequests {
+  /** What an operator last agreed to give up. It may lag. */
+  DataLoss.SalvageConsent consent() throws IOException;
+
+  /** Replaces that. Any node may. */
+  void consent(DataLoss.SalvageConsent consent) throws IOException;
+
+  /** Asks for a refit, durably. Any node may. */
+  void requestRefit() throws IOException;
+
+  /** How many refits were ever asked for. A manifest says how many of them it has processed. */
+  long refitRequests() throws IOException;
+
+  /** Asks, durably, that all quarantined mentions are tried again. Any node may. */
+  void requestRetry() throws IOException;
+
+  /** How many such retries were ever asked for. A resolution says how many it has processed. */
+  long retryRequests() throws IOException;
+
+}
