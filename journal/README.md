@@ -142,6 +142,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 **Testing and measuring**
 
 - [Names and layout; libraries in place of our own parser and caches](names-and-layout.md)
+- [An epoch that one can read: maintenance tasks, passes, and the refit as a table](readable-epoch.md)
 - [Planted bugs and mutation testing](mutation-testing.md)
 - [An outside check of the promises](an-outside-check.md)
 - [Fuzzing that luck cannot fail](fuzzing.md)

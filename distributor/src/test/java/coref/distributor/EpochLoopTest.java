@@ -263,7 +263,10 @@ final class EpochLoopTest {
     await(() -> "LostLedgers".equals(pointer().progress().attempts().cause()));
 
     duringAnEpoch = () -> copy.toFile().renameTo(file.toFile());
-    pointer().requests().consent(new DataLoss.SalvageConsent(pointer().progress().dataLoss().fingerprint(), List.of()));
+    pointer()
+        .requests()
+        .consent(
+            new DataLoss.SalvageConsent(pointer().progress().dataLoss().fingerprint(), List.of()));
     await(() -> pointer().latest().epoch() > 0);
     assertThat(idsIn(pointer().latest())).containsOnly("b", "c");
   }
@@ -354,7 +357,9 @@ final class EpochLoopTest {
   @Test
   void failuresAreRememberedAcrossARestartWhichCountsAsOne() throws Exception {
     append("a");
-    pointer().progress().record(EpochAttempts.of(1).failed("IOException", "no room", 1).running(null));
+    pointer()
+        .progress()
+        .record(EpochAttempts.of(1).failed("IOException", "no room", 1).running(null));
     local.close();
     open();
     List<EpochAttempts> seen = new CopyOnWriteArrayList<>();

@@ -332,7 +332,9 @@ final class FullDiskTest {
       try {
         snapshot =
             builder.build(
-                snapshot, files.log().cut(snapshot.cut()), files.pointer().requests().refitRequests());
+                snapshot,
+                files.log().cut(snapshot.cut()),
+                files.pointer().requests().refitRequests());
         files.pointer().publish(snapshot);
         collector.onPublished(snapshot);
         collector.collect();

@@ -471,7 +471,8 @@ final class QuarantineTest {
     List<Integer> due = new ArrayList<>();
     for (int tick = 1; tick <= 8; tick++) {
       clock.addAndGet(QuarantineRetrySchedule.FIRST_DELAY.toNanos());
-      if (schedule.isDue(new ResolutionState.QuarantineCounts(1, 0, pointer.requests().retryRequests()))) {
+      if (schedule.isDue(
+          new ResolutionState.QuarantineCounts(1, 0, pointer.requests().retryRequests()))) {
         due.add(tick);
       }
     }
@@ -526,7 +527,8 @@ final class QuarantineTest {
     for (int attempt = 0; attempt < 40; attempt++) {
       try {
         pointer.publish(
-            builder.build(base, local.storage.log().cut(base.cut()), pointer.requests().refitRequests()));
+            builder.build(
+                base, local.storage.log().cut(base.cut()), pointer.requests().refitRequests()));
         return checked(pointer.latest());
       } catch (RuntimeException e) {
         last = e;

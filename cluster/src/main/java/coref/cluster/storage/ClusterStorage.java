@@ -160,7 +160,9 @@ public final class ClusterStorage implements Storage {
   }
 
   private long lostOnRunningNodes() throws IOException {
-    return pointer().progress().dataLoss().ledgers().stream().filter(it -> it.downNodes().isEmpty()).count();
+    return pointer().progress().dataLoss().ledgers().stream()
+        .filter(it -> it.downNodes().isEmpty())
+        .count();
   }
 
   /** Says why the newest epoch cannot be learned, if that is known. May block. */

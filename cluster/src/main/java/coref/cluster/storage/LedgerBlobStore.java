@@ -11,7 +11,6 @@ import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
-import coref.cluster.zookeeper.ThreeDisks;
 import coref.store.BlobStore;
 import java.io.IOException;
 import java.io.InputStream;

@@ -3,11 +3,8 @@ package coref.cluster.storage;
 import static coref.cluster.storage.EpochPointerState.TICKETS;
 import static java.util.Comparator.comparingLong;
 
-import coref.store.snapshot.DistributorProgress;
-import coref.store.snapshot.OperatorRequests;
-import coref.store.snapshot.TicketCounter;
-import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.snapshot.TicketCounter;
 import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;

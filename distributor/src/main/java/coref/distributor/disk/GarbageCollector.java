@@ -173,7 +173,8 @@ public final class GarbageCollector implements AutoCloseable {
     ErasureState erasures = latest.erasures();
     long beyondGrace = publishedFor(Math.min(retentionNanos, PURGE_GRACE.toNanos()));
     expired = Math.max(expired, Math.min(beyondGrace, Math.min(roomNeededBefore, latest.epoch())));
-    if (expired > retired && storage.pointer().progress().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
+    if (expired > retired
+        && storage.pointer().progress().dataLoss().count(DataLoss.Kind.RECORD) > 0) {
       expired = retired; // A salvage finds rows of a lost segment in the snapshot before it.
     }
     Set<Long> leased =

@@ -315,7 +315,8 @@ public final class Salvager {
       try {
         older = stacksAt(pointer, epoch, published.provenance().format());
       } catch (IOException e) {
-        var unused = pointer.progress().attempts(); // Fails if it is the pointer that is out of reach.
+        var unused =
+            pointer.progress().attempts(); // Fails if it is the pointer that is out of reach.
         LOG.warn("The salvage cannot read epoch {}: {}", epoch, e.toString());
         continue;
       }

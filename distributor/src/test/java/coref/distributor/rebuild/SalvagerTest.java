@@ -2,11 +2,11 @@ package coref.distributor.rebuild;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
-import coref.store.snapshot.DistributorProgress;
 import coref.inference.schema.ResolutionState;
 import coref.store.compaction.LostSegment;
 import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
+import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochAttempts;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochReport;
@@ -35,7 +35,10 @@ final class SalvagerTest {
     InvocationHandler secondIsLost =
         (proxy, method, arguments) -> {
           if (method.getName().equals("progress")) {
-            return Proxy.newProxyInstance(getClass().getClassLoader(), new Class<?>[] {DistributorProgress.class}, (progress, asked, none) -> EpochAttempts.NONE);
+            return Proxy.newProxyInstance(
+                getClass().getClassLoader(),
+                new Class<?>[] {DistributorProgress.class},
+                (progress, asked, none) -> EpochAttempts.NONE);
           }
           if (arguments[0].equals(2L)) {
             throw new IOException("no copy of its manifest can be read");

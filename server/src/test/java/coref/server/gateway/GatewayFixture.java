@@ -6,7 +6,6 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.joining;
 
-import java.util.function.Supplier;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.rpc.EventLoop;
@@ -57,6 +56,7 @@ import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.concurrent.atomic.AtomicReference;
 import java.util.function.Consumer;
+import java.util.function.Supplier;
 import java.util.function.UnaryOperator;
 import java.util.stream.IntStream;
 
@@ -376,7 +376,9 @@ final class GatewayFixture implements Deployment, AutoCloseable {
             new Class<?>[] {type},
             (proxy, method, arguments) -> {
               boolean isPart = Set.of("progress", "requests", "tickets").contains(method.getName());
-              if (cutOff && !isPart && !Set.of("pollInterval", "leases").contains(method.getName())) {
+              if (cutOff
+                  && !isPart
+                  && !Set.of("pollInterval", "leases").contains(method.getName())) {
                 if (method.getExceptionTypes().length == 0) {
                   return Optional.empty();
                 }

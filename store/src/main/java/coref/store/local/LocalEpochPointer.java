@@ -1,19 +1,13 @@
 package coref.store.local;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import coref.store.snapshot.DistributorProgress;
-import coref.store.snapshot.OperatorRequests;
-import coref.store.snapshot.TicketCounter;
 import coref.store.DurableFiles;
-import coref.store.snapshot.DataLoss;
-import coref.store.snapshot.EpochAges;
-import coref.store.snapshot.EpochAttempts;
+import coref.store.snapshot.DistributorProgress;
 import coref.store.snapshot.EpochLeases;
 import coref.store.snapshot.EpochPointer;
-import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.OperatorRequests;
 import coref.store.snapshot.PurgeTracker;
+import coref.store.snapshot.TicketCounter;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.NoSuchFileException;

@@ -1,30 +1,11 @@
 package coref.store.local;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import coref.store.snapshot.DistributorProgress;
-import coref.store.snapshot.OperatorRequests;
-import coref.store.snapshot.TicketCounter;
-import java.util.function.Supplier;
-import coref.store.DurableFiles;
 import coref.store.snapshot.DataLoss;
-import coref.store.snapshot.EpochAges;
-import coref.store.snapshot.EpochAttempts;
-import coref.store.snapshot.EpochLeases;
-import coref.store.snapshot.EpochPointer;
-import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.PurgeTracker;
+import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.NoSuchFileException;
 import java.nio.file.Path;
-import java.util.Arrays;
-import java.util.HashSet;
-import java.util.Optional;
-import java.util.Set;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
+import java.util.function.Supplier;
 
 /** The counts of requests are files. A consent is not stored, so a restart asks for it again. */
 final class LocalOperatorRequests implements OperatorRequests {
@@ -65,7 +46,8 @@ final class LocalOperatorRequests implements OperatorRequests {
 
   @Override
   public synchronized void requestRetry() throws IOException {
-    long requests = Math.max(retryRequests, latest.get().resolution().quarantine().retryRequests()) + 1;
+    long requests =
+        Math.max(retryRequests, latest.get().resolution().quarantine().retryRequests()) + 1;
     MirroredFile.writeCounter(retryFile(), requests);
     retryRequests = requests;
   }
@@ -82,5 +64,4 @@ final class LocalOperatorRequests implements OperatorRequests {
   private Path retryFile() {
     return folder.resolve("retry-requests");
   }
-
 }

@@ -44,5 +44,4 @@ public interface DistributorProgress {
    * @throws DeposedException unless the caller leads
    */
   void record(DataLoss dataLoss) throws IOException, DeposedException;
-
 }

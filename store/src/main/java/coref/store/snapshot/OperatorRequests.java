@@ -21,5 +21,4 @@ public interface OperatorRequests {
 
   /** How many such retries were ever asked for. A resolution says how many it has processed. */
   long retryRequests() throws IOException;
-
 }

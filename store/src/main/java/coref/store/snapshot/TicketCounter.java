@@ -30,5 +30,4 @@ public interface TicketCounter {
   default long placeOf(long ticket) throws IOException {
     return ticket;
   }
-
 }

@@ -72,7 +72,9 @@ class LocalDamageTest {
             assertThat(storage.pointer().purges().purgeRequests()).as("%s", file).isOne();
             assertThat(storage.pointer().purges().erasureRequests()).as("%s", file).isOne();
             Files.write(file, sound);
-            assertThat(storage.pointer().tickets().nextTicket()).as("%s", file).isEqualTo(++lastTicket);
+            assertThat(storage.pointer().tickets().nextTicket())
+                .as("%s", file)
+                .isEqualTo(++lastTicket);
           }
         }
       }

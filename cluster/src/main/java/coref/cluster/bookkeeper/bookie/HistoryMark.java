@@ -8,7 +8,6 @@ import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
 import java.io.IOException;

@@ -127,7 +127,7 @@ final class LoadEndpoint implements AutoCloseable {
     return tickets
         .call(
             () -> {
-              long ticket = deployment.storage().pointer().nextConfirmedTicket();
+              long ticket = deployment.storage().pointer().tickets().nextConfirmedTicket();
               drawn.accumulateAndGet(ticket, Math::max);
               return ticket;
             })

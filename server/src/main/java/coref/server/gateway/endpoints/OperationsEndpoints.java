@@ -15,9 +15,9 @@ import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.EpochPointer;
-import coref.store.snapshot.OperatorRequests;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.OperatorRequests;
 import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;
 import java.io.InputStream;
@@ -126,7 +126,9 @@ public final class OperationsEndpoints {
                 () -> {
                   EpochPointer pointer = deployment.storage().pointer();
                   metrics.recordSnapshot(
-                      pointer.progress().attempts(), pointer.progress().dataLoss(), pointer.progress().idleProgress());
+                      pointer.progress().attempts(),
+                      pointer.progress().dataLoss(),
+                      pointer.progress().idleProgress());
                   metrics.recordStalled(deployment.isStalled(ingest.oldestWaiting()));
                   return null;
                 })

@@ -46,7 +46,8 @@ public record Tickets(Deployment deployment, BoundedThreadPool blocking) {
   Places of(ApiRequest request) throws IOException {
     long now = pointer().tickets().nextTicket();
     return new Places(
-        isIn(request) ? before(now, request, pointer().tickets().placeOf(given(request))) : now, now);
+        isIn(request) ? before(now, request, pointer().tickets().placeOf(given(request))) : now,
+        now);
   }
 
   /** It blocks. */
