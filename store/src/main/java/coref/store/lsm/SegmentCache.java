@@ -9,7 +9,7 @@ import coref.store.DurableFiles;
 import coref.store.ThreadPools;
 import coref.store.segment.DamagedSegment;
 import coref.store.segment.Layer;
-import coref.store.segment.SegmentSalt;
+import coref.store.segment.SegmentBytes.Salt;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
@@ -162,7 +162,7 @@ public final class SegmentCache implements AutoCloseable {
       writing.add(file);
     }
     try {
-      int salt = SegmentSalt.draw();
+      int salt = Salt.draw();
       int checksum;
       try (OutputStream out = DiskReserve.guard(folder, Files.newOutputStream(file))) {
         SegmentWriter writer = new SegmentWriter(out, true, salt);

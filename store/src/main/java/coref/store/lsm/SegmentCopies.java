@@ -6,7 +6,7 @@ import coref.store.segment.CorruptSegmentException;
 import coref.store.segment.DamagedSegment;
 import coref.store.segment.FileBytes;
 import coref.store.segment.SegmentBytes;
-import coref.store.segment.SegmentSalt;
+import coref.store.segment.SegmentBytes.Salt;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.io.RandomAccessFile;
@@ -29,7 +29,7 @@ import java.util.zip.CRC32C;
  * over each copy. Whatever then passes a check in that copy is sound too. This is repeated until
  * nothing is gained, since one copy's index may lead to another's blocks.
  *
- * <p>A segment from before the {@link SegmentSalt} has checks that do not name it. There, a file
+ * <p>A segment from before the {@link Salt} has checks that do not name it. There, a file
  * that shows itself to be another segment's is left out.
  */
 final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
@@ -110,7 +110,7 @@ final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
     }
     if (!isWhole()) {
       List<Copy> usable = new ArrayList<>(copies);
-      if (segment.salt() == SegmentSalt.NONE) {
+      if (segment.salt() == Salt.NONE) {
         usable.removeIf(this::isAnotherSegment);
       }
       // It has zeros where nothing is sound, which may serve better than any copy's noise.

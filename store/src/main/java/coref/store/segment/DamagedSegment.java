@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.store.segment.SegmentBytes.Salt;
 import coref.inference.dataflow.Table;
 import java.util.ArrayList;
 import java.util.Arrays;
@@ -17,7 +18,7 @@ import java.util.stream.Stream;
  * is not known what the segment said. Without its list of tables, its {@link Landmarks} stand in,
  * or its {@link CutContents}, and a table of which they do not tell is one hole.
  *
- * <p>With a {@link SegmentSalt}, whatever passes a check is this segment's. An older file is
+ * <p>With a {@link Salt}, whatever passes a check is this segment's. An older file is
  * <em>identified</em> only by the list of tables at its end, or by landmarks that add up to its
  * length. Otherwise its rows may be another segment's.
  */
@@ -49,7 +50,7 @@ public final class DamagedSegment implements Layer, AutoCloseable {
     this.firstKey = firstKey;
     this.lastKey = lastKey;
     SegmentReader listed = open(file);
-    boolean isSalted = file.salt() != SegmentSalt.NONE;
+    boolean isSalted = file.salt() != Salt.NONE;
     boolean hasForeignParts =
         !isSalted && listed != null && !listed.agreesWith(Landmarks.find(file, IGNORED));
     if (listed != null) {

@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.store.segment.SegmentBytes.Salt;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.store.segment.SegmentBytes.Window;
@@ -120,7 +121,7 @@ record Landmarks(long cleared, List<TableHeader> headers, long unknown, Optional
   }
 
   private static int checksum(byte[] body, long offset, int salt) {
-    return RowBlock.crc(body, 0, body.length) ^ (int) offset ^ SegmentSalt.mask(salt, offset);
+    return RowBlock.crc(body, 0, body.length) ^ (int) offset ^ Salt.mask(salt, offset);
   }
 
   static long bitsOf(List<TableHeader> headers) {

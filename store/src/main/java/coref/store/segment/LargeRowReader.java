@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.store.segment.SegmentBytes.Salt;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ChunkReader;
 import java.util.Iterator;
@@ -23,7 +24,7 @@ public final class LargeRowReader implements Iterator<byte[]> {
   LargeRowReader(SegmentBytes bytes, long start, long end) {
     this.bytes = bytes;
     this.offset = start;
-    this.mask = SegmentSalt.mask(bytes.salt(), start);
+    this.mask = Salt.mask(bytes.salt(), start);
     this.checksumOffset = end - Integer.BYTES;
   }
 

@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.store.segment.SegmentBytes.Salt;
 import com.github.luben.zstd.ZstdException;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ByteReader;
@@ -98,7 +99,7 @@ public final class SegmentReader implements Layer {
   static int checksum(byte[] contents, int version, int salt) {
     return RowBlock.crc(contents, 0, contents.length)
         ^ (version - OLDEST_VERSION)
-        ^ SegmentSalt.mask(salt, 0);
+        ^ Salt.mask(salt, 0);
   }
 
   @Override

@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.store.segment.SegmentBytes.Salt;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ByteWriter;
 import java.io.IOException;
@@ -27,7 +28,7 @@ public final class SegmentWriter {
 
   static final int VERSION = 8;
 
-  /** The same layout, without a {@link SegmentSalt}. */
+  /** The same layout, without a {@link Salt}. */
   static final int UNSALTED_VERSION = 7;
 
   private final ChecksummedOutput out;
@@ -39,20 +40,20 @@ public final class SegmentWriter {
 
   /** Without a salt. Text is not worth compressing in a segment that lives for one epoch only. */
   public SegmentWriter(OutputStream stream, boolean compressText) throws IOException {
-    this(stream, compressText, SegmentSalt.NONE);
+    this(stream, compressText, Salt.NONE);
   }
 
   public SegmentWriter(OutputStream stream, boolean compressText, int salt) throws IOException {
     this.out = new ChecksummedOutput(stream, salt);
     this.compressText = compressText;
     out.next().fixed64(MAGIC).fixed32(versionFor(salt));
-    if (salt != SegmentSalt.NONE) {
+    if (salt != Salt.NONE) {
       out.next().fixed32(salt);
     }
   }
 
   static int versionFor(int salt) {
-    return salt == SegmentSalt.NONE ? UNSALTED_VERSION : VERSION;
+    return salt == Salt.NONE ? UNSALTED_VERSION : VERSION;
   }
 
   /**

@@ -1,5 +1,6 @@
 package coref.store.segment;
 
+import coref.store.segment.SegmentBytes.Salt;
 import com.github.luben.zstd.ZstdCompressCtx;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ByteWriter;
@@ -137,7 +138,7 @@ final class TableWriter implements AutoCloseable {
     }
     for (FullBlock fullBlock : waiting) {
       byte[] stored = compressed ? compressor.compress(fullBlock.bytes) : fullBlock.bytes;
-      int mask = SegmentSalt.mask(out.salt(), out.position());
+      int mask = Salt.mask(out.salt(), out.position());
       out.write(stored);
       out.next().fixed32(RowBlock.crc(stored, 0, stored.length) ^ mask);
       index.fixed64(fullBlock.last).fixed32(stored.length + Integer.BYTES);

@@ -2,7 +2,7 @@ package coref.store.snapshot;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
-import coref.store.segment.SegmentSalt;
+import coref.store.segment.SegmentBytes.Salt;
 import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
@@ -13,7 +13,7 @@ import java.util.stream.Stream;
  * Names one immutable file of a shard's rows in one family of tables, and the keys for which it
  * counts. Compaction replaces a large file piece by piece, so the file may hold more.
  *
- * @param salt its {@link SegmentSalt}
+ * @param salt its {@link Salt}
  * @param replicas the addresses of the nodes that hold the file. Empty if the blob store keeps
  *     track of them itself
  */
@@ -37,7 +37,7 @@ public record Segment(
   /** An entry as the manifests before version 5 had it. */
   public Segment(
       TableFamily family, long blob, long bytes, int checksum, long firstKey, long lastKey) {
-    this(family, blob, bytes, checksum, SegmentSalt.NONE, firstKey, lastKey, List.of());
+    this(family, blob, bytes, checksum, Salt.NONE, firstKey, lastKey, List.of());
   }
 
   /** What is left, in up to two pieces, when the keys from first to last no longer count. */
@@ -81,7 +81,7 @@ public record Segment(
     long previous = 0;
     List<String> replicas = List.of();
     for (Segment segment : stack) {
-      boolean hasSalt = segment.salt != SegmentSalt.NONE;
+      boolean hasSalt = segment.salt != Salt.NONE;
       boolean hasOtherReplicas = !segment.replicas.equals(replicas);
       out.varint(
           segment.family.code()
@@ -118,7 +118,7 @@ public record Segment(
               blob,
               in.varint(),
               in.fixed32(),
-              (kind & HAS_SALT) != 0 ? in.fixed32() : SegmentSalt.NONE,
+              (kind & HAS_SALT) != 0 ? in.fixed32() : Salt.NONE,
               Long.reverse(in.varint()),
               Long.reverse(in.varint()) - 1,
               replicas));

@@ -13,7 +13,7 @@ import coref.store.segment.DamagedSegment;
 import coref.store.segment.FileBytes;
 import coref.store.segment.Layer;
 import coref.store.segment.RowCursor;
-import coref.store.segment.SegmentSalt;
+import coref.store.segment.SegmentBytes.Salt;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
@@ -121,7 +121,7 @@ class SurvivingRowRewriterTest {
         bytes[from] ^= (byte) (damage.equals("bit") ? 1 : 0);
         Path file = Files.write(dir.resolve("damaged"), bytes);
         try (DamagedSegment left =
-            new DamagedSegment(new FileBytes(file), SegmentSalt.NONE, 0, Long.MAX_VALUE)) {
+            new DamagedSegment(new FileBytes(file), Salt.NONE, 0, Long.MAX_VALUE)) {
           for (Table table : List.of(text, older)) {
             for (long key : rows.keySet()) {
               if (!left.isHole(table.id(), key)) {

@@ -8,7 +8,7 @@ import static org.junit.jupiter.api.Assumptions.assumeTrue;
 import coref.inference.dataflow.Table;
 import coref.store.BlobStore;
 import coref.store.segment.DamagedSegment;
-import coref.store.segment.SegmentSalt;
+import coref.store.segment.SegmentBytes.Salt;
 import coref.store.segment.SegmentTest;
 import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Segment;
@@ -256,7 +256,7 @@ final class SegmentCopiesTest {
   }
 
   private int lastSalt() {
-    return salted ? written : SegmentSalt.NONE;
+    return salted ? written : Salt.NONE;
   }
 
   private static byte[] row(String text, int key) {
