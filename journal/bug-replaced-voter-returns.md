@@ -1,5 +1,7 @@
 # A replaced voter and two empty disks made a quorum of the past
 
+*What was given up here has been mended: [of three votes, none moves unasked](no-vote-moves-unasked.md).*
+
 **How it showed.** A founder died, and was replaced. After a loss of power the other two founders returned empty, the dead one with its disk, and the new voters late. The three served epoch 1 after epoch 6.
 
 **Cause.** An empty voter polled the voters that its seeds named, and a poll counted even if most of them were empty.

@@ -140,7 +140,11 @@ def replaced_voter_returns(injector):
     replaced, *founders = injector.any_nodes(3)
     replaced.kill()
     with injector.fault([replaced], what="replaced"):
-        added = _grow(injector)
+        with injector.fault(founders, what=f"{replaced.name} is declared lost"):
+            outages.kill_together(founders)
+            for node in founders:
+                node.start(more=["--set", f"lost-voters={replaced.address}"])
+            added = _grow(injector)
         injector.expect_copies(cluster.others(replaced))
         injector.expect_progress(cluster.others(replaced), epochs=4)
     outages.kill_together(cluster.nodes)

@@ -3,6 +3,7 @@ package coref.cluster.voter;
 import static java.util.Comparator.comparingLong;
 
 import com.google.common.collect.Sets;
+import com.google.common.util.concurrent.RateLimiter;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
@@ -11,6 +12,7 @@ import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.FailureDetector;
+import coref.cluster.zookeeper.LostVoters;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
@@ -46,6 +48,7 @@ final class EnsembleReconfigurer {
   private final FailureDetector<NodeAddress> silentVoters;
   private final FailureDetector<NodeAddress> silentObservers = new FailureDetector<>(JOIN_TIMEOUT);
   private final FailureDetector<ClusterMember> downMembers;
+  private final RateLimiter warnings = RateLimiter.create(1.0 / 30);
 
   private MembershipCache membership;
 
@@ -92,6 +95,16 @@ final class EnsembleReconfigurer {
     lost.addAll(
         silentObservers.timedOut(
             Sets.difference(Set.copyOf(now.joining().values()), heard.keySet())));
+    Set<NodeAddress> awaited = awaited(now, heard.keySet(), LostVoters.inForce(node));
+    if (!awaited.isEmpty()) {
+      if (lost.containsAll(awaited) && warnings.tryAcquire()) {
+        LOG.warn(
+            "Writes wait for the voter on {}. Start its node. If its disk is gone for good, start an empty node at its address, or restart the other voters with --set {}=ADDRESS",
+            awaited,
+            LostVoters.SETTING);
+      }
+      return;
+    }
     VoterEnsemble next = next(now, node.address(), members, heard.keySet(), lost);
     if (!next.equals(now)) {
       LOG.info(
@@ -101,6 +114,18 @@ final class EnsembleReconfigurer {
           next.joining());
       ZooKeeperClients.call(() -> reconfigure(now, next));
     }
+  }
+
+  /**
+   * The voters without which the list must not change. Two of three could change it, but if they
+   * went back to old copies of their disks, the third would join them in the past. Once the
+   * operator has declared it lost, its disk counts as stale.
+   */
+  static Set<NodeAddress> awaited(
+      VoterEnsemble now, Set<NodeAddress> serving, Set<NodeAddress> declaredLost) {
+    return now.size() > NodeConfig.REPLICATION_FACTOR
+        ? Set.of()
+        : Sets.difference(Set.copyOf(now.voters()), Sets.union(serving, declaredLost));
   }
 
   private byte[] reconfigure(VoterEnsemble now, VoterEnsemble next) throws Exception {

@@ -115,6 +115,22 @@ class EnsembleReconfigurerTest {
   }
 
   @Test
+  void threeVotersChangeOnlyWithAllThreeOrOnceTheThirdIsDeclaredLost() {
+    assertThat(awaited("abc", "ab", "")).containsExactlyElementsOf(nodes("c"));
+    assertThat(awaited("abc", "ab", "d")).containsExactlyElementsOf(nodes("c"));
+    assertThat(awaited("abc", "ab", "c")).isEmpty();
+    assertThat(awaited("abc", "abc", "")).isEmpty();
+    assertThat(awaited("abcd", "abc", "")).isEmpty();
+  }
+
+  private static Set<NodeAddress> awaited(String voters, String serving, String declaredLost) {
+    return EnsembleReconfigurer.awaited(
+        VoterEnsemble.initial(nodes(voters)),
+        Set.copyOf(nodes(serving)),
+        Set.copyOf(nodes(declaredLost)));
+  }
+
+  @Test
   void noChangeLeavesAQuorumThatNeedsTheNewcomer() {
     assertThat(next("abc+d", "bcd", "", "a", "")).isEqualTo("abc+d");
     assertThat(next("abcde+f", "abcf", "a", "de", "")).isEqualTo("abcde+f");
