@@ -82,6 +82,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Segment files, against RocksDB's and Lucene's](segment-format.md)
 - [Reading segments by position, not through a mapping](reading-by-position.md)
 - [One rebuild for upgrades, restores and lost segments](one-rebuild.md)
+- [Version 5 of the manifest, and a salt for each segment](manifest-version-5.md)
 - [An export holds its epoch by a lease](export-leases.md)
 - [Epoch numbers after a restore](epochs-after-a-restore.md)
 - [Erasure: a tombstone, and a purge that is the one rebuild](erasure.md)
@@ -89,7 +90,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Deleting blobs while distributors come and go](collection-without-locks.md)
 - [Where a node's disk goes](disk.md)
 - [Three copies in place of five](three-copies.md)
-- [Room: mentions first](room.md)
+- [Room: mentions first](room.md), and [room for a rebuild](room-for-a-rebuild.md)
 - [Patches: write what changed in a row](patches.md)
 - [Fewer bytes a day, and no cache](fewer-bytes-a-day.md), and why there are still three copies
 - [Searching by name without asking every shard](name-search.md)
@@ -101,6 +102,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Where the end of the log is kept](cutting-the-log.md)
 - [Reading the newest epoch](reading-the-newest-epoch.md)
 - [A voter that may have an old disk](voters-with-old-disks.md), and a model that broke five of our rules
+- [Of three votes, none moves unasked](no-vote-moves-unasked.md)
 - [When every copy of a ledger is lost](lost-ledgers.md)
 - [Zones](zones.md)
 - [Voters that are new, or wrong](voters-that-are-new-or-wrong.md)

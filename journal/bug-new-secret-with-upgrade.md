@@ -1,5 +1,8 @@
 # Personal tokens outlasted a secret that was changed with the upgrade
 
+*Overtaken. The guessing is deleted, and tokens that name no secret are suspended until `coref token confirm`. The objection below, that every upgrade would lock out all users, has lapsed:
+format 5 has bound its tokens, so only an upgrade from an older format meets this, and the command works while the conversion runs.*
+
 **How it showed.** `new-secret-with-upgrade`. The author of [the fix that binds tokens to the secret](bug-tokens-after-new-secret.md) listed it.
 
 **Cause.** Version 0.1's tokens say nothing of their secret, so the upgrade bound them to the one that it found.

@@ -1,5 +1,7 @@
 # A cluster's salvage gives up 256 KiB for one bad bit
 
+*The guesses at whose file a copy is now apply only to segments from before [the salt](manifest-version-5.md).*
+
 - **Showed:** `one-bit-costs-an-entry`, found by a tester of the fixes of the salvage. With two copies of each segment destroyed and one bit flipped in the third, 13,967 of 21,000 mentions were given up, and listed.
 - **Cause:** `UnreadableLedgerDetector.readSurvivors` handed over only entries whose digest holds, so the checks of the blocks never saw the rest of a damaged one. A bookie also kept back an entry within which its file ends,
   and the node's own damaged file was written over the copy in its cache.

@@ -1,5 +1,7 @@
 # On a nearly full disk, lost derived tables were never made again
 
+*Ingest now leaves [room for a rebuild](room-for-a-rebuild.md), and an upgrade checks first.*
+
 **How it showed.** `cases/rebuild-on-a-full-disk`: `serve` lost one file of summaries, and published nothing for two minutes, in 32 attempts.
 
 **Causes.** A rebuild wrote its tables beside the old ones. And a failed attempt's blobs were deleted, but not their links in `segments/`, which kept the room for another minute.

@@ -6,7 +6,6 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.NodeSupervisor;
-import coref.cluster.tls.EarlierSecret;
 import coref.cluster.tls.NodeTls;
 import coref.model.mentions.BadInputException;
 import coref.server.gateway.http.ListenAddress;
@@ -67,40 +66,6 @@ class NodeCertificatesTest {
         .isEqualTo(pem(nodes.get(1)))
         .isNotEqualTo(pem(newCluster(Map.of()).get(0)));
     assertThat(NodeTls.of(nodes.get(0)).orElseThrow().expires()).isAfter("9999-01-01T00:00:00Z");
-  }
-
-  @Test
-  void theOlderVersionsKeyTellsAtEachStartWhetherTheSecretIsStillTheSame() throws IOException {
-    NodeConfig node = newCluster(Map.of()).get(0);
-    Path file = Path.of(node.secretFile());
-    String secret = Files.readString(file);
-    NodeTls.renew(node);
-    Files.writeString(node.path("voters"), "");
-    for (String next :
-        List.of("0123456789abcdef".repeat(4), secret, "9876543210fedcba".repeat(4))) {
-      Files.writeString(file, next);
-      NodeTls.renew(node);
-      assertThat(EarlierSecret.differs(node)).isEqualTo(!next.equals(secret));
-    }
-  }
-
-  @Test
-  void withoutSuchAKeyTheLastApplicationInTheWorkersLogTells() throws IOException {
-    NodeConfig node = newCluster(Map.of("node-tls", "off")).get(0);
-    Path file = Path.of(node.secretFile());
-    String secret = Files.readString(file);
-    String line = "INFO  Worker: Asked to launch executor app-1/0 for coref-%s\n";
-    String name = node.secret().deriveUnstretched("spark/name").substring(0, 8);
-    Files.createDirectories(node.path("logs"));
-    Files.writeString(
-        node.path("logs/worker.log"), line.formatted("00000000") + line.formatted(name));
-    Files.writeString(node.path("voters"), "");
-    for (String next : List.of("0123456789abcdef".repeat(4), secret)) {
-      Files.writeString(file, next);
-      NodeTls.renew(node);
-      assertThat(EarlierSecret.differs(node)).isEqualTo(!next.equals(secret));
-      Files.writeString(node.path("logs/worker.log"), line.formatted("11111111"));
-    }
   }
 
   @Test

@@ -17,6 +17,7 @@ import coref.model.Summary;
 import coref.model.mentions.Mention;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
+import coref.store.RebuildReserve;
 import coref.store.Storage;
 import coref.store.local.LocalStorage;
 import coref.store.log.Cut;
@@ -190,18 +191,8 @@ final class FullDiskTest {
 
   @Test
   void derivedTablesThatAreLostAreMadeAgainWhereTheyDoNotFitTwice() throws Exception {
-    Segment lost =
-        snapshot.segments().get(0).stream()
-            .filter(it -> it.family() != TableFamily.RECORD)
-            .findFirst()
-            .orElseThrow();
-    disk.delete(lost.blob());
+    DataLoss loss = loseADerivedSegment();
     disk.leave(derivedBytes() * 3 / 4);
-    DataLoss loss =
-        new DataLoss(
-            snapshot.epoch(),
-            List.of(
-                new DataLoss.LostLedger(lost.blob(), DataLoss.Kind.DERIVED, 0, null, List.of())));
     assertThatThrownBy(() -> builder.salvager().salvage(snapshot, loss))
         .hasStackTraceContaining("No space left");
     collector.discardAttempts();
@@ -222,6 +213,23 @@ final class FullDiskTest {
     collector.discardAttempts();
     snapshot = upgrade.run();
 
+    publish();
+    requireWholeAndExact();
+  }
+
+  @ParameterizedTest
+  @ValueSource(booleans = {false, true})
+  void whatIngestLeavesFreeIsEnoughForASalvageBesideTheOldTables(boolean ofTheRecord)
+      throws Exception {
+    while (!resolution().settled()) {
+      publish();
+    }
+    DataLoss loss = ofTheRecord ? loseASegmentOfTheRecord() : loseADerivedSegment();
+    disk.leave(RebuildReserve.onEachDisk(snapshot, 1, 1));
+
+    snapshot = builder.salvager().salvage(snapshot, loss);
+
+    sent = (int) resolution().mentions();
     publish();
     requireWholeAndExact();
   }
@@ -269,7 +277,7 @@ final class FullDiskTest {
     requireWholeAndExact();
   }
 
-  /** A known issue, which is expected to fail: a repeated salvage needs the old entities again. */
+  /** Once something else has taken the reserve: a repeated salvage needs the old entities again. */
   @Test
   void aSalvageWaitsForRoomForItsTablesBesideTheOldOnes() throws Exception {
     DataLoss loss = loseASegmentOfTheRecord();
@@ -277,6 +285,19 @@ final class FullDiskTest {
 
     failsForLackOfRoom(loss);
     failsForLackOfRoom(loss);
+  }
+
+  private DataLoss loseADerivedSegment() throws IOException {
+    long lost =
+        snapshot.segments().get(0).stream()
+            .filter(it -> it.family() != TableFamily.RECORD)
+            .findFirst()
+            .orElseThrow()
+            .blob();
+    disk.delete(lost);
+    return new DataLoss(
+        snapshot.epoch(),
+        List.of(new DataLoss.LostLedger(lost, DataLoss.Kind.DERIVED, 0, null, List.of())));
   }
 
   private DataLoss loseASegmentOfTheRecord() throws IOException {

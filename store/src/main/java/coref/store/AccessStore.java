@@ -30,6 +30,13 @@ public interface AccessStore {
   record AuditRecord(long number, byte[] bytes) {
     private static final String RESTORE = "restore ";
 
+    /** The first byte of a record that has {@link Orders}, and no entries. */
+    static final byte ORDERS_TAG = 1;
+
+    public boolean hasOrders() {
+      return bytes.length > 0 && bytes[0] == ORDERS_TAG;
+    }
+
     /** Lines that count only if the attempt at a restore with this salt is published. */
     public static byte[] ofRestore(long salt, String entries) {
       return (RESTORE + salt + "\n" + entries).getBytes(UTF_8);
@@ -58,7 +65,7 @@ public interface AccessStore {
 
     /** Its lines, or none if it is of a restore that has not led to this snapshot. */
     public String entries(Provenance snapshot) {
-      String text = new String(bytes, UTF_8);
+      String text = hasOrders() ? "" : new String(bytes, UTF_8);
       if (!isOfARestore()) {
         return text;
       }

@@ -16,6 +16,7 @@ import java.util.Arrays;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
@@ -44,14 +45,10 @@ public record Orders(
     Set<Long> gaps) {
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  /**
-   * A record has three of these octal digits for each byte. They are all white space, so a reader
-   * of entries finds none in it. That includes the first version, to which an operator may go back
-   * while an upgrade is not published.
-   */
+  /** Before format 6, a record had three of these octal digits for each byte, and no tag. */
   private static final String DIGITS = " \t\013\f\034\035\036\037";
 
-  private static final int RECORD_BYTES = (16 << 10) / 3;
+  private static final int RECORD_BYTES = 16 << 10;
 
   /** In place of a salt, for orders that count whatever was restored or salvaged. */
   public static final long OWN = 0;
@@ -86,7 +83,7 @@ public record Orders(
         byte[] part = left.next();
         out.raw(part, 0, part.length);
       }
-      records.add(asBlanks(out.toBytes()));
+      records.add(out.toBytes());
     }
     return records;
   }
@@ -104,19 +101,11 @@ public record Orders(
 
   /** A salvage appends this before it reads. The next does not list earlier requests again. */
   public static byte[] startOfSalvage(long salt) {
-    return asBlanks(header(salt).toBytes());
+    return header(salt).toBytes();
   }
 
   private static ByteWriter header(long salt) {
-    return new ByteWriter().varint(salt);
-  }
-
-  private static byte[] asBlanks(byte[] bytes) {
-    byte[] blanks = new byte[3 * bytes.length];
-    for (int i = 0; i < blanks.length; i++) {
-      blanks[i] = (byte) DIGITS.charAt((bytes[i / 3] & 0xff) >> (3 * (i % 3)) & 7);
-    }
-    return blanks;
+    return new ByteWriter().varint(AuditRecord.ORDERS_TAG).varint(salt);
   }
 
   private static byte[] fromBlanks(byte[] blanks) {
@@ -127,9 +116,14 @@ public record Orders(
     return bytes;
   }
 
-  /** No entry begins with white space. */
-  private static boolean isOrder(AuditRecord record) {
-    return record.bytes().length > 0 && DIGITS.indexOf(record.bytes()[0]) >= 0;
+  /** The salt and the orders. Empty if the record has entries of the trail instead. */
+  private static Optional<byte[]> ordersIn(AuditRecord record) {
+    byte[] bytes = record.bytes();
+    if (record.hasOrders()) {
+      return Optional.of(Arrays.copyOfRange(bytes, 1, bytes.length));
+    }
+    boolean isBlank = bytes.length > 0 && DIGITS.indexOf(bytes[0]) >= 0;
+    return isBlank ? Optional.of(fromBlanks(bytes)) : Optional.empty();
   }
 
   /** Whether it stands for lost records, which may have been orders. */
@@ -142,17 +136,17 @@ public record Orders(
     Orders orders =
         new Orders(
             new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());
-    byte[] start = startOfSalvage(saltOfSalvage(snapshot));
     for (List<AuditRecord> some = store.readAudit(0);
         !some.isEmpty();
         some = store.readAudit(some.get(some.size() - 1).number() + 1)) {
       for (AuditRecord record : some) {
         if (isGap(record)) {
           orders.gaps.add(record.number());
-        } else if (Arrays.equals(record.bytes(), start)) {
-          orders.requestedDecisions.clear();
         } else {
-          orders.add(record, snapshot);
+          ordersIn(record)
+              .ifPresentOrElse(
+                  bytes -> orders.addOrders(bytes, snapshot),
+                  () -> orders.addRequests(record, snapshot));
         }
       }
     }
@@ -174,22 +168,25 @@ public record Orders(
     return snapshot.salvage() == null ? OWN : snapshot.salvage().salt();
   }
 
-  private void add(AuditRecord record, Provenance snapshot) {
-    if (isOrder(record)) {
-      long restored = snapshot.restore() == null ? OWN : snapshot.restore().salt();
-      long salvaged = saltOfSalvage(snapshot);
-      ByteReader in = new ByteReader(fromBlanks(record.bytes()));
-      long salt = in.varint();
-      while (in.hasMore() && (salt == OWN || salt == restored || salt == salvaged)) {
-        add(new LogEntry(1, in.bytes()));
-      }
-    } else {
-      record
-          .entries(snapshot)
-          .lines()
-          .filter(line -> line.contains("\"erase\"") || line.contains("\"decision\""))
-          .forEach(this::addRequest);
+  private void addOrders(byte[] bytes, Provenance snapshot) {
+    long restored = snapshot.restore() == null ? OWN : snapshot.restore().salt();
+    long salvaged = saltOfSalvage(snapshot);
+    ByteReader in = new ByteReader(bytes);
+    long salt = in.varint();
+    if (salt == salvaged && !in.hasMore()) {
+      requestedDecisions.clear(); // The start of the last salvage, which has listed them.
     }
+    while (in.hasMore() && (salt == OWN || salt == restored || salt == salvaged)) {
+      add(new LogEntry(1, in.bytes()));
+    }
+  }
+
+  private void addRequests(AuditRecord record, Provenance snapshot) {
+    record
+        .entries(snapshot)
+        .lines()
+        .filter(line -> line.contains("\"erase\"") || line.contains("\"decision\""))
+        .forEach(this::addRequest);
   }
 
   private void add(LogEntry order) {

@@ -59,9 +59,7 @@ public final class PurgeCommand implements Callable<Integer> {
       // counted.
       if (status.at("/purge/requests_taken").asLong() >= request) {
         wanted = Math.min(wanted, status.at("/purge/erasures_wanted").asLong());
-        // An older version says only how many are pending.
-        if (status.at("/purge/erasures_purged").asLong(-1) >= wanted
-            || status.path("erasures_pending").asLong(-1) == 0) {
+        if (status.at("/purge/erasures_purged").asLong(-1) >= wanted) {
           return;
         }
       }

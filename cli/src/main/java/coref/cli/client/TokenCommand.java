@@ -16,7 +16,7 @@ import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "token", description = "Creates and revokes tokens.")
+@Command(name = "token", description = "Creates, revokes and confirms tokens.")
 public final class TokenCommand {
   private static final Duration TIMEOUT = Duration.ofSeconds(30);
 
@@ -61,6 +61,15 @@ public final class TokenCommand {
       throws IOException, InterruptedException {
     service.client(TIMEOUT).revokeToken(id);
     spec.commandLine().getOut().println("The token " + id + " is revoked.");
+  }
+
+  @Command(
+      name = "confirm",
+      description = "Restores the tokens that an upgrade from before format 5 has suspended.")
+  void confirm(@Mixin ClientOptions service) throws IOException, InterruptedException {
+    CorefClient.confirm(
+        service.client(TIMEOUT).post("/v1/token-confirmations", ""), "status", "confirmed");
+    spec.commandLine().getOut().println("No token is suspended any more.");
   }
 
   @Command(name = "read", description = "Derives the shared token that may read.")

@@ -48,10 +48,6 @@ public final class NodeOptions {
 
   /** For nodes on this machine: small ones, unless the user says otherwise. */
   public Settings plan(int nodes, Optional<Integer> port) {
-    Optional<String> removed = NodeConfig.removedSetting(settings);
-    if (removed.isPresent()) {
-      throw new BadInputException(removed.get());
-    }
     return new Settings(
         nodes,
         port,

@@ -1,6 +1,5 @@
 package coref.cli.service;
 
-import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.cli.options.ClientOptions;
@@ -10,12 +9,10 @@ import coref.cluster.config.NodeAddress;
 import coref.distributor.EpochLoop;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
-import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.server.local.LocalService.Settings;
-import coref.store.DurableFiles;
 import coref.store.local.LocalStorage;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -113,9 +110,9 @@ public final class ServeCommand implements Callable<Integer> {
     }
     Optional<String> given = ClientOptions.tokenIfSet();
     Path tokenFile = dir.resolve("token");
-    AccessTokens tokens = tokens(given, tokenFile);
+    String adminToken = given.isPresent() ? given.get() : tokenIn(tokenFile);
     Thread.setDefaultUncaughtExceptionHandler(ServeCommand::onThreadDeath);
-    try (LocalService service = new LocalService(dir, listener, tokens, settings)) {
+    try (LocalService service = new LocalService(dir, listener, adminToken, settings)) {
       Runtime.getRuntime().addShutdownHook(new Thread(() -> close(service)));
       PrintWriter err = spec.commandLine().getErr();
       err.printf("This keeps one fsynced copy of your data, in %s; a cluster keeps three.%n", dir);
@@ -158,24 +155,6 @@ public final class ServeCommand implements Callable<Integer> {
         GatewayLimits.DEFAULT.withBacklogPerShard(backlog),
         EpochLoop.Settings.parseIdleDelay(idleSearch),
         Duration.ofSeconds(erasureDeadline));
-  }
-
-  /**
-   * Version 0.1 noted its admin token in that file at most. So the token has changed if another is
-   * given, or if a new one is made for a folder that has users.
-   */
-  static AccessTokens tokens(Optional<String> given, Path file) throws IOException {
-    if (given.isPresent()) {
-      boolean changed =
-          Files.exists(file) && !Files.readString(file, ISO_8859_1).strip().equals(given.get());
-      return new AccessTokens(given.get(), changed);
-    }
-    // An upgrade that is cut short finds the new file when it begins again.
-    Path replaced = file.resolveSibling("token.replaced");
-    if (!Files.exists(file) && Files.exists(file.resolveSibling("access/users.json"))) {
-      DurableFiles.replace(replaced, new byte[0]);
-    }
-    return new AccessTokens(tokenIn(file), Files.exists(replaced));
   }
 
   private static String tokenIn(Path file) throws IOException {

@@ -103,11 +103,6 @@ public final class ClusterSecret {
 
   /** The API token that may do everything. No stranger sees it, and it stays as it always was. */
   public String adminToken() {
-    return deriveUnstretched("token/admin");
-  }
-
-  /** As version 0.1 derived everything. Nothing that a stranger sees may come from it. */
-  public String deriveUnstretched(String purpose) {
-    return sign(plainKey(), purpose);
+    return sign(plainKey(), "token/admin");
   }
 }

@@ -144,14 +144,6 @@ public record NodeConfig(
     return setting("backlog").map(Long::parseLong).orElse(50_000L);
   }
 
-  /** What to tell an operator who gives a setting that no longer exists. */
-  public static Optional<String> removedSetting(Map<String, String> settings) {
-    return settings.getOrDefault("bulk-load", "off").equals("off")
-        ? Optional.empty()
-        : Optional.of(
-            "The setting bulk-load has been removed, since no epoch was published during such a load. Leave it out: a base is loaded in ordinary epochs.");
-  }
-
   /**
    * By what factor sessions and leases are longer than in a small cluster. Each is kept alive by a
    * request to one of five voters, and a large network is more often slow.

@@ -74,11 +74,6 @@ public record NodeIdentity(String cluster, NodeAddress address, String admittedA
     }
   }
 
-  /** Whether version 0.1 has used the folder, and no later one has given it an identity yet. */
-  public static boolean isOfFirstVersion(NodeConfig node) {
-    return hasJoined(node) && !Files.exists(node.path(FILE));
-  }
-
   /** Whether the folder has ever been in touch with a running cluster. */
   public static boolean hasJoined(NodeConfig node) {
     return Files.exists(node.path("voters")) || Files.exists(node.path("bookie"));

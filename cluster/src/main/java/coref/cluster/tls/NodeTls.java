@@ -139,7 +139,6 @@ public final class NodeTls {
   /** Checks what the settings ask for now, and saves it. */
   public static void renew(NodeConfig node) throws IOException {
     Optional<NodeTls> tls = check(node);
-    EarlierSecret.keep(node);
     if (tls.isPresent()) {
       tls.get().save();
     }

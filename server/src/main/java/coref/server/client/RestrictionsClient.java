@@ -10,7 +10,6 @@ import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.Map;
-import java.util.Optional;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.Consumer;
@@ -37,12 +36,8 @@ record RestrictionsClient(CorefClient client) {
     }
   }
 
-  /** Writes no file if the service is of an older version. */
   void exportTo(Path file) throws IOException, InterruptedException {
-    Optional<JsonNode> restrictions = client.find(PATH, "log_searches");
-    if (restrictions.isPresent()) {
-      Files.writeString(file, restrictions.get() + "\n");
-    }
+    Files.writeString(file, client.get(PATH, "log_searches") + "\n");
   }
 
   /**

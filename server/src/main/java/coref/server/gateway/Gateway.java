@@ -164,6 +164,7 @@ public final class Gateway implements AutoCloseable {
             Route.put("/v1/users/{name}", ADMIN, userEndpoints::setRights),
             Route.delete("/v1/users/{name}", ADMIN, userEndpoints::remove),
             Route.post("/v1/tokens", ADMIN, userEndpoints::createToken),
+            Route.post("/v1/token-confirmations", ADMIN, userEndpoints::confirmTokens),
             Route.delete("/v1/tokens/{id}", ADMIN, userEndpoints::revokeToken),
             Route.get("/v1/audit", ADMIN, auditEndpoints::list),
             Route.post("/v1/audit", ADMIN, auditEndpoints::importEntries),
@@ -185,7 +186,7 @@ public final class Gateway implements AutoCloseable {
   /** Serves until the loop is closed, and returns the URL. */
   public URI listen(EventLoop loop, ListenAddress listener, AccessTokens tokens)
       throws IOException {
-    users.useSecret(tokens, () -> lastSeen().filter(it -> !it.needsUpgrade()).isPresent());
+    users.useSecret(tokens);
     Router router =
         new Router(
             routes,

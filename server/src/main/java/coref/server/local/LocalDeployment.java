@@ -9,6 +9,7 @@ import coref.server.shards.ShardReadRequest;
 import coref.server.shards.ShardServer;
 import coref.store.AccessStore;
 import coref.store.DiskReserve;
+import coref.store.RebuildReserve;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.Manifest;
@@ -49,7 +50,8 @@ record LocalDeployment(
 
   @Override
   public long mentionCapacity() {
-    return DiskReserve.mentionsThatFit(segments.freeBytes());
+    long reserve = RebuildReserve.onEachDisk(storage.newest(), 1, 1);
+    return DiskReserve.mentionsThatFit(segments.freeBytes() - reserve);
   }
 
   @Override

@@ -12,6 +12,8 @@ import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
 import coref.server.shards.ShardPreloader;
 import coref.server.shards.ShardServer;
+import coref.store.DiskReserve;
+import coref.store.RebuildReserve;
 import coref.store.local.LocalStorage;
 import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -69,16 +71,20 @@ public final class LocalService implements AutoCloseable {
   /** Returns once it serves, after recovering whatever the folder holds. */
   public LocalService(Path folder, ListenAddress listener, String adminToken, Settings settings)
       throws IOException {
-    this(folder, listener, new AccessTokens(adminToken), settings);
-  }
-
-  public LocalService(Path folder, ListenAddress listener, AccessTokens tokens, Settings settings)
-      throws IOException {
     try {
-      url = start(folder, listener, tokens, settings);
+      url = start(folder, listener, new AccessTokens(adminToken), settings);
     } catch (IOException | RuntimeException e) {
       close();
       throw e;
+    }
+  }
+
+  /** One that has begun goes on, since the files of its last attempt will be deleted. */
+  static void requireRoomForUpgrade(LocalStorage storage, long freeBytes) throws IOException {
+    Manifest newest = storage.pointer().latest();
+    if (newest.needsRebuild()
+        && storage.blobs().list().stream().noneMatch(blob -> blob.epoch() > newest.epoch())) {
+      RebuildReserve.requireForUpgradeOfOnlyCopy(newest, freeBytes);
     }
   }
 
@@ -86,6 +92,7 @@ public final class LocalService implements AutoCloseable {
       throws IOException {
     LocalStorage storage = LocalStorage.open(folder, settings.shards);
     parts.register(storage::close);
+    requireRoomForUpgrade(storage, DiskReserve.usableBytes(folder));
     SegmentCache segments = new SegmentCache(folder.resolve("segments"), storage.blobs());
     parts.register(segments::close);
     ShardServer server = new ShardServer(segments, storage.pointer());

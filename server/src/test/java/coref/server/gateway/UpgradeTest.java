@@ -132,6 +132,11 @@ class UpgradeTest {
   @MethodSource("fixturesWithUsers")
   void anOldFolderKeepsItsUsersTokensAndTrail(Path fixture) throws Exception {
     unpack(fixture);
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      assertThat(Orders.read(files.access(), Provenance.NEW).erasures())
+          .as("in the trail, as the older version wrote them")
+          .containsExactly("erased", "unpurged");
+    }
     gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
     GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 200);
 

@@ -484,7 +484,7 @@ class UsersTest {
     assertThat(fixture.stored()).isEqualTo(2);
   }
 
-  /** Stops the service, and leaves its table of users as version 0.1 wrote it. */
+  /** Stops the service, and leaves its table of users as format 4 had it. */
   private void stopAsOlderVersion() throws Exception {
     fixture.close();
     Path table = folder.resolve("access/users.json");
@@ -496,53 +496,23 @@ class UsersTest {
   }
 
   @Test
-  void aSecretThatChangedWithTheUpgradeEndsTheOlderVersionsTokensForGood() throws Exception {
-    String old = tokenOfNewUser("ana", "read");
+  void theOlderVersionsTokensAreSuspendedUntilAnAdministratorConfirmsThem() throws Exception {
+    String old = tokenOfNewUser("ana", "read", "admin");
+    String leavers = tokenOfNewUser("bob", "read");
     stopAsOlderVersion();
-    for (boolean isFirstStart : List.of(true, false)) {
-      var tokens = new AccessTokens("another", isFirstStart);
-      try (var service =
-          new LocalService(
-              folder, ListenAddress.loopback(), tokens, LocalService.Settings.DEFAULT)) {
-        var client = new CorefClient(List.of(service.url()), old, Duration.ZERO);
-        assertThatThrownBy(() -> client.get("/v1/me")).hasMessageContaining("secret was changed");
-        GatewayFixture.await(
-            () -> Files.readString(folder.resolve("access/users.json")).contains("issuer"));
-      }
-    }
     start();
-  }
+    assertThat(send(old, "GET", "/v1/me", "").json().path("detail").asText()).contains("suspended");
+    assertThat(send(old, "POST", "/v1/token-confirmations", "").status()).isEqualTo(401);
+    assertThat(send(tokenOfNewUser("cy", "read"), "GET", "/v1/me", "").status()).isEqualTo(200);
+    assertThat(send(ADMIN, "DELETE", "/v1/users/bob", "").status()).isEqualTo(200);
 
-  @Test
-  void aNewNodeLeavesTheOlderVersionsTokensToTheOthers() throws Exception {
-    String old = tokenOfNewUser("ana", "read");
-    stopAsOlderVersion();
-    try (var service =
-        new LocalService(
-            folder,
-            ListenAddress.loopback(),
-            AccessTokens.ofNewNode(ADMIN),
-            LocalService.Settings.DEFAULT)) {
-      var client = new CorefClient(List.of(service.url()), old, Duration.ZERO);
-      assertThatThrownBy(() -> client.get("/v1/me")).hasMessageContaining("answered 503");
+    for (int repeat = 0; repeat < 2; repeat++) {
+      assertThat(send(ADMIN, "POST", "/v1/token-confirmations", "").status()).isEqualTo(200);
     }
-    start();
-    GatewayFixture.await(() -> !trail(Map.of("action", "upgrade_tokens")).isEmpty());
 
-    // Once they are judged, not even a node that returns from the time of another secret counts.
-    for (AccessTokens late :
-        List.of(AccessTokens.ofNewNode(ADMIN), new AccessTokens(ADMIN, true))) {
-      try (EventLoop loop = new EventLoop();
-          Gateway other = new Gateway(fixture, GatewayLimits.DEFAULT)) {
-        URI url = other.listen(loop, ListenAddress.loopback(), late);
-        assertThat(
-                new CorefClient(List.of(url), old, Duration.ZERO)
-                    .get("/v1/me")
-                    .path("user")
-                    .asText())
-            .isEqualTo("ana");
-      }
-    }
+    assertThat(send(old, "GET", "/v1/me", "").status()).isEqualTo(200);
+    assertThat(send(leavers, "GET", "/v1/me", "").status()).isEqualTo(401);
+    assertThat(trail(Map.of("action", "confirm_tokens"))).hasSize(1);
   }
 
   @Test
@@ -550,8 +520,7 @@ class UsersTest {
     String old = tokenOfNewUser("ana", "read");
     stopAsOlderVersion();
     start();
-    assertThat(send(old, "GET", "/v1/me", "").status()).isEqualTo(200);
-    GatewayFixture.await(() -> !trail(Map.of("action", "upgrade_tokens")).isEmpty());
+    assertThat(send(ADMIN, "POST", "/v1/token-confirmations", "").status()).isEqualTo(200);
     String newer = tokenOfNewUser("bob", "read");
 
     try (EventLoop loop = new EventLoop();
@@ -571,7 +540,10 @@ class UsersTest {
     var another = new AccessTokens("another");
     try (var service =
         new LocalService(
-            folder, ListenAddress.loopback(), another, LocalService.Settings.DEFAULT)) {
+            folder,
+            ListenAddress.loopback(),
+            another.of(TokenRole.ADMIN),
+            LocalService.Settings.DEFAULT)) {
       new CorefClient(List.of(service.url()), another.of(TokenRole.ADMIN), Duration.ZERO)
           .get("/v1/users");
     }

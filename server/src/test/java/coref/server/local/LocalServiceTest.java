@@ -7,13 +7,20 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import coref.server.client.CorefClient;
 import coref.server.gateway.http.ListenAddress;
 import coref.store.local.LocalStorage;
+import coref.store.lsm.SegmentCache;
 import coref.store.snapshot.EpochNumbers;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
@@ -25,6 +32,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(120)
 final class LocalServiceTest {
   private static final String TOKEN = "0123456789abcdef0123456789abcdef";
+  private static final long GIB = 1L << 30;
 
   @TempDir Path folder;
   private LocalService service;
@@ -66,6 +74,53 @@ final class LocalServiceTest {
       open += descriptor.getCanonicalPath().startsWith(folder.toRealPath().toString()) ? 1 : 0;
     }
     assertThat(open).isBetween(1L, 300L);
+  }
+
+  @Test
+  void ingestLeavesTheRoomThatARebuildNeeds() throws Exception {
+    start();
+    resolve(0);
+    service.close();
+    try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+      publishHugeDirectory(storage, FormatVersions.CURRENT);
+      assertThat(capacity(storage, 3 * GIB)).isPositive();
+      assertThat(capacity(storage, 2 * GIB)).isZero();
+    }
+  }
+
+  @Test
+  void anUpgradeWithoutRoomIsRefusedUnlessItHasBegun() throws Exception {
+    start();
+    resolve(0);
+    service.close();
+    try (LocalStorage storage = LocalStorage.open(folder, 1)) {
+      publishHugeDirectory(storage, new FormatVersions(5, 5, 31, 0));
+      LocalService.requireRoomForUpgrade(storage, GIB);
+      assertThatThrownBy(() -> LocalService.requireRoomForUpgrade(storage, GIB / 2))
+          .hasMessageContaining("needs 103 MiB more");
+
+      storage.blobs().write(new byte[1], storage.pointer().latest().epoch() + 1);
+      LocalService.requireRoomForUpgrade(storage, GIB / 2);
+    }
+  }
+
+  /** Only the manifest says that it takes 2 GiB. */
+  private static void publishHugeDirectory(LocalStorage storage, FormatVersions format)
+      throws Exception {
+    Manifest last = storage.pointer().latest();
+    List<List<Segment>> stacks =
+        new ArrayList<>(Collections.nCopies(last.segments().size(), List.of()));
+    stacks.set(0, List.of(new Segment(TableFamily.DIRECTORY, 1, 2 * GIB, 0, 0, 1)));
+    Manifest next =
+        new Manifest(last.epoch() + 1, 0, last.cut(), last.resolution(), stacks, last.report());
+    storage.pointer().publish(next.with(new Provenance(format, null)));
+  }
+
+  private long capacity(LocalStorage storage, long freeBytes) throws IOException {
+    try (SegmentCache segments =
+        new SegmentCache(folder.resolve("segments"), storage.blobs(), () -> freeBytes)) {
+      return new LocalDeployment(folder, storage, segments, null, null).mentionCapacity();
+    }
   }
 
   @Test

@@ -7,6 +7,7 @@ import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,6 +79,11 @@ public final class LocalStorage implements Storage {
   @Override
   public EpochPointer pointer() {
     return pointer;
+  }
+
+  /** The newest snapshot, which is always in memory. */
+  public Manifest newest() {
+    return pointer.latest();
   }
 
   @Override

@@ -29,8 +29,8 @@ import java.util.zip.CRC32C;
  * over each copy. Whatever then passes a check in that copy is sound too. This is repeated until
  * nothing is gained, since one copy's index may lead to another's blocks.
  *
- * <p>A segment from before the {@link Salt} has checks that do not name it. There, a file
- * that shows itself to be another segment's is left out.
+ * <p>A segment from before the {@link Salt} has checks that do not name it. There, a file that
+ * shows itself to be another segment's is left out.
  */
 final class SegmentCopies implements BlobStore.PartConsumer, AutoCloseable {
   private static final int COPY_BYTES = 64 << 10;

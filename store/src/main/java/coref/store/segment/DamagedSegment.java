@@ -1,7 +1,7 @@
 package coref.store.segment;
 
-import coref.store.segment.SegmentBytes.Salt;
 import coref.inference.dataflow.Table;
+import coref.store.segment.SegmentBytes.Salt;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

@@ -1,8 +1,8 @@
 package coref.store.segment;
 
-import coref.store.segment.SegmentBytes.Salt;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.store.segment.SegmentBytes.Salt;
 import coref.store.segment.SegmentBytes.Window;
 import java.io.IOException;
 import java.util.LinkedHashMap;

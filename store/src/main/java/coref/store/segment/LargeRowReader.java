@@ -1,8 +1,8 @@
 package coref.store.segment;
 
-import coref.store.segment.SegmentBytes.Salt;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ChunkReader;
+import coref.store.segment.SegmentBytes.Salt;
 import java.util.Iterator;
 import java.util.function.Function;
 import java.util.zip.CRC32C;

@@ -1,32 +1,33 @@
 package coref.store.segment;
-import java.security.SecureRandom;
+
 import coref.model.codec.Hashes;
+import java.security.SecureRandom;
 
 /** The bytes of a segment, in the heap or in a file. Thread-safe. */
 public interface SegmentBytes {
-/**
- * A random number that ties each part of a stored segment to that segment and to its offset there.
- * The manifest has it, so no block of another file passes a check, even in the place of a lost one.
- * See journal/manifest-version-5.md.
- */
-final class Salt {
-  /** That of a segment which stays in memory, or was stored before version 8. */
-  public static final int NONE = 0;
+  /**
+   * A random number that ties each part of a stored segment to that segment and to its offset
+   * there. The manifest has it, so no block of another file passes a check, even in the place of a
+   * lost one. See journal/manifest-version-5.md.
+   */
+  final class Salt {
+    /** That of a segment which stays in memory, or was stored before version 8. */
+    public static final int NONE = 0;
 
-  private static final SecureRandom RANDOM = new SecureRandom();
+    private static final SecureRandom RANDOM = new SecureRandom();
 
-  private Salt() {}
+    private Salt() {}
 
-  /** Two attempts at one task may write different rows, so no seed would do. */
-  public static int draw() {
-    return RANDOM.nextInt() | 1;
+    /** Two attempts at one task may write different rows, so no seed would do. */
+    public static int draw() {
+      return RANDOM.nextInt() | 1;
+    }
+
+    /** What the checksum of the part that begins at this offset is xored with. */
+    static int mask(int salt, long offset) {
+      return salt == NONE ? 0 : (int) Hashes.of(salt, offset);
+    }
   }
-
-  /** What the checksum of the part that begins at this offset is xored with. */
-  static int mask(int salt, long offset) {
-    return salt == NONE ? 0 : (int) Hashes.of(salt, offset);
-  }
-}
 
   long length();
 

@@ -1,10 +1,10 @@
 package coref.store.segment;
 
-import coref.store.segment.SegmentBytes.Salt;
 import com.github.luben.zstd.ZstdException;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ChunkReader;
+import coref.store.segment.SegmentBytes.Salt;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.NavigableMap;

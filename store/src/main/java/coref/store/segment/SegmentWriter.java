@@ -1,8 +1,8 @@
 package coref.store.segment;
 
-import coref.store.segment.SegmentBytes.Salt;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ByteWriter;
+import coref.store.segment.SegmentBytes.Salt;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.util.ArrayList;

@@ -1,9 +1,9 @@
 package coref.store.segment;
 
-import coref.store.segment.SegmentBytes.Salt;
 import com.github.luben.zstd.ZstdCompressCtx;
 import coref.inference.dataflow.Table;
 import coref.model.codec.ByteWriter;
+import coref.store.segment.SegmentBytes.Salt;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.io.IOException;
 import java.util.ArrayList;

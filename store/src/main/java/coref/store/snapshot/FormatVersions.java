@@ -54,6 +54,11 @@ public record FormatVersions(
     return Arrays.stream(TableFamily.values()).filter(family -> !isCurrent(family)).toList();
   }
 
+  /** Whether a derived family is among them. */
+  public boolean needsRebuild() {
+    return outdated().stream().anyMatch(family -> family != TableFamily.RECORD);
+  }
+
   private boolean isCurrent(TableFamily family) {
     return switch (family) {
       case RECORD -> record == CURRENT.record;

@@ -97,8 +97,7 @@ public record Manifest(
 
   /** Whether derived tables are of another format, and so have to be rebuilt to be read. */
   public boolean needsRebuild() {
-    return resolution.mentions() > 0
-        && provenance.format().outdated().stream().anyMatch(it -> it != TableFamily.RECORD);
+    return resolution.mentions() > 0 && provenance.format().needsRebuild();
   }
 
   /** The epoch that this one replaces as the newest. Only a restore skips numbers. */

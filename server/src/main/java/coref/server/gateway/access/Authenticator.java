@@ -142,10 +142,10 @@ public final class Authenticator {
           "The token %s of %s was revoked; ask the operator for a new one."
               .formatted(id, token.user()));
     }
-    if (!token.isJudgedBy(sharedTokens)) {
-      throw ProblemException.unavailable(
-          "This node has joined during an upgrade, and cannot tell until its end whether the token"
-              + " is still valid; try again, or ask another node.");
+    if (token.awaitsConfirmation()) {
+      throw ProblemException.unauthorized(
+          "The token %s of %s is suspended since the upgrade; an administrator restores it with `coref token confirm`."
+              .formatted(id, token.user()));
     }
     if (token.isOfAnotherSecret(sharedTokens)) {
       throw ProblemException.unauthorized(

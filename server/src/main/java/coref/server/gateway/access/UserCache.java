@@ -1,7 +1,6 @@
 package coref.server.gateway.access;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.TimeUnit.MILLISECONDS;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
@@ -16,7 +15,6 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
-import java.util.function.BooleanSupplier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -82,37 +80,9 @@ public final class UserCache implements AutoCloseable {
     }
   }
 
-  /**
-   * Names the secret that tokens are bound to. Those of an older version are bound as soon as the
-   * service is upgraded. Until then that version must be able to read the table.
-   */
-  public void useSecret(AccessTokens secret, BooleanSupplier isUpgraded) {
+  /** Names the secret that tokens are bound to. */
+  public void useSecret(AccessTokens secret) {
     this.secret = secret;
-    if (secret.issuerOfOldTokens() == null) {
-      return;
-    }
-    if (isUpgraded.getAsBoolean()) {
-      bindOldTokens();
-    } else {
-      var unused = reader.schedule(() -> useSecret(secret, isUpgraded), 100, MILLISECONDS);
-    }
-  }
-
-  private void bindOldTokens() {
-    Changer bind =
-        table ->
-            new Change(
-                table.withIssuerOfOldTokens(secret.issuerOfOldTokens()),
-                AuditTrail.entryOfService("upgrade_tokens", Map.of()),
-                true);
-    var unused =
-        newest()
-            .thenCompose(table -> table.hasOldTokens() ? update(bind) : completedFuture(table))
-            .exceptionally(
-                failure -> {
-                  var unusedRetry = reader.schedule(this::bindOldTokens, 2, SECONDS);
-                  return null;
-                });
   }
 
   /**

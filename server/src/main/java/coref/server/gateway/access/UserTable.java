@@ -61,8 +61,8 @@ public record UserTable(
    *
    * @param sha256 of the whole token. That has 256 random bits, so a slow hash would add nothing
    * @param readOnly whether it has, of its user's rights, only the right to read
-   * @param issuer the {@link AccessTokens#fingerprint} under which it is valid. It is null until
-   *     the upgrade of an older table
+   * @param issuer the {@link AccessTokens#fingerprint} under which it is valid. It is null in a
+   *     token from before format 5, until an administrator confirms that
    * @param source the only one whose mentions it may send, or null. Of its user's other rights,
    *     such a token has only that to read
    */
@@ -76,13 +76,12 @@ public record UserTable(
       @JsonInclude(NON_NULL) String source) {
     /** Whether it was made before the service's secret was changed. */
     public boolean isOfAnotherSecret(AccessTokens secret) {
-      return isJudgedBy(secret)
-          && !secret.fingerprint().equals(issuer == null ? secret.issuerOfOldTokens() : issuer);
+      return issuer != null && !issuer.equals(secret.fingerprint());
     }
 
-    /** Whether a gateway with this secret can tell that. */
-    boolean isJudgedBy(AccessTokens secret) {
-      return issuer != null || secret.issuerOfOldTokens() != null;
+    /** Whether it is suspended, since nothing tells under which secret it was made. */
+    public boolean awaitsConfirmation() {
+      return issuer == null && !revoked;
     }
   }
 
@@ -221,28 +220,22 @@ public record UserTable(
         users, tokens, revokedSharedTokens, logSearches, changed, everRestricted, restored);
   }
 
-  /** An older version must be able to read the table until its tokens are bound. */
   List<String> unrevokedOfAnother(AccessTokens secret) {
-    return tokens.entrySet().stream()
-        .filter(
-            it ->
-                it.getValue().issuer != null
-                    && !it.getValue().revoked
-                    && it.getValue().isOfAnotherSecret(secret))
-        .map(Map.Entry::getKey)
+    return tokens.keySet().stream()
+        .filter(id -> !tokens.get(id).revoked && tokens.get(id).isOfAnotherSecret(secret))
         .toList();
   }
 
-  boolean hasOldTokens() {
-    return tokens.values().stream().anyMatch(token -> token.issuer == null);
+  public List<String> suspendedTokenIds() {
+    return tokens.keySet().stream().filter(id -> tokens.get(id).awaitsConfirmation()).toList();
   }
 
-  /** Binds the tokens of an older version to a secret. */
-  UserTable withIssuerOfOldTokens(String issuer) {
+  /** Binds the suspended tokens to a secret. */
+  public UserTable withTokensConfirmed(String issuer) {
     Map<String, Token> changed = new LinkedHashMap<>(tokens);
     changed.replaceAll(
         (id, it) ->
-            it.issuer != null
+            !it.awaitsConfirmation()
                 ? it
                 : new Token(
                     it.user, it.sha256, it.created, it.readOnly, it.revoked, issuer, it.source));

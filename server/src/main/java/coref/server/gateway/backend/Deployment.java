@@ -34,7 +34,7 @@ public interface Deployment {
    */
   CompletableFuture<Long> backlogAllowed(long bearable, long wanted);
 
-  /** How many mentions this node's disk can see through an epoch. */
+  /** How many mentions this node's disk can see through an epoch, and still fit a rebuild. */
   long mentionCapacity();
 
   /** Hears that there is new work: mentions, or a request for a refit. */

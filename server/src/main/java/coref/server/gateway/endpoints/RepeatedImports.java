@@ -57,7 +57,7 @@ final class RepeatedImports {
       for (long at = gap.lowerEndpoint(); at < gap.upperEndpoint(); ) {
         List<AuditRecord> records = store.readAudit(at);
         records.stream()
-            .filter(stored -> gap.contains(stored.number()))
+            .filter(stored -> gap.contains(stored.number()) && !stored.hasOrders())
             .flatMap(stored -> AuditEndpoints.linesIn(stored.bytes()))
             .flatMap(line -> AuditEndpoints.readable(line).stream())
             .filter(entry -> entry.path("imported").has(BEGUN_AT))

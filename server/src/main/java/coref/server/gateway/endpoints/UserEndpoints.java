@@ -247,6 +247,22 @@ public record UserEndpoints(UserCache users, RequestBodyReceiver uploads, Ticket
     return source;
   }
 
+  /** The administrator vouches that the suspended tokens were made under the present secret. */
+  public CompletableFuture<ApiResponse> confirmTokens(ApiRequest request) {
+    return update(
+            request,
+            table ->
+                new Change(
+                    table.withTokensConfirmed(users.secret().fingerprint()),
+                    AuditTrail.entry(
+                        request,
+                        "confirm_tokens",
+                        Map.of("tokens", table.suspendedTokenIds().size())),
+                    true))
+        .thenApply(
+            table -> ApiResponse.object(json -> json.writeStringField("status", "confirmed")));
+  }
+
   public CompletableFuture<ApiResponse> revokeToken(ApiRequest request) {
     String id = request.argument();
     return update(

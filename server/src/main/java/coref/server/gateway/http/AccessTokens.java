@@ -18,30 +18,10 @@ import javax.crypto.spec.SecretKeySpec;
 public final class AccessTokens {
   private final Map<TokenRole, byte[]> tokens = new EnumMap<>(TokenRole.class);
   private final String fingerprint;
-  private final String issuerOfOldTokens;
 
   public AccessTokens(String adminToken) {
-    this(adminToken, /* changedWithUpgrade= */ false);
-  }
-
-  /**
-   * @param changedWithUpgrade whether the folder shows that version 0.1 last ran under another
-   *     admin token
-   */
-  public AccessTokens(String adminToken, boolean changedWithUpgrade) {
-    this(adminToken, Optional.of(changedWithUpgrade));
-  }
-
-  /** For a folder that version 0.1 has not used, which leaves its tokens to the other nodes. */
-  public static AccessTokens ofNewNode(String adminToken) {
-    return new AccessTokens(adminToken, Optional.empty());
-  }
-
-  private AccessTokens(String adminToken, Optional<Boolean> changedWithUpgrade) {
     byte[] admin = adminToken.getBytes(UTF_8);
     fingerprint = derive(admin, "key").substring(0, 20);
-    issuerOfOldTokens =
-        changedWithUpgrade.map(changed -> changed ? "earlier" : fingerprint).orElse(null);
     for (TokenRole role : TokenRole.values()) {
       tokens.put(
           role, role == TokenRole.ADMIN ? admin : derive(admin, role.label()).getBytes(UTF_8));
@@ -67,14 +47,6 @@ public final class AccessTokens {
   /** Changes with the admin token, and so with a cluster's secret. It opens nothing. */
   public String fingerprint() {
     return fingerprint;
-  }
-
-  /**
-   * What stands for the fingerprint of the personal tokens of version 0.1, which have none. It is
-   * null at a {@linkplain #ofNewNode new node}.
-   */
-  public String issuerOfOldTokens() {
-    return issuerOfOldTokens;
   }
 
   public String of(TokenRole role) {
