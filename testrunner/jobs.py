@@ -43,7 +43,7 @@ def java_jobs() -> Iterator[Job]:
 
 def _slow_class(module: Path, name: str, source: str) -> Iterator[Job]:
     simple, select = name.rpartition(".")[2], f"--select-class={name}"
-    cores = CLUSTER_CORES if re.search(r"new \w+Cluster\b", source) else 1
+    cores = CLUSTER_CORES if re.search(r"new \w+Cluster\b", source) else 2
     parts = DIVIDED.get(simple, 1)
     if parts == 1:
         yield Job(simple, _junit(module, [select]), module, cores)
