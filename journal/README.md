@@ -37,6 +37,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [A generative model, against the patched one](a-generative-model.md)
 - [Mixed sources: weights for each](mixed-sources.md)
 - [Namesakes with serial numbers](serial-numbers.md)
+- [Keys that identify, and dates as a source writes them](keys-that-identify.md)
 - [Recall in a vast corpus](recall-in-a-vast-corpus.md) *(partly overtaken)*
 - [Keys that survive crowding](keys-that-survive-crowding.md)
 - [One fact in two forms](one-fact-in-two-forms.md)

@@ -5,6 +5,17 @@ They shared only a number, and 4 of 6 such pairs were merged, where before that 
 
 **Cause.** An identifier that two names both repeat pays for their difference. That is what joins a renamed company, and since that fix it holds across sources too.
 
+## Mended across sources
+
+The section below found that no rate of the credit parts the strangers and joins the renamed. It also found that a second value in common would, and rejected that on the word of our own generator.
+But a false merge is the harmful error, and two registers really do give one number to two companies. So `Corroboration` now counts a few facts of each identified mention by source, and a source that shares none with another
+gives back all that the identifier earned between them. The case went from 19 of 40 pairs joined to 0, and `renamed-across-sources` still joins 20 of 20. B-cubed F1 of the generated sets did not move.
+
+Capping the credit at what the names' conflict costs would have needed no new counts. It was not built: an entity with one name in two sources would have had credit to spare, for any sister company at its address.
+
+The facts take three or four bytes each, up to about eight for a mention, and only where several sources have identifiers. A company that was renamed and has moved between two sources now stays in two parts.
+Within one source the rule stays, as the rest of this entry describes.
+
 ## Given up
 
 We tried two cheaper credits across sources (`CostsBySource.creditAcrossSources`). The pairs had 40 and 8, 12 and 12, or 40 and 40 filings, with one side in a list with 25% errors and the other in a clean one. Of 120 pairs of each kind, on two seeds:
@@ -31,4 +42,4 @@ It joined 34 of 72 in `resolve` and in a service without the idle search. The mo
 No fix is possible, since that is byte for byte a company's first filing under a new name. And again that is the likelier reading. In the ordinary generated million, 84 filings have a company's identifier under a name that
 begins unlike all others with that number, and have none of their addresses, postcodes, phones, emails or lists of associates. All 84 are that company's, and all are joined. This too says only what our generator assumes.
 
-Its test, `ModelTest.aStrangersOneFilingStillJoinsTheOwnerOfItsIdentifier`, is expected to fail.
+Its test, `ModelTest.aStrangersOneFilingStillJoinsTheOwnerOfItsIdentifier`, records that.

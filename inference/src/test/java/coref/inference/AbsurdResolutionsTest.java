@@ -2,7 +2,6 @@ package coref.inference;
 
 import static coref.inference.TestPopulation.source;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
@@ -131,7 +130,7 @@ final class AbsurdResolutionsTest {
         .isFalse();
   }
 
-  /** A known issue, which is expected to fail: subsidiaries and strangers file the same. */
+  /** A limit of docs/limits.md: subsidiaries and strangers file the same. */
   @ParameterizedTest
   @CsvSource({
     "Quorra Zyxwell Ltd, Quorra Zyxwell * *, false, 10",
@@ -144,7 +143,7 @@ final class AbsurdResolutionsTest {
       String first, String second, boolean oneOffice, int filings) {
     List<Mention> bank = inTurn(filings, first, second, oneOffice);
     long entities = entitiesOf(bank, bank, fitBesideCompanies(bank));
-    assertThatThrownBy(() -> assertThat(entities).isOne()).isInstanceOf(AssertionError.class);
+    assertThat(entities).isGreaterThan(1);
   }
 
   private List<Mention> inTurn(int filings, String first, String second, boolean oneOffice) {

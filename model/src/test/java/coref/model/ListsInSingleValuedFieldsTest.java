@@ -2,7 +2,6 @@ package coref.model;
 
 import static coref.model.TestRegister.person;
 import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.model.factors.EntitySignature;
 import coref.model.mentions.Mention;
@@ -56,12 +55,12 @@ class ListsInSingleValuedFieldsTest {
     }
   }
 
-  /** A known issue, which is expected to fail. */
+  /** A limit of docs/limits.md. */
   @Test
   void datesOfDifferentYearsStillContradictAllButTheFirst() {
     Summary both = sum("birth_date", "1971-04-09; 1985-11-23", "1985-11-23");
     long conflicting = both.conflictingMentions();
-    assertThatThrownBy(() -> assertThat(conflicting).isZero()).isInstanceOf(AssertionError.class);
+    assertThat(conflicting).isOne();
   }
 
   @ParameterizedTest

@@ -164,14 +164,16 @@ class ModelTest {
     }
   }
 
-  /** A known issue, which is expected to fail: the first filing under a new name is the same. */
+  /**
+   * A limit of docs/limits.md: within one source, the first filing under a new name is the same.
+   */
   @Test
   void aStrangersOneFilingStillJoinsTheOwnerOfItsIdentifier() {
     Summary owner =
         TestRegister.sum(
             MODEL, Collections.nCopies(8, company("Zenith Ltd", home("identifier", "07712345"))));
     long gain = owner.gain(MODEL.summarize(company("Nadir Ltd", "identifier", "07712345")));
-    assertThatThrownBy(() -> assertThat(gain).isNegative()).isInstanceOf(AssertionError.class);
+    assertThat(gain).isPositive();
   }
 
   @Test
