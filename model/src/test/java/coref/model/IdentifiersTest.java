@@ -185,6 +185,18 @@ class IdentifiersTest {
   }
 
   @Test
+  void anEntityThatHasLostItsIdentifierCanJoinOneThatHadNone() {
+    Mention plain = company("Zenith Ltd", "list", "A", "ref", "none");
+    Mention numbered = listed(0, "Zenith Ltd", "48151623", "12 Quarry Road", "a");
+    Summary rest = TestRegister.sum(OF_TWO_LISTS, List.of(plain, numbered));
+    rest.remove(OF_TWO_LISTS.summarize(numbered));
+    Summary entity = OF_TWO_LISTS.summarize(plain);
+    entity.add(rest);
+    assertThat(entity.score())
+        .isEqualTo(TestRegister.sum(OF_TWO_LISTS, List.of(plain, plain)).score());
+  }
+
+  @Test
   void corroborationIsExactUnderRandomMoves() {
     List<Mention> mentions = new ArrayList<>(TWO_LISTS.subList(0, 6));
     for (int i = 0; i < 10; i++) {
