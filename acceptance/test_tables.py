@@ -62,13 +62,16 @@ def test_a_missing_column_is_named_and_nothing_is_stored(service: Service, clien
     assert service.status_of("/v1/mentions/unsent") == 404
 
 
-def test_flat_json_is_evidence_and_is_given_back_as_it_was_sent(service: Service, tmp_path: Path) -> None:
+def test_flat_json_is_evidence_and_is_given_back_as_it_was_sent(
+    service: Service, client: Client, tmp_path: Path
+) -> None:
     flat = {"id": "flat", "type": "person", "name": "Ottoline Featherstonehaugh", "Town": "Ely", "shares": [10**20]}
     (tmp_path / "flat.ndjson").write_text(json.dumps(flat))
     assert "town    other evidence  100% filled" in service.run("ingest", tmp_path / "flat.ndjson", "--wait").stderr
 
     entity = json.loads(service.run("search", flat["name"], "--attr", "town=Ely", "--json").stdout)
     assert entity["mentions"] == [flat]
+    assert client.mention("flat").mention.attrs == {"Town": "Ely", "shares": str(10**20)}
 
 
 def test_each_table_has_its_own_map_in_one_process_and_on_spark(tmp_path: Path) -> None:

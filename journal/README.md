@@ -75,6 +75,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Named users, and an audit trail beside erasure](named-users.md)
 - [A release: an archive, and a wheel with its own Java](release.md)
 - [Reading CSV and Parquet](tables-in.md)
+- [Tables as people save them, and a profile of each](tables-as-saved.md)
 - [Flat JSON is stored as it was sent, and read as attributes](flat-json.md)
 - [A feed of changes that rides on the directory](the-feed-of-changes.md)
 

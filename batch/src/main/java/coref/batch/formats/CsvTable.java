@@ -136,8 +136,8 @@ final class CsvTable implements InputTable {
   }
 
   @Override
-  public long linesAboveHeader() {
-    return linesAboveHeader;
+  public List<String> omissions() {
+    return HeaderSearch.omissions(linesAboveHeader);
   }
 
   @Override

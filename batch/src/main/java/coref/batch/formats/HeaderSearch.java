@@ -16,6 +16,14 @@ final class HeaderSearch {
 
   private HeaderSearch() {}
 
+  /** What to tell the user of a header with so many lines above it. */
+  static List<String> omissions(long linesAbove) {
+    return linesAbove <= 0
+        ? List.of()
+        : List.of(
+            "the header is line %d, and what is above it is not used".formatted(linesAbove + 1));
+  }
+
   /**
    * The index of the first row that passes the test. If none does, that of the row that looks most
    * like a header, so that the user is told what its columns lack.

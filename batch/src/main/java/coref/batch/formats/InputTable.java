@@ -46,7 +46,8 @@ public interface InputTable extends Closeable {
   /** Where the row last read begins: its line or its row, and in Parquet its count from 1. */
   long number();
 
-  default long linesAboveHeader() {
-    return 0;
+  /** For the user: which parts of the file are not read as rows. */
+  default List<String> omissions() {
+    return List.of();
   }
 }

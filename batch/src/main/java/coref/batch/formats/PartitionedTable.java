@@ -90,8 +90,8 @@ public final class PartitionedTable implements InputTable {
   }
 
   @Override
-  public long linesAboveHeader() {
-    return file.linesAboveHeader();
+  public List<String> omissions() {
+    return file.omissions();
   }
 
   @Override

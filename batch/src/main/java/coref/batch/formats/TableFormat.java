@@ -24,7 +24,8 @@ public enum TableFormat {
   /** An archive that holds one table. */
   ZIP;
 
-  private static final int HEAD_CHARS = 256;
+  private static final int HEAD_CHARS = 512;
+  private static final int TAR_MAGIC_OFFSET = 257;
   private static final Pattern JSON_NAME = Pattern.compile("(?is).*\\.(nd)?jsonl?(\\.gz)?");
   private static final Pattern ARRAY_OR_INDENTED =
       Pattern.compile("\\s*(\\[\\s*\\{|\\{\\s*\n\\s*\")");
@@ -99,6 +100,9 @@ public enum TableFormat {
     if (text.stripLeading().matches("(?is)<(\\?xml|!doctype|html|table).*")) {
       throw new BadInputException("this is XML or HTML; save its table as CSV or .xlsx");
     }
+    if (text.startsWith("ustar", TAR_MAGIC_OFFSET) && text.indexOf(0) >= 0) {
+      throw new BadInputException("this is a tar archive; unpack it");
+    }
     if (named.isPresent()) {
       return named;
     }
@@ -107,7 +111,9 @@ public enum TableFormat {
     }
     // Only plain lines of UTF-8 can be cut into ranges, and sent as they are.
     boolean wide = bytes.startsWith("\u00ff\u00fe") || bytes.startsWith("\u00fe\u00ff");
-    return wide || ARRAY_OR_INDENTED.matcher(text).lookingAt()
+    boolean gzippedUnderOtherName =
+        bytes.startsWith("\u001f\u008b") && !file.shortName().matches("(?is).*\\.gz");
+    return wide || gzippedUnderOtherName || ARRAY_OR_INDENTED.matcher(text).lookingAt()
         ? Optional.of(JSON)
         : Optional.empty();
   }

@@ -17,20 +17,22 @@ import org.dhatim.fastexcel.reader.SheetVisibility;
 
 /** One sheet of an Excel workbook. The file and its distinct texts are held in memory. */
 final class WorkbookTable implements InputTable {
+  private static final int MAX_ROWS_OF_NOTES = 50;
+
   private final ReadableWorkbook workbook;
   private final WorkbookText text;
   private final Iterator<Row> rows;
   private final List<String> columns;
-  private final long rowsAbove;
+  private final List<String> omissions = new ArrayList<>();
   private long number = 1;
 
-  /** Without a name, it is the only visible sheet that has anything in it. */
+  /** Without a name, it is the only visible sheet that has more than a few notes. */
   WorkbookTable(InputFile file, String sheetName, Predicate<List<String>> isHeader)
       throws IOException {
     try (InputStream in = file.open(0)) {
       workbook = new ReadableWorkbook(in, new ReadingOptions(true, true));
       text = new WorkbookText(workbook.isDate1904());
-      Sheet sheet = choose(sheetName);
+      Sheet sheet = choose(sheetName, isHeader);
       int header;
       try (Stream<Row> head = sheet.openStream()) {
         Iterator<Row> first = head.iterator();
@@ -39,13 +41,13 @@ final class WorkbookTable implements InputTable {
       rows = sheet.openStream().skip(header).iterator();
       Row row = rows.next();
       columns = cells(row);
-      rowsAbove = row.getRowNum() - 1L;
+      omissions.addAll(HeaderSearch.omissions(row.getRowNum() - 1L));
     } catch (IOException | RuntimeException | OutOfMemoryError e) {
       throw explained(e);
     }
   }
 
-  private Sheet choose(String name) throws IOException {
+  private Sheet choose(String name, Predicate<List<String>> isHeader) throws IOException {
     List<Sheet> filled = new ArrayList<>();
     for (Sheet sheet : workbook.getSheets().toList()) {
       try (Stream<Row> all = sheet.openStream()) {
@@ -62,14 +64,32 @@ final class WorkbookTable implements InputTable {
                         ? sheet.getVisibility() == SheetVisibility.VISIBLE
                         : sheet.getName().equalsIgnoreCase(name))
             .toList();
-    if (chosen.size() == 1) {
-      return chosen.get(0);
+    List<Sheet> tables = new ArrayList<>();
+    for (Sheet sheet : chosen) {
+      if (chosen.size() == 1 || !isNotes(sheet, isHeader)) {
+        tables.add(sheet);
+      }
+    }
+    if (tables.size() == 1) {
+      filled.removeAll(tables);
+      filled.forEach(other -> omissions.add("the sheet \"" + other.getName() + "\" is not used"));
+      return tables.get(0);
     }
     throw new BadInputException(
         filled.isEmpty()
             ? "the workbook is empty; expected a header, then one mention a row"
             : "choose a sheet of the workbook with --sheet NAME. Those with rows are: "
                 + String.join(", ", filled.stream().map(Sheet::getName).toList()));
+  }
+
+  /** A short sheet of sentences, or of labels and their values, such as a read-me. */
+  private boolean isNotes(Sheet sheet, Predicate<List<String>> isHeader) throws IOException {
+    try (Stream<Row> all = sheet.openStream()) {
+      List<List<String>> head = all.limit(MAX_ROWS_OF_NOTES + 1).map(this::cells).toList();
+      return head.size() <= MAX_ROWS_OF_NOTES
+          && head.stream().noneMatch(isHeader)
+          && head.stream().allMatch(row -> row.stream().filter(it -> !it.isBlank()).count() <= 2);
+    }
   }
 
   private List<String> cells(Row row) {
@@ -124,8 +144,8 @@ final class WorkbookTable implements InputTable {
   }
 
   @Override
-  public long linesAboveHeader() {
-    return rowsAbove;
+  public List<String> omissions() {
+    return omissions;
   }
 
   @Override

@@ -86,6 +86,7 @@ final class InputOptionsTest {
     return Stream.of(
         arguments("t.xls", "\u00d0\u00cf\u0011\u00e0".getBytes(ISO_8859_1), "old Excel workbook"),
         arguments("t.xls", utf8("<html><table>"), "XML or HTML"),
+        arguments("t.tar", utf8("\0".repeat(257) + "ustar"), "tar archive"),
         arguments("t.ods", zip(Map.of("mimetype", utf8("sheet"))), "OpenDocument"),
         arguments("t.xlsx", workbook("A", "B"), "--sheet NAME. Those with rows are: A, B"),
         arguments("t.xlsx", Arrays.copyOf(workbook("A"), 300), "damaged"),
@@ -110,6 +111,8 @@ final class InputOptionsTest {
   void aSheetCanBeChosen() throws IOException {
     add("t.xlsx", workbook("A", "B"));
     assertThat(read("--sheet=B")).containsExactly(JOSE);
+    assertThat(String.join("\n", notes))
+        .contains("the sheet \"A\" is not used", "header is line 3");
   }
 
   @Test
@@ -286,6 +289,7 @@ final class InputOptionsTest {
         sheet.style(3, 5).format("00000").set();
       }
       workbook.newWorksheet("Empty");
+      workbook.newWorksheet("Read me").value(0, 0, "Taken from the register.");
     }
     return bytes.toByteArray();
   }
