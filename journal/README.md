@@ -159,7 +159,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 ## Bugs
 
 One file for each bug that was mended after the review of `3a1c9726`: how it showed, its cause, the fix, its test, and what it cost. They are in the order of
-[their cases](../cases/README.md)' names. Those that are still open are [known issues](../README.md#known-issues).
+[their cases](../cases/README.md)' names. Those that remain are [stated limits](../docs/limits.md).
 
 - [An aborted restore left its export's audit trail and restrictions](bug-abort-keeps-the-trail.md)
 - [An abort missed a claim that it could not read](bug-abort-misses-the-claim.md)

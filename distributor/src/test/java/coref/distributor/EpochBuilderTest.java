@@ -592,7 +592,7 @@ final class EpochBuilderTest {
     assertThat(snapshot.resolution().quarantine().pending()).isZero();
     assertThat(quarantined()).allMatch(id -> id.matches("m([0-9]{1,2}|1[01][0-9])"));
     requireExactAndObeyed();
-    // A known issue, which is expected to fail: the decisions on those mentions wait for memory.
+    // A known limit, which is expected to fail: the decisions on those mentions wait for memory.
     assertThatThrownBy(() -> assertThat(snapshot.resolution().contradicted()).isZero())
         .isInstanceOf(AssertionError.class);
 

@@ -557,7 +557,7 @@ final class EpochLoopTest {
     assertThat(pointer().oldest()).isEqualTo(second.epoch());
   }
 
-  /** A known issue, which is expected to fail: no clock that may decide has seen that time. */
+  /** A known limit, which is expected to fail: no clock that may decide has seen that time. */
   @Test
   void theTimeWithoutADistributorDoesNotCountForTheRetention() throws Exception {
     Manifest first = publish("a");

@@ -69,7 +69,7 @@ final class PurgeScheduleTest {
     assertThat(schedule.isDue(ERASED)).isTrue();
   }
 
-  /** A known issue, which is expected to fail: it cannot be told from the test above. */
+  /** A known limit, which is expected to fail: it cannot be told from the test above. */
   @Test
   void aNewDistributorWhoseClockIsAheadStillBeginsAPurgeEarly() {
     wall.addAndGet(Duration.ofDays(15).toMillis());
@@ -98,7 +98,7 @@ final class PurgeScheduleTest {
     assertThat(schedule.isDue(ERASED)).isTrue();
   }
 
-  /** A known issue, which is expected to fail: it cannot be told from such a pause. */
+  /** A known limit, which is expected to fail: it cannot be told from such a pause. */
   @Test
   void aWallClockThatStaysAheadForAnHourStillBeginsAPurge() {
     assertThat(schedule.isDue(ErasureState.NONE)).isFalse();

@@ -394,7 +394,7 @@ class SalvageTest {
             before.keySet().stream().collect(groupingBy(before::get, toSet())).values());
   }
 
-  /** A known issue, which is expected to fail: nothing that is left has ever heard of these ids. */
+  /** A known limit, which is expected to fail: nothing that is left has ever heard of these ids. */
   @Test
   void retiredIdsAreUnknownOnceTheirRedirectsAndTheFeedAreBothLost() throws Exception {
     fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);

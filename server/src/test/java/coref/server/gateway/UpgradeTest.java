@@ -218,7 +218,7 @@ class UpgradeTest {
     }
   }
 
-  /** A known issue, which is expected to fail: nothing else has the dictionaries of its blocks. */
+  /** A known limit, which is expected to fail: nothing else has the dictionaries of its blocks. */
   @Test
   void butNotThatOfItsListOfTables() throws Exception {
     unpack(FIXTURES.resolve("format-4.4.28.zip"));

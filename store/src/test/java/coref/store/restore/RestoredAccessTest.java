@@ -163,7 +163,7 @@ final class RestoredAccessTest {
     assertShown(last, 2);
   }
 
-  /** A known issue, which is expected to fail: nothing can be taken out of the trail. */
+  /** A known limit, which is expected to fail: nothing can be taken out of the trail. */
   @Test
   void whatAnAbortedRestoreHasAppendedStillTakesRoom() throws IOException {
     submit(10);
