@@ -131,7 +131,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         base.resolution()
             .afterRetryRequests(environment.storage().pointer().requests().retryRequests());
     this.built =
-        new Manifest(base.epoch(), 0, base.cut(), start, base.segments(), EpochReport.NONE);
+        new Manifest(base.epoch(), 0, base.cut(), start, base.segments(), EpochReport.NONE)
+            .with(base.provenance());
   }
 
   Manifest build() throws IOException {
@@ -422,7 +423,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
             .map(round -> EpochReport.round(round.sums(), pipeline.stagesOf(round), stages))
             .toList();
     EpochReport report = new EpochReport(0, 0, stages, Map.of(), rounds);
-    return new Manifest(base.epoch(), 0, base.cut(), outcome.resolution(), stacks, report);
+    return new Manifest(base.epoch(), 0, base.cut(), outcome.resolution(), stacks, report)
+        .with(base.provenance());
   }
 
   /** Null for an ordinary pass. */

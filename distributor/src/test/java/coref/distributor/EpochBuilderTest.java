@@ -7,6 +7,7 @@ import static org.assertj.core.api.Assertions.fail;
 
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RefitDiskSpace;
+import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.pass.PassResult;
@@ -99,6 +100,28 @@ final class EpochBuilderTest {
     assertThat(snapshot.epoch()).isOne();
     assertThat(snapshot.resolution().conflicts()).isEqualTo(399);
     assertThat(resolved()).extracting(Mention::name).containsExactly("Maria 1000");
+  }
+
+  @Test
+  void everyPassTakesTheKeyPartsFromTheManifestAndNotFromTheNumberOfShards() throws IOException {
+    snapshot =
+        Manifest.empty(3 * Sharding.SHARDS_PER_KEY_PART, 0).withSegments(snapshot.segments());
+    InferenceSettings search = InferenceSettings.STANDARD.withTaskBytes(200_000);
+    List<Sharding> seen = new ArrayList<>();
+    builder =
+        new EpochBuilder(
+            local.environment,
+            (base, mentions) -> {
+              seen.add(base.sharding());
+              return local.workers.begin(base, mentions);
+            },
+            search,
+            models -> EpochBuilder.inference(models, search));
+
+    build(400, i -> mention("one", "Maria " + (1000 + i), LONG_TEXT, 0));
+
+    assertThat(seen).hasSizeGreaterThan(1).containsOnly(new Sharding(4, 3));
+    assertThat(snapshot.sharding()).isEqualTo(new Sharding(4, 3));
   }
 
   @Test

@@ -119,6 +119,15 @@ class SalvageTest {
     fixture.close();
   }
 
+  /** Each of these mentions stands alone, so an id retires whatever the model is. */
+  private void startAndRetireSomeIds() throws Exception {
+    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    for (int i = 0; i < 10; i += 2) {
+      decide("same", "n" + i, "n" + (i + 1));
+    }
+    fixture.resolve(people("m", 1, 3));
+  }
+
   @AfterEach
   void stop() {
     fixture.close();
@@ -397,7 +406,7 @@ class SalvageTest {
   /** A known limit, which is expected to fail: nothing that is left has ever heard of these ids. */
   @Test
   void retiredIdsAreUnknownOnceTheirRedirectsAndTheFeedAreBothLost() throws Exception {
-    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    startAndRetireSomeIds();
     String redirect =
         Collections.min(ExportContents.from(fixture.client(), folder).lines(ExportFile.REDIRECTS));
     fixture.close();
@@ -738,7 +747,7 @@ class SalvageTest {
 
   @Test
   void redirectsInALostBlockAreMadeAgainFromTheFeed() throws Exception {
-    fixture = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    startAndRetireSomeIds();
     ExportContents export = ExportContents.from(fixture.client(), folder);
     assertThat(export.lines(ExportFile.REDIRECTS)).isNotEmpty();
     fixture.close();
