@@ -2,7 +2,7 @@
 
 import io
 import json
-from collections.abc import Callable
+from collections.abc import Callable, Iterator
 from datetime import date
 from pathlib import Path
 
@@ -79,6 +79,14 @@ def test_a_conflict_is_a_failure(service: Service, client: Client, tmp_path: Pat
         client.ingest([Mention("lines:1", "person", "Xenia Lorrimer")], wait=True)
     (tmp_path / "lines").write_text(json.dumps({"id": "1", "type": "person", "name": "Yorick Lorrimer"}))
     assert "left out" in service.run("ingest", tmp_path / "lines", "--source", "lines", "--wait", expect=1).stderr
+
+
+def test_the_conflict_of_another_client_is_no_failure(client: Client) -> None:
+    def while_another_sends() -> Iterator[Mention]:
+        client.ingest([Mention("rivals", "person", name) for name in ("Zelda Quarrie", "Yusuf Quarrie")])
+        yield Mention("bystander", "person", "Aldous Penhallow")
+
+    assert client.ingest(while_another_sends(), wait=True) == 1
 
 
 def test_a_feed_sends_tables_only_under_its_source(service: Service, tmp_path: Path) -> None:

@@ -40,4 +40,4 @@ The number is in no JSON. So an export has none, every restored row has load 0, 
 
 ## Files in Python
 
-pandas drops the zone of INT96 and categorical times, so no frame can show it. The client now reads a path with the commands' own Java reader. That needs Hadoop's client and two codecs in the wheel, some 55 MB. A second reader on pyarrow would have been smaller, and would have had to agree with the first in every rule.
+pandas drops the zone of INT96 and categorical times, so no frame can show it. The client now reads a path with the commands' own Java reader. That needs Hadoop's client and two codecs in the wheel, which grew from 34 to 89 MB. A second reader on pyarrow would have been smaller, and would have had to agree with the first in every rule.

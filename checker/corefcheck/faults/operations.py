@@ -186,6 +186,14 @@ def resolved(injector):
     return injector.cluster.status().get("snapshot", {}).get("mentions", 0)
 
 
+def _conflicts(injector):
+    cursor = ""
+    while cursor is not None:
+        page = injector.read("/v1/conflicts?limit=1000" + (cursor and "&cursor=" + quote(cursor, safe="")))
+        yield from (conflict["id"] for conflict in page["conflicts"])
+        cursor = page["next"]
+
+
 def ingest_command_and_kill(injector):
     """`coref ingest --wait` loses a node under it. When it returns, the newest snapshot holds the whole file."""
     cluster, record = injector.cluster, injector.record
@@ -196,14 +204,23 @@ def ingest_command_and_kill(injector):
     injector.workload.writers.record_external_send(node.url, batch)
     command = [*cluster.coref, "ingest", file, "--wait", "--url", ",".join(n.url for n in [node, *others])]
     environment = {**os.environ, "COREF_TOKEN": cluster.token}
-    with subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL, stderr=subprocess.DEVNULL) as ingest:
+    log = cluster.folder / "ingest.log"
+    with (
+        log.open("wb") as err,
+        subprocess.Popen(command, env=environment, stdout=subprocess.DEVNULL, stderr=err) as ingest,
+    ):
         try:
             time.sleep(injector.rng.uniform(0.5, 4))
             with kill_node(injector, node, None), injector.fault([node]):
                 injector.expect("coref ingest --wait returns", lambda: ingest.poll() is not None)
         finally:
             ingest.kill()
-    record.probe("progress", ingest.returncode == 0, "coref ingest --wait succeeds")
+    # The other writers may have sent a rival of one of its mentions, which the command has to report.
+    ids = {json.loads(line)["id"] for line in batch.data.splitlines()}
+    succeeded = ingest.returncode == 0 or (
+        ingest.returncode == 1 and b"are left out" in log.read_bytes() and not ids.isdisjoint(_conflicts(injector))
+    )
+    record.probe("progress", succeeded, "coref ingest --wait succeeds, or reports a real conflict")
     for line in injector.rng.sample(batch.data.splitlines(), 20):
         status = status_of(others[0].url, "/v1/mentions/" + quote(json.loads(line)["id"], safe=""), cluster.token)
         record.probe("fresh", status != 404, f"after coref ingest --wait, the snapshot holds {line}")

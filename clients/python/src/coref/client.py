@@ -5,7 +5,7 @@ from collections.abc import Iterable, Iterator, Mapping, Sequence
 from typing import Literal
 from urllib.parse import quote
 
-from .errors import Conflict
+from .errors import Conflict, Refused
 from .feed import Feed
 from .inputs import Input, Table, lines_of
 from .records import (
@@ -72,22 +72,39 @@ class Client:
         It takes `Mention`s or dicts, what `frames.mentions` returns, a `File`, or a file's path. With `source`, ids
         become `source:id`. A frame or a table without a column `revision` replaces the rows of earlier loads that it
         changes. One whose ids mostly name other people already is `Refused`, unless you pass `shared_ids`.
-        With `wait`, it raises `Conflict` if mentions were left out meanwhile.
+        With `wait`, it raises `Conflict` if one of them is in a new conflict.
         """
         feed = Feed(self._transport)
         with lines_of(mentions, source) as lines:
             if isinstance(lines, Table):
                 feed.begin(lines, shared_ids, timeout)
-            before = self._get("/v1/snapshots/latest")["conflicts"] if wait else 0
-            acknowledged = feed.send(lines)
-            if wait:
-                feed.wait(timeout)
-                if (conflicts := self._get("/v1/snapshots/latest")["conflicts"] - before) > 0:
-                    raise Conflict(
-                        f"{conflicts} more mentions are left out, since a different one has the same id and revision."
-                        " Send corrections with a higher revision, and other people with a source."
-                    )
+            return self._ingest_and_wait(feed, lines, timeout) if wait else feed.send(lines)
+
+    def _ingest_and_wait(self, feed: Feed, lines: Iterable[bytes], timeout: float | None) -> int:
+        before = self._get("/v1/snapshots/latest")["conflicts"]
+        sent: set[int] = set()
+
+        def noted() -> Iterator[bytes]:
+            for line in lines:
+                sent.add(_version_of(json.loads(line)))
+                yield line
+
+        acknowledged = feed.send(noted())
+        feed.wait(timeout)
+        conflicts = self._get("/v1/snapshots/latest")["conflicts"] - before
+        if conflicts > 0 and self._may_list_conflict(sent):
+            raise Conflict(
+                f"{conflicts} more mentions are left out, since a different one has the same id and revision."
+                " Send corrections with a higher revision, and other people with a source."
+            )
         return acknowledged
+
+    def _may_list_conflict(self, sent: set[int]) -> bool:
+        """Other clients cause conflicts too, but a token that may not read cannot tell."""
+        try:
+            return any(_version_of(conflict) in sent for conflict in self._items("/v1/conflicts", "conflicts"))
+        except Refused:
+            return True
 
     def snapshot(self, epoch: int | None = None) -> Snapshot:
         return parse(Snapshot, self._get(f"/v1/snapshots/{'latest' if epoch is None else epoch}"))
@@ -242,6 +259,10 @@ class Client:
             end = end or page.get("end")  # Of the audit trail, which may grow faster than it is read.
             if not (cursor := page["next"]) or (end and int(cursor) >= end):
                 return
+
+
+def _version_of(mention: Json) -> int:
+    return hash(f"{mention.get('id')} {mention.get('revision') or 0}")
 
 
 def _segment(id: str) -> str:

@@ -6,6 +6,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.server.client.IngestClient.LineFormat;
+import coref.server.client.ListedConflicts;
 import coref.server.client.RestoreClient;
 import coref.server.client.TableSample;
 import coref.server.gateway.GatewayFixture.TestResponse;
@@ -13,6 +15,7 @@ import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
 import coref.store.export.ExportFile;
 import java.net.http.HttpRequest.BodyPublishers;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.List;
 import java.util.Map;
@@ -128,6 +131,19 @@ final class LoadsTest {
       }
       problem(GatewayFixture.send(fixture.request("/v1/mentions/other", token).DELETE()), 403);
       problem(post(fixture, "/v1/tokens", "{\"user\":\"feed\"}", token), 403);
+    }
+  }
+
+  @Test
+  void aConflictConcernsOnlyThoseWhoSentItsIdAndRevision() throws Exception {
+    try (GatewayFixture fixture =
+        new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT)) {
+      fixture.resolve(row("a", "Ann Lee", "York") + row("a", "Bo Day", "York"));
+      for (String id : List.of("a", "b")) {
+        Path file = Files.writeString(folder.resolve(id), row(id, "Ann Lee", "York"));
+        assertThat(ListedConflicts.mayConcern(List.of(file), LineFormat.NDJSON, fixture.client()))
+            .isEqualTo(id.equals("a"));
+      }
     }
   }
 
