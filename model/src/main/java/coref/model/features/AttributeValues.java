@@ -1,7 +1,6 @@
 package coref.model.features;
 
 import java.util.Map;
-import java.util.stream.Collectors;
 
 /** Reads attributes' values as the model does, for the search index. */
 public final class AttributeValues {
@@ -44,8 +43,10 @@ public final class AttributeValues {
 
   /** Its street words are written out, so that "Mill St" is "Mill Street" and not "Mill Road". */
   private static String address(String value) {
-    return WordNormalizer.of(value, Integer.MAX_VALUE).stream()
-        .map(word -> STREET_WORDS.getOrDefault(word, word))
-        .collect(Collectors.joining());
+    StringBuilder address = new StringBuilder(2 * value.length());
+    for (String word : WordNormalizer.of(value, Integer.MAX_VALUE)) {
+      address.append(STREET_WORDS.getOrDefault(word, word));
+    }
+    return address.toString();
   }
 }

@@ -134,12 +134,24 @@ public final class SearchName {
    * an initial. Only one of the two names may have major words left over.
    */
   public int score(SearchName other) {
+    List<String> mine = sounds().stream().map(NameSound::consonants).toList();
+    return score(other, other.sounds().stream().anyMatch(it -> mine.contains(it.consonants())));
+  }
+
+  /**
+   * Without {@code wholeName}, no words are run together or compared by sound. That is dear, and of
+   * use only for names that have this one's {@link #sounds} and the order of their words.
+   */
+  public int score(SearchName other, boolean wholeName) {
     WordPairing pairing = new WordPairing(words, other.words);
     int equal = pairing.pairOff(String::equals);
-    int respelled = pairing.pairOff(SearchName::isSpelling) + pairing.pairOffJoined(String::equals);
+    int respelled = pairing.pairOff(SearchName::isSpelling);
+    respelled += wholeName ? pairing.pairOffJoined(String::equals) : 0;
     int typos = pairing.pairOff(SearchName::isTypo);
     int bySound =
-        pairing.pairOff(SearchName::soundAlike) + pairing.pairOffJoined(SearchName::soundAlike);
+        wholeName
+            ? pairing.pairOff(SearchName::soundAlike) + pairing.pairOffJoined(SearchName::soundAlike)
+            : 0;
     int initials = pairing.pairOff(SearchName::isInitial);
     int myExtra = majorCount(words, pairing.mine());
     int theirExtra = majorCount(other.words, pairing.theirs());
@@ -165,6 +177,7 @@ public final class SearchName {
     return NameWords.writtenOut(a).equals(NameWords.writtenOut(b))
         || (a.length() > 2
             && b.length() > 2
+            && a.length() != b.length()
             && a.charAt(0) == b.charAt(0)
             && Romanization.withoutUmlauts(a).equals(Romanization.withoutUmlauts(b)));
   }
@@ -174,7 +187,11 @@ public final class SearchName {
   }
 
   private static boolean soundAlike(String a, String b) {
-    return isLetters(a)
+    // Too many short words sound alike, unless one of them does not write its vowels.
+    return (Math.min(a.length(), b.length()) > 3
+            || Romanization.lacksVowels(a)
+            || Romanization.lacksVowels(b))
+        && isLetters(a)
         && isLetters(b)
         && !isMinor(a)
         && !isMinor(b)
