@@ -70,6 +70,7 @@ class NameComparisonTest {
           """
           Quorvex LLC, Series 12        | Quorvex LLC, Series 13
           Quorvex LLC                   | Quorvex LLC Series A
+          Quorvex plc, Nordic Small Caps | Quorvex plc, Pacific Real Estate
           Quorvex Fund A, L.P.          | Quorvex Fund B, L.P.
           Quorvex Funding XXVI Ltd      | Quorvex Funding XXVII Ltd
           Quorvex Sixtieth Estate Ltd   | Quorvex Sixteenth Estate Ltd
@@ -84,10 +85,18 @@ class NameComparisonTest {
   }
 
   @Test
+  void anEscapeInAValueIsItsCharacter() {
+    Mention plain = person("Ann Lee", "address", "12 Mühle & Quarry Road");
+    assertThat(gain(plain, person("Ann Lee", "address", "12 M&uuml;hle &amp; Quarry Road")))
+        .isEqualTo(gain(plain, plain));
+  }
+
+  @Test
   void charactersTellNamesApartOnlyIfBothHaveThem() {
     assertThat(nameLoss("张伟", "章玮", 1)).isPositive();
     assertThat(nameLoss("张伟", "张玮", 1)).isPositive();
     assertThat(nameLoss("张伟", "張偉", 1)).isZero();
+    assertThat(nameLoss("黒沢広志", "黑澤廣志", 1)).isZero();
     assertThat(gain(person("张伟", HOME), person("Wei Zhang", HOME))).isPositive();
   }
 

@@ -30,15 +30,20 @@ public final class AttributeValues {
     String letters = WordNormalizer.allJoined(value);
     String form =
         switch (key) {
-          case "identifier" -> IdentifierParser.code(value);
           case "phone" ->
               letters.substring(Math.max(0, letters.length() - FieldTokenizer.PHONE_DIGITS));
           case "gender" -> GENDERS.get(letters);
           case "address" -> address(value);
           case "org" -> String.join("", ParsedName.ofCompany(value).words());
-          default -> null;
+          default -> isPaddedIdentifier(key, value, letters) ? IdentifierParser.code(value) : null;
         };
     return letters.isEmpty() ? value.strip() : form == null ? letters : form;
+  }
+
+  /** Only zeros in front or after a decimal point make an identifier differ from its letters. */
+  private static boolean isPaddedIdentifier(String key, String value, String letters) {
+    return (letters.startsWith("0") || value.contains(".0") || value.contains(",0"))
+        && (AttributeKeys.namesIdentifier(key, true) || AttributeKeys.namesIdentifier(key, false));
   }
 
   /** Its street words are written out, so that "Mill St" is "Mill Street" and not "Mill Road". */

@@ -41,7 +41,7 @@ final class ExportArtifacts {
   }
 
   /** The same, and without the words that stand for a missing part of the name. */
-  static String cleanName(String name) {
+  static String cleanName(String name, boolean person) {
     String text = repair(name);
     if (!mayHaveNull(text)) {
       return text;
@@ -56,13 +56,13 @@ final class ExportArtifacts {
               boolean inside = found.start() > 0 && found.end() < text.length();
               // Null, Nan and Na are names too, but a name has the case of the other words.
               boolean isNull =
-                  found.group(1) != null
+                  (person && found.group(1) != null)
                       || switch (word) {
-                        case "NA" -> inside && lowerCase;
-                        case "nan" -> upperCase ? inside : !lowerCase;
+                        case "NA" -> person && inside && lowerCase;
+                        case "nan" -> upperCase ? person && inside : !lowerCase;
                         case "NULL" -> inside || lowerCase || !upperCase;
                         case "null" -> inside || upperCase || !lowerCase;
-                        default -> true;
+                        default -> person; // "Second to None Ltd"
                       };
               return isNull ? "" : Matcher.quoteReplacement(word);
             })

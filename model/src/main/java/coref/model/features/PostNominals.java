@@ -5,15 +5,21 @@ import java.util.regex.Pattern;
 
 /** Finds the qualifications, honours and roles after a person's name: "Ann Lee, CPA, Ph.D.". */
 final class PostNominals {
-  static final Map<String, String> LISTED = WordList.labelled("post-nominals.txt");
+  private static final Map<String, String> LISTED = WordList.labelled("post-nominals.txt");
   private static final Map<String, String> GENERATIONS = WordList.synonyms("generations.txt");
   private static final Map<String, String> PARTICLES = WordList.labelled("particles.txt");
 
-  /** CISSP, BEng, PharmD, FNP-BC. Two capitals are as likely to be initials. */
-  private static final Pattern ACRONYM =
+  /** BArch, PharmD, P.Eng.: no name is written so. */
+  private static final Pattern ABBREVIATION =
       Pattern.compile(
-          "[A-Z]{3,7}(?:-[A-Z]{1,3})?|[A-Z]{2}-[A-Z]{1,3}"
-              + "|[A-Z]{2,4}[a-z]{1,5}[A-Z]{0,2}|[A-Z][a-z]{1,4}\\.?[A-Z]\\.?");
+          "[A-Z]{2,4}[a-z]{1,5}[A-Z]{0,2}|[A-Z][a-z]{1,4}\\.?[A-Z]\\.?|[A-Z]\\.[A-Z][a-z]{1,3}\\.");
+
+  /** Two capitals are as likely to be initials. More may be a given name, as in "Diaz Gil, JUAN". */
+  private static final Pattern CAPITALS = Pattern.compile("[A-Z]{3,7}|[A-Z]{2,7}-[A-Z]{1,3}");
+
+  /** It has no vowel, or begins with consonants that hardly any given name begins with. */
+  private static final Pattern UNPRONOUNCEABLE =
+      Pattern.compile("[^aeiouy]+|[^aeiouysn][^aeiouyhjlrvwz].*");
 
   private static final int MAX_STRIPPED = 8;
 
@@ -48,19 +54,21 @@ final class PostNominals {
   }
 
   private static boolean isSeparator(char c) {
-    return c == ' ' || c == ',' || c == '(' || c == ')' || c == '/' || c == ';';
+    return c == ' ' || c == ',' || c == '(' || c == ')' || c == '/' || c == ';' || c == '®';
   }
 
   /** Of the text's last word. The name before it ends at {@code before}. */
   private static boolean isPostNominal(String text, int before, String word) {
     int comma = text.lastIndexOf(',');
     boolean capitalized = isCapitalized(word);
-    if (capitalized && comma < 0) {
+    if (word.equals("Hons")) {
+      return true;
+    } else if (capitalized && comma < 0) {
       return false;
     }
     String letters = WordNormalizer.joined(word);
     String kind = LISTED.getOrDefault(letters, "");
-    if (kind.isEmpty() && (capitalized || comma < 0 || !ACRONYM.matcher(word).matches())) {
+    if (kind.isEmpty() && (capitalized || comma < 0 || GENERATIONS.containsKey(letters))) {
       return false;
     }
     String name = text.substring(0, before);
@@ -72,12 +80,26 @@ final class PostNominals {
       // "Garcia Lopez, M.A." has initials, and "Ann Lee, M.A." a degree.
       case "initials" ->
           afterComma && !capitalized && (word.indexOf('.') < 0 || beginsWithGivenName(name));
-      default ->
-          afterComma
-              && name.chars().anyMatch(c -> Transliteration.isLowerCase((char) c))
-              && !GENERATIONS.containsKey(letters)
-              && !Nicknames.isKnown(letters);
+      default -> afterComma && looksLikeOne(word, letters, name);
     };
+  }
+
+  /** Of a word that is not listed. */
+  private static boolean looksLikeOne(String word, String letters, String name) {
+    if (!CAPITALS.matcher(word).matches()) {
+      return ABBREVIATION.matcher(word).matches();
+    }
+    // Each of these speaks against a given name, and none is enough by itself.
+    int signs =
+        (name.chars().anyMatch(c -> Transliteration.isLowerCase((char) c)) ? 1 : 0)
+            + (beginsWithGivenName(name) ? 1 : 0)
+            + (UNPRONOUNCEABLE.matcher(letters).matches() ? 1 : 0);
+    return signs > 1 && !Nicknames.isKnown(letters);
+  }
+
+  /** Whether the word is a qualification even inside a name, as in "Lee CPA, Ann". */
+  static boolean isQualification(String word) {
+    return "letters".equals(LISTED.get(word));
   }
 
   /** Whether it is written as a name is: one capital, and then none. */

@@ -15,6 +15,7 @@ public final class SyllabicNames {
 
   private static final int MAX_PERSON_LENGTH = 12;
   private static final Map<String, String> FAMILY_NAMES = WordList.labelled("family-names.txt");
+  private static final Map<String, String> VARIANTS = WordList.synonyms("character-variants.txt");
   private static final Map<Integer, Integer> SIMPLIFIED = new ConcurrentHashMap<>();
 
   private SyllabicNames() {}
@@ -126,6 +127,7 @@ public final class SyllabicNames {
   }
 
   private static synchronized int simplify(int character) {
-    return Simplifier.RULES.transliterate(Character.toString(character)).codePointAt(0);
+    String text = Character.toString(character);
+    return Simplifier.RULES.transliterate(VARIANTS.getOrDefault(text, text)).codePointAt(0);
   }
 }

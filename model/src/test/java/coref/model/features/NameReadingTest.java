@@ -59,6 +59,11 @@ class NameReadingTest {
           SAS Institute, Inc.              | sas institute           | inc
           Apex N,V.                        | apex                    | nv
           Apex B.V., D                     | apex                    | bv
+          Apex NA Inc                      | apex na                 | inc
+          Apex Ltd (B)                     | apex b                  | ltd
+          Apex Trust plc - Japan Growth    | apex trust japan growth | plc
+          Apex Equity Ltd, Leeds           | apex equity             | ltd
+          Apex Inc, a Delaware holding corporation | apex            | inc
           M/s Apex Pvt. Ltd.               | apex                    | ltd
           Apex Limited Liability Comp      | apex                    | llc
           Apex Sp. z o.o.                  | apex                    | spzoo
@@ -89,6 +94,10 @@ class NameReadingTest {
           Ann Lee, Trustee        | ann lee
           Garcia Lopez, M.A.      | m a garcia lopez
           Van Dyke, J.D.          | j d dyke
+          Ann Lee, B.Sc. (Hons)   | ann lee
+          Ann Lee, P.Eng., CFP®   | ann lee
+          Lee CPA, Ann            | ann lee
+          Garcia Lopez, XIMENA    | ximena garcia lopez
           Lee, M.D.               | m d lee
           Garcia Lopez, Ana       | ana garcia lopez
           Nguyen Van, Ba          | ba nguyen van

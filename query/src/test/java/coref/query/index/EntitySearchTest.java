@@ -171,6 +171,7 @@ class EntitySearchTest {
   @ParameterizedTest
   @CsvSource({
     "identifier, 00417263, 417263, 417264",
+    "company_number, 00417263, 417263.0, 417264",
     "phone, +44 113 496 0123, 0113 496 0123, 0113 496 0124",
     "address, 12 Mill Street, 12 mill st., 12 Mill Road",
     "gender, Female, F, M",
