@@ -42,6 +42,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Keys that survive crowding](keys-that-survive-crowding.md)
 - [One fact in two forms](one-fact-in-two-forms.md)
 - [Names on real records: long company names, short common names, aliases and dates](names-on-real-records.md)
+- [One reading of names for the model and for search](one-reading-of-names.md)
 - [Counting words over the whole corpus](counting-the-whole-corpus.md)
 - [What the model loses at scale, and aliases from a sample by person](aliases-from-a-sample-by-person.md)
 - [Values that turn common, and sources that come late](values-that-turn-common.md)
