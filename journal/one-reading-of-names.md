@@ -52,4 +52,4 @@ They are rotated to where they sort first, which makes the order of given and fa
 | a typo's entity missed though the page had room | 1.32% | 0.20% | 0.24% |
 | the hottest name with a value that nobody has | 981, 640 µs | 1,803 µs | 1,205 µs |
 
-The number of steps between nodes is unchanged. The last row reads the lists of the further names that now match. Indexing a mention took 65 µs before, and 78 to 81 µs after, in the first load.
+The number of steps between nodes is unchanged, and a search for similar names asks one shard more: its test now allows nine. The last row reads the lists of the further names that now match. Indexing a mention took 65 µs before, and 78 to 81 µs after, in the first load.

@@ -14,7 +14,9 @@ final class PostNominals {
       Pattern.compile(
           "[A-Z]{2,4}[a-z]{1,5}[A-Z]{0,2}|[A-Z][a-z]{1,4}\\.?[A-Z]\\.?|[A-Z]\\.[A-Z][a-z]{1,3}\\.");
 
-  /** Two capitals are as likely to be initials. More may be a given name, as in "Diaz Gil, JUAN". */
+  /**
+   * Two capitals are as likely to be initials. More may be a given name, as in "Diaz Gil, JUAN".
+   */
   private static final Pattern CAPITALS = Pattern.compile("[A-Z]{3,7}|[A-Z]{2,7}-[A-Z]{1,3}");
 
   /** It has no vowel, or begins with consonants that hardly any given name begins with. */

@@ -150,7 +150,8 @@ public final class SearchName {
     int typos = pairing.pairOff(SearchName::isTypo);
     int bySound =
         wholeName
-            ? pairing.pairOff(SearchName::soundAlike) + pairing.pairOffJoined(SearchName::soundAlike)
+            ? pairing.pairOff(SearchName::soundAlike)
+                + pairing.pairOffJoined(SearchName::soundAlike)
             : 0;
     int initials = pairing.pairOff(SearchName::isInitial);
     int myExtra = majorCount(words, pairing.mine());
