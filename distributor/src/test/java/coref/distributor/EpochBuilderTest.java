@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.inference.schema.EntityIds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -383,6 +384,27 @@ final class EpochBuilderTest {
     scan(InferenceTables.CONFLICTS, row -> left.add(ShardLookup.idOf(row)));
     scan(InferenceTables.SUPERSEDED, row -> left.add(ShardLookup.idOf(row)));
     assertThat(left).hasSize(299).containsOnly("other");
+  }
+
+  @Test
+  void theFeedNamesEachMentionThatAnEpochOfSeveralPassesErasesWithItsPublishedEntity()
+      throws IOException {
+    build(3000, i -> mention("m" + i, "Maria " + i / 4, null, 0));
+    List<String> before = entitiesOf(3000);
+    limitTasksTo(100_000);
+    build(2900, i -> Mention.tombstone("m" + i));
+    assertThat(passes).isGreaterThan(1);
+
+    List<String> told = new ArrayList<>();
+    ChangeFeed feed = ChangeFeed.of(0, 1, 2, List.of(EntityChange.Kind.MENTION_ERASED));
+    while (feed != null) {
+      var page = local.reader(snapshot).changes(feed, 700).join();
+      page.items().forEach(it -> told.add(it.mention() + " " + EntityIds.format(it.entity())));
+      feed = page.next() == null ? null : ChangeFeed.after(page.next());
+    }
+    assertThat(told)
+        .containsExactlyInAnyOrderElementsOf(
+            IntStream.range(0, 2900).mapToObj(i -> "m" + i + " " + before.get(i)).toList());
   }
 
   @Test
