@@ -11,7 +11,7 @@ from urllib.parse import urlsplit
 
 import pandas as pd
 import pytest
-from coref import BadInput, Client, Erased, Mention, NotFound, Refused, Unavailable, frames
+from coref import BadInput, Client, Erased, Forked, Mention, NotFound, Refused, Unavailable, frames
 from running import Service, eventually, started, unreachable_url
 
 
@@ -97,6 +97,16 @@ def test_a_data_frame_goes_in_and_comes_back_with_its_entities(client: Client) -
 def test_a_missing_column_is_named_before_anything_is_sent() -> None:
     with pytest.raises(KeyError, match="no column 'last'. The columns are: id, surname"):
         frames.mentions(pd.DataFrame(columns=["id", "surname"]), type="person", columns={"name": "last"})
+
+
+def test_a_follower_hears_of_an_erased_mention_and_of_a_fork(client: Client) -> None:
+    attrs = {"birth_date": "1949-07-11", "identifier": "QQ5530917"}
+    client.ingest([Mention(id, "person", "Ottoline Brack", attrs) for id in ("feed-a", "feed-b")], wait=True)
+    last = client.snapshot()
+    client.erase("feed-a")
+    eventually(lambda: "feed-a" in [change.mention for change in client.changes(last.epoch, history=last.history)])
+    with pytest.raises(Forked):
+        list(client.changes(last.epoch, history="h1"))
 
 
 def test_a_decision_splits_an_entity_and_shows_in_the_changes(client: Client) -> None:
