@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import coref.inference.schema.EntityIds;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -12,6 +11,7 @@ import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.pass.PassResult;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;

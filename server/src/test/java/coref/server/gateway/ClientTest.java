@@ -274,7 +274,7 @@ class ClientTest {
         "/",
         exchange -> {
           String target = exchange.getRequestURI().toString();
-          if (target.equals("/v1/snapshots/latest")) {
+          if (target.startsWith("/v1/snapshots/latest?")) {
             long epoch = fixture.files.pointer().latest().epoch();
             exchange.getResponseHeaders().set("Content-Type", "application/json");
             exchange.sendResponseHeaders(200, 0);
