@@ -129,6 +129,7 @@ class HouseholdTest {
           Omar Yusuf Okafor       | Okafor Omar Yusuf          | true
           """)
   void aGenerationOrTheOrderOfGivenNamesTellsFatherFromSon(String one, String other, boolean same) {
+    assertThat(gainAtHome(REGISTER, one, other, 1) > 0).isEqualTo(same);
     assertThat(gainAtHome(REGISTER, one, other, 3) > 0).isEqualTo(same);
   }
 }

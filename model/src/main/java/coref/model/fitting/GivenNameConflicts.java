@@ -9,6 +9,7 @@ import coref.model.comparison.ValueComparison;
 import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
+import coref.model.features.ParsedName;
 import coref.model.features.TokenizedField;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
@@ -73,12 +74,19 @@ final class GivenNameConflicts {
 
   private void count(Features one, Features other) {
     ComparisonLevel level = level(one, other, weights);
-    if (level.isTypicalOfRelatives()) {
+    boolean bothSteady = steady.contains(one) && steady.contains(other);
+    if (level.isTypicalOfRelatives() || areTwoGenerations(one.name(), other.name())) {
       conflicts++;
-      steadyConflicts += steady.contains(one) && steady.contains(other) ? 1 : 0;
-    } else if (level.isNoise()) {
+      steadyConflicts += bothSteady ? 1 : 0;
+    } else if (level.isNoise() && !bothSteady) {
       misspellings++;
     }
+  }
+
+  private static boolean areTwoGenerations(ParsedName one, ParsedName other) {
+    return one.qualifier() != null
+        && other.qualifier() != null
+        && !one.qualifier().equals(other.qualifier());
   }
 
   /** How two persons' names differ by their letters, whatever the corpus says of the words. */
