@@ -35,6 +35,9 @@ public final class SourceClassifier {
 
   private static final int FIRST_KEY = 1 + CONTEXT_LENGTHS.length;
 
+  /** A smaller sample lacks many layouts of its own sources, and its model is soon replaced. */
+  private static final int MIN_SAMPLE = 1000;
+
   /** Every mention has source 0. */
   public static final SourceClassifier ONE = of(List.of());
 
@@ -43,6 +46,9 @@ public final class SourceClassifier {
 
   /** By type, then by source. */
   private final List<List<SourceProfile>> profiles = new ArrayList<>();
+
+  /** The mentions of all profiles. */
+  private long sampled;
 
   private SourceClassifier(List<String> keys) {
     this.keys = keys;
@@ -55,9 +61,14 @@ public final class SourceClassifier {
         new SourceClassifier(AttributeKeys.commonest(sample.stream(), Long.SIZE - FIRST_KEY));
     for (Mention.Type type : Mention.Type.values()) {
       List<Mention> mentions = sample.stream().filter(mention -> mention.type() == type).toList();
-      sources.profiles.add(SourceClustering.profiles(mentions, sources::layout));
+      sources.addType(SourceClustering.profiles(mentions, sources::layout));
     }
     return sources;
+  }
+
+  private void addType(List<SourceProfile> ofType) {
+    profiles.add(ofType);
+    sampled += ofType.stream().mapToLong(SourceProfile::mentions).sum();
   }
 
   /** How many sources the type with the most has. */
@@ -80,6 +91,11 @@ public final class SourceClassifier {
     long layout = layout(mention);
     List<SourceProfile> candidates = profiles.get(mention.type().ordinal());
     return candidates.get(SourceProfile.likeliest(candidates, layout)).isFamiliar(layout);
+  }
+
+  /** Whether it is not familiar, although the sample was large enough to show what is. */
+  boolean isOfNewSource(Mention mention) {
+    return sampled >= MIN_SAMPLE && !isFamiliar(mention);
   }
 
   /** Whether the sample had a mention with just this layout. */
@@ -132,7 +148,7 @@ public final class SourceClassifier {
         ofType.add(SourceProfile.read(in));
       }
       Objects.checkIndex(ofType.size() - 1, SourceClustering.MAX_SOURCES);
-      sources.profiles.add(ofType);
+      sources.addType(ofType);
     }
     return sources;
   }

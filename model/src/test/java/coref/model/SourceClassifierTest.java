@@ -121,6 +121,36 @@ class SourceClassifierTest {
   }
 
   @Test
+  void untilAFitHasSeenASourceItsMentionsJoinOnlyOnSafeEvidence() {
+    Model before = fit(REGISTER);
+    String name = AUTHORS.get(0).name();
+    Mention paper = person(name, "journal", "Acta0", "paper", "Bees");
+    assertThat(before.summarize(paper).gain(before.summarize(paper))).isNegative();
+    assertThat(before.summarizeQuery(paper).gain(before.summarizeQuery(paper))).isPositive();
+    assertThat(MIXED.summarize(paper).gain(MIXED.summarize(paper))).isPositive();
+    Map.of("identifier", "58203117", "birth_date", "1971-04-09", "address", "12 Quarry Road")
+        .forEach(
+            (key, value) -> {
+              Summary known = before.summarize(person(name, key, value, "journal", "Acta0"));
+              Summary again = before.summarize(person(name, key, value, "journal", "Acta1"));
+              assertThat(known.gain(again)).as(key).isPositive();
+            });
+  }
+
+  @Test
+  void aRowIsUnfamiliarIfItLacksBothOfTwoKeysOfWhichAllHaveOne() {
+    List<Mention> stamped = new ArrayList<>();
+    for (Mention m : REGISTER) {
+      Map<String, String> attrs = new HashMap<>(m.attrs());
+      attrs.put(stamped.size() % 2 == 0 ? "form" : "publisher", "A1");
+      stamped.add(new Mention(m.id(), null, m.type(), m.name(), attrs, m.context()));
+    }
+    SourceClassifier sources = TestRegister.sample(stamped).sources();
+    assertThat(stamped).noneMatch(sources::isOfNewSource);
+    assertThat(REGISTER).allMatch(sources::isOfNewSource);
+  }
+
+  @Test
   void aSourceIsUnfamiliarUntilAFitHasSeenIt() {
     Model before = fit(REGISTER);
     assertThat(REGISTER)

@@ -111,7 +111,7 @@ public final class MentionScorer {
    * How a mention that is in no entity would fit these entities and its nearest, the best first.
    */
   public CompletableFuture<List<EntityScore>> entityScores(Mention mention, List<String> entities) {
-    return CompletableFuture.supplyAsync(() -> model.summarize(mention), executor)
+    return CompletableFuture.supplyAsync(() -> model.summarizeQuery(mention), executor)
         .thenCompose(lone -> entityScores(lone, mention.type(), entities, null));
   }
 

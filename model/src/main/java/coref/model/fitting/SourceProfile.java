@@ -14,10 +14,33 @@ public final class SourceProfile {
   /** Added to each count, so that no layout is impossible. */
   private static final double SMOOTHING = 0.01;
 
+  /** A combination that chance would give to so many mentions is not missing by chance. */
+  private static final long MIN_EXPECTED_PAIRS = 50;
+
   /** How many mentions had each layout. */
   private final Long2IntMap layouts;
 
   private final long mentions;
+
+  /** By bit: how many mentions had it. */
+  private final long[] counts = new long[Long.SIZE];
+
+  /** Made on first use, since a fit tries thousands of profiles and asks few. */
+  private volatile Pairs pairs;
+
+  /** By a bit's value, and the bit: the bits that were ever set beside it, and ever clear. */
+  private record Pairs(long[][] set, long[][] clear) {
+    static Pairs of(Long2IntMap layouts) {
+      Pairs pairs = new Pairs(new long[2][Long.SIZE], new long[2][Long.SIZE]);
+      for (long layout : layouts.keySet()) {
+        for (int bit = 0; bit < Long.SIZE; bit++) {
+          pairs.set[(int) (layout >>> bit & 1)][bit] |= layout;
+          pairs.clear[(int) (layout >>> bit & 1)][bit] |= ~layout;
+        }
+      }
+      return pairs;
+    }
+  }
 
   /** The log of the mentions times the chance of the empty layout, and each bit's log odds. */
   private final double empty;
@@ -35,7 +58,6 @@ public final class SourceProfile {
   SourceProfile(Long2IntMap layouts) {
     this.layouts = layouts;
     mentions = layouts.values().intStream().sum();
-    long[] counts = new long[Long.SIZE];
     for (Long2IntMap.Entry layout : layouts.long2IntEntrySet()) {
       for (long rest = layout.getLongKey(); rest != 0; rest &= rest - 1) {
         counts[Long.numberOfTrailingZeros(rest)] += layout.getIntValue();
@@ -110,8 +132,40 @@ public final class SourceProfile {
     return sum;
   }
 
+  /** Whether one of its mentions may well have this layout. */
   public boolean isFamiliar(long layout) {
-    return (layout & ~inAny) == 0 && (inAll & ~layout) == 0 && logExpected(layout) >= least;
+    return had(layout)
+        || ((layout & ~inAny) == 0
+            && (inAll & ~layout) == 0
+            && logExpected(layout) >= least
+            && !hasUnseenPair(layout));
+  }
+
+  /**
+   * Whether no mention agreed with it in some two bits, although many should have by chance. So a
+   * register whose filings all have a form or a publisher knows that a row with neither is foreign.
+   */
+  private boolean hasUnseenPair(long layout) {
+    if (pairs == null) {
+      pairs = Pairs.of(layouts);
+    }
+    for (long rest = inAny & ~inAll; rest != 0; rest &= rest - 1) {
+      int bit = Long.numberOfTrailingZeros(rest);
+      int value = (int) (layout >>> bit & 1);
+      long unseen = (layout & ~pairs.set[value][bit]) | (~layout & ~pairs.clear[value][bit]);
+      for (; unseen != 0; unseen &= unseen - 1) {
+        int other = Long.numberOfTrailingZeros(unseen);
+        if (agreeing(layout, bit) * agreeing(layout, other) > MIN_EXPECTED_PAIRS * mentions) {
+          return true;
+        }
+      }
+    }
+    return false;
+  }
+
+  /** How many mentions have this bit as the layout has it. */
+  private long agreeing(long layout, int bit) {
+    return (layout >>> bit & 1) == 1 ? counts[bit] : mentions - counts[bit];
   }
 
   public void writeTo(ByteWriter out) {

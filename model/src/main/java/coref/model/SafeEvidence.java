@@ -1,0 +1,46 @@
+package coref.model;
+
+import coref.model.comparison.FixedPoint;
+import coref.model.factors.Weights;
+import coref.model.features.Features;
+import coref.model.features.TokenizedField;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Set;
+
+/**
+ * What counts of a mention whose source the model was not fitted to. That source's everyday names
+ * and words would look rare, and join strangers. So it joins others only by its identifier, or by
+ * its name together with a birth date, a house, a full postcode, a phone or an email: those are rare in any source.
+ * The refit that the source calls for summarizes it again, in full. journal/a-new-source.md has the
+ * figures.
+ */
+final class SafeEvidence {
+  private static final Set<String> KEYS = Set.of("address", "postcode", "phone", "email");
+
+  /** In nats: what a name leaves of the prior to be paid. A year of birth pays less. */
+  private static final double NEEDED_BESIDE_A_NAME = 6;
+
+  private SafeEvidence() {}
+
+  /** The same with only the whole values of the safe keys among its fields. */
+  static Features of(Features features) {
+    List<TokenizedField> safe =
+        features.fields().stream()
+            .filter(field -> KEYS.contains(field.key()))
+            .map(SafeEvidence::wholeValues)
+            .filter(field -> field.tokens().length > 0)
+            .toList();
+    return features.withFields(safe);
+  }
+
+  private static TokenizedField wholeValues(TokenizedField field) {
+    long[] whole = Arrays.stream(field.tokens()).filter(TokenizedField::isWhole).toArray();
+    return new TokenizedField(field.key(), field.shape(), whole);
+  }
+
+  /** In nats: the most that its name may weigh. */
+  static double maxName(Weights weights) {
+    return (double) weights.priorOdds() / FixedPoint.NAT - NEEDED_BESIDE_A_NAME;
+  }
+}
