@@ -1,0 +1,47 @@
+# A new source, before its refit
+
+## The problem
+
+A source that the model has not seen is scored with another's weights until the refit, which may be hours away in a large service.
+Its everyday names and words look rare there. Authors' names, sent to a register of companies and their officers, were served at a precision of about .36.
+
+## The options
+
+- **Hold its mentions back until the refit.** They could not be found meanwhile, and a source that is too small to call for a refit would wait for ever. Not built.
+- **Switch to caution once the source is notable.** The score would depend on a counter, the earlier mentions would have to be summarized again, and 0.1% of the corpus would come unguarded. Not built.
+- **Join only by identifier.** A few records in a layout of their own would then hardly ever join anyone. Not built.
+- **Count only what is rare in any source.** Chosen: `SafeEvidence`. It reads the mention and the frozen model, so the score stays a function of those.
+
+A name is capped at 6 nats below the prior. The identifier, the birth date, a house, a full postcode, a phone and an email count. Other values and all text do not.
+
+## What is a new source
+
+The first version used the refit's own test: a key that no sampled mention had, or a layout less likely than all of theirs under naive Bayes.
+That missed most sets. The register's filings all have a form or a publisher, but taken as independent, a row with neither has a chance of over 1%.
+So a layout is now also unfamiliar if it has a pair of bits that no sampled mention had, where chance would have given it to 50.
+
+B-cubed precision / recall of `resolve --model`, with the model of 200,000 generated mentions. One run each.
+
+| set | at `66293c16` | safe evidence | and unseen pairs, and postcodes |
+| --- | --- | --- | --- |
+| aminer_authors | .380 / .996 | 1.000 / .205 | 1.000 / .205 |
+| aminer_text | .423 / .998 | .842 / .336 | 1.000 / .205 |
+| fec_committees | .912 / .936 | .942 / .790 | .986 / .659 |
+| ofac_sanctions | .969 / .708 | .969 / .706 | .999 / .502 |
+| patstat_companies | .951 / .878 | 1.000 / .043 | 1.000 / .043 |
+| historical_50k | .989 / .811 | .989 / .809 | .998 / .460 |
+| febrl3 | 1.000 / .975 | 1.000 / .975 | 1.000 / .936 |
+| a list of 1,000 homes | .921 / 1.000 | .921 / 1.000 | 1.000 / 1.000 |
+
+The generated sets' own figures did not move in the fourth digit.
+
+## The refit mends recall
+
+We sent aminer_authors to a `coref serve` that held 100,000 generated mentions, and scored the epochs as they came. Precision and recall were 1.000 and .205 until the refit, which nobody asked for.
+After 20 s they were .946 and .831; the set alone has .940 and .850. Then patstat_companies went from 1.000 and .043 to 1.000 and .836.
+
+## The price
+
+A source that is too small to call for a refit keeps its low recall until one comes for another reason. So does a file that is resolved under another corpus's `--model`.
+We prefer that to a false merge. A reconciliation query is exempt, since it is compared with mentions that the model knows, and joins nothing.
+So is a model of under 1,000 mentions, whose sample lacks many layouts of its own sources.
