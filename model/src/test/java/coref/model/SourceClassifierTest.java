@@ -31,6 +31,12 @@ class SourceClassifierTest {
     return authors;
   }
 
+  /** With a context, as all of the register's mentions have. */
+  private static Mention filing(String name, String... attrs) {
+    Mention bare = person(name, attrs);
+    return new Mention(bare.id(), null, bare.type(), name, bare.attrs(), "signed");
+  }
+
   private static Model fit(List<Mention> mentions) {
     SourceClassifier sources = TestRegister.sample(mentions).sources();
     TrainingSampleBySource sample = new TrainingSampleBySource(sources, 1);
@@ -64,7 +70,7 @@ class SourceClassifierTest {
   void anEntityIsFoundAndJoinedAcrossSources() {
     Summary filed =
         MIXED.summarize(
-            person(
+            filing(
                 "Zanele Vexley", "address", "1 Mill Lane", "city", "Ely", "postcode", "P123456"));
     Summary author = MIXED.summarize(person("Zanele Vexley", "journal", "Acta1", "paper", "Bees"));
     assertThat(filed.keys()).containsAnyOf(author.keys());
@@ -74,8 +80,8 @@ class SourceClassifierTest {
   @Test
   void aValueThatIsCommonInOneSourceIsStillSharedWithAnother() {
     Summary author = MIXED.summarize(person("Zanele Vexley", "journal", "City1", "paper", "Bees"));
-    Summary filed = MIXED.summarize(person("Zanele Vexley", "city", "City1"));
-    Summary elsewhere = MIXED.summarize(person("Zanele Vexley", "city", "City2"));
+    Summary filed = MIXED.summarize(filing("Zanele Vexley", "city", "City1"));
+    Summary elsewhere = MIXED.summarize(filing("Zanele Vexley", "city", "City2"));
     assertThat(author.gain(filed)).isGreaterThan(author.gain(elsewhere) + FixedPoint.NAT);
   }
 
