@@ -29,19 +29,19 @@ final class NewSourceDetectorTest {
     fitted = after(fitted, ordinary(20_000));
     assertThat(NewSourceDetector.needsRefit(fitted, models, 21_500)).isFalse();
 
-    Map<String, String> both = Map.of("address", "1 Mill Lane", "birth_date", "1971");
-    List<Mention> other = ordinary(1000).stream().map(m -> with(m, both)).toList();
+    Map<String, String> all = Map.of("address", "1 Mill Lane", "birth_date", "1971", "city", "Ely");
+    List<Mention> other = ordinary(1000).stream().map(m -> with(m, all)).toList();
     assertThat(model.kindOf(other.get(0))).isEqualTo(Model.MAIN_SOURCE);
     assertThat(NewSourceDetector.needsRefit(after(fitted, other), models, 22_500)).isTrue();
   }
 
-  /** None has both an address and a birth date. */
+  /** None has all of an address, a birth date and a city, but any two come together. */
   private List<Mention> ordinary(int count) {
     return people.mentions("m", count, 300).stream()
         .map(
             m -> {
               Map<String, String> attrs = new HashMap<>(m.attrs());
-              attrs.remove(m.id().hashCode() % 2 == 0 ? "address" : "birth_date");
+              attrs.remove(List.of("address", "birth_date", "city").get(Math.floorMod(m.id().hashCode(), 3)));
               if (m.id().endsWith("00")) {
                 attrs.put("gender", "f");
               }
