@@ -47,6 +47,7 @@ These two have tests, and no set of ours has enough of them to measure.
   had taught the fit that one is the other's nickname. A surcharge for a twin's birth date gained nothing on two lists of twins, cost ofac_sanctions .002, and was dropped.
 - Three Jr and three Sr scored 32 nats less together than apart, and were merged all the same. The first Jr and Sr gained 4 nats by joining, and no single mention gained by leaving.
   A cost has to hold for the first mention, and not only for the repeats.
+- The share from names first raised the cost of a changed family name too, of which it says nothing. Eight filings under a married name then stayed apart from an entity that had proved that name. That cost is now as before.
 
 ## What is left
 

@@ -11,9 +11,9 @@ import java.util.Set;
 /**
  * What counts of a mention whose source the model was not fitted to. That source's everyday names
  * and words would look rare, and join strangers. So it joins others only by its identifier, or by
- * its name together with a birth date, a house, a full postcode, a phone or an email: those are rare in any source.
- * The refit that the source calls for summarizes it again, in full. journal/a-new-source.md has the
- * figures.
+ * its name together with a birth date, a house, a full postcode, a phone or an email: those are
+ * rare in any source. The refit that the source calls for summarizes it again, in full.
+ * journal/a-new-source.md has the figures.
  */
 final class SafeEvidence {
   private static final Set<String> KEYS = Set.of("address", "postcode", "phone", "email");

@@ -25,7 +25,7 @@ import java.util.Set;
  */
 final class GivenNameConflicts {
   /** Both signs are indirect, so neither may rule relatives out. */
-  private static final double MIN_RELATIVE_SHARE = 0.25;
+  static final double MIN_RELATIVE_SHARE = 0.25;
 
   /** Pseudo-counts of conflicts between relatives, which decide for a very small source. */
   private static final double ASSUMED_RELATIVES = 3;

@@ -23,9 +23,11 @@ import java.util.function.Predicate;
  *
  * @param relativeShare the share of such conflicts of names that mark a relative, and are no mere
  *     noise
+ * @param provenShare the same without what persons' given names tell, which says nothing of a
+ *     changed family name
  * @param identifying from 0, if identifiers differ from filing to filing, to 1
  */
-record HouseholdEstimate(double relativeShare, double identifying) {
+record HouseholdEstimate(double relativeShare, double provenShare, double identifying) {
   /** At this share of conflicts between mentions of one name, identifiers count half. */
   private static final double UNSTABLE_IDENTIFIER_RATE = 0.4;
 
@@ -72,9 +74,11 @@ record HouseholdEstimate(double relativeShare, double identifying) {
           }
         });
     double assumed =
-        weights.person() ? GivenNameConflicts.relativeShare(sample, weights) : byLegalForms(sample);
+        weights.person() ? GivenNameConflicts.MIN_RELATIVE_SHARE : byLegalForms(sample);
+    double byNames = weights.person() ? GivenNameConflicts.relativeShare(sample, weights) : assumed;
     double unsteady = identifiers.value(0) / UNSTABLE_IDENTIFIER_RATE;
-    return new HouseholdEstimate(relatives.value(assumed), fading(unsteady * unsteady));
+    return new HouseholdEstimate(
+        relatives.value(byNames), relatives.value(assumed), fading(unsteady * unsteady));
   }
 
   /** Whether most conflicts of names are between relatives. */

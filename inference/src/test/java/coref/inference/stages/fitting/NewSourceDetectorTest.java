@@ -41,7 +41,9 @@ final class NewSourceDetectorTest {
         .map(
             m -> {
               Map<String, String> attrs = new HashMap<>(m.attrs());
-              attrs.remove(List.of("address", "birth_date", "city").get(Math.floorMod(m.id().hashCode(), 3)));
+              attrs.remove(
+                  List.of("address", "birth_date", "city")
+                      .get(Math.floorMod(m.id().hashCode(), 3)));
               if (m.id().endsWith("00")) {
                 attrs.put("gender", "f");
               }
