@@ -13,6 +13,7 @@ Its everyday names and words look rare there. Authors' names, sent to a register
 - **Count only what is rare in any source.** Chosen: `SafeEvidence`. It reads the mention and the frozen model, so the score stays a function of those.
 
 A name is capped at 6 nats below the prior. The identifier, the birth date, a house, a full postcode, a phone and an email count. Other values and all text do not.
+Beside a person's whole birth date or a company's identifier the name keeps its weight. We first capped it there too, and reconciliation then failed to match a row by name and date to six records that had been added by hand.
 
 ## What is a new source
 

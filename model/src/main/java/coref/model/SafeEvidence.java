@@ -39,8 +39,18 @@ final class SafeEvidence {
     return new TokenizedField(field.key(), field.shape(), whole);
   }
 
-  /** In nats: the most that its name may weigh. */
-  static double maxName(Weights weights) {
-    return (double) weights.priorOdds() / FixedPoint.NAT - NEEDED_BESIDE_A_NAME;
+  /**
+   * In nats: the most that its name may weigh. A name in common earns the lesser of its weights, so
+   * there is no limit beside a person's whole birth date or a company's identifier: between two
+   * such mentions, those decide.
+   */
+  static double maxName(Features features, Weights weights) {
+    boolean decided =
+        weights.person()
+            ? features.birthDate() != null && features.birthDate().length() == "yyyymmdd".length()
+            : features.identifier() != null;
+    return decided
+        ? Summary.ANY_NAME_WEIGHT
+        : (double) weights.priorOdds() / FixedPoint.NAT - NEEDED_BESIDE_A_NAME;
   }
 }
