@@ -12,7 +12,7 @@ Its everyday names and words look rare there. Authors' names, sent to a register
 - **Join only by identifier.** A few records in a layout of their own would then hardly ever join anyone. Not built.
 - **Count only what is rare in any source.** Chosen: `SafeEvidence`. It reads the mention and the frozen model, so the score stays a function of those.
 
-A name is capped at 6 nats below the prior. The identifier, the birth date, a house, a full postcode, a phone and an email count. Other values and all text do not.
+A name is capped at 6 nats below the prior. The identifier and the birth date count, and the first of a house, a full postcode, a phone and an email: under febrl3's lenient model, two of those merged couples, at a precision of .69 against .996. Other values and all text do not.
 Beside a person's whole birth date or a company's identifier the name keeps its weight. We first capped it there too, and reconciliation then failed to match a row by name and date to six records that had been added by hand.
 
 ## What is a new source
@@ -23,15 +23,15 @@ So a layout is now also unfamiliar if it has a pair of bits that no sampled ment
 
 B-cubed precision / recall of `resolve --model`, with the model of 200,000 generated mentions. One run each.
 
-| set | at `66293c16` | safe evidence | and unseen pairs, and postcodes |
+| set | at `66293c16` | the first version | as it is now |
 | --- | --- | --- | --- |
 | aminer_authors | .380 / .996 | 1.000 / .205 | 1.000 / .205 |
 | aminer_text | .423 / .998 | .842 / .336 | 1.000 / .205 |
 | fec_committees | .912 / .936 | .942 / .790 | .986 / .659 |
-| ofac_sanctions | .969 / .708 | .969 / .706 | .999 / .502 |
+| ofac_sanctions | .969 / .708 | .969 / .706 | .999 / .576 |
 | patstat_companies | .951 / .878 | 1.000 / .043 | 1.000 / .043 |
-| historical_50k | .989 / .811 | .989 / .809 | .998 / .460 |
-| febrl3 | 1.000 / .975 | 1.000 / .975 | 1.000 / .936 |
+| historical_50k | .989 / .811 | .989 / .809 | .994 / .615 |
+| febrl3 | 1.000 / .975 | 1.000 / .975 | 1.000 / .963 |
 | a list of 1,000 homes | .921 / 1.000 | .921 / 1.000 | 1.000 / 1.000 |
 
 The generated sets' own figures did not move in the fourth digit.

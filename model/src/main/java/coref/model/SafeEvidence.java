@@ -5,8 +5,8 @@ import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.TokenizedField;
 import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.Set;
 
 /**
  * What counts of a mention whose source the model was not fitted to. That source's everyday names
@@ -16,20 +16,23 @@ import java.util.Set;
  * journal/a-new-source.md has the figures.
  */
 final class SafeEvidence {
-  private static final Set<String> KEYS = Set.of("address", "postcode", "phone", "email");
+  /** Only the first that a mention has counts: together they could outweigh a spouse's name. */
+  private static final List<String> KEYS = List.of("address", "postcode", "phone", "email");
 
   /** In nats: what a name leaves of the prior to be paid. A year of birth pays less. */
   private static final double NEEDED_BESIDE_A_NAME = 6;
 
   private SafeEvidence() {}
 
-  /** The same with only the whole values of the safe keys among its fields. */
+  /** The same with only the whole values of one safe key among its fields. */
   static Features of(Features features) {
     List<TokenizedField> safe =
         features.fields().stream()
             .filter(field -> KEYS.contains(field.key()))
             .map(SafeEvidence::wholeValues)
             .filter(field -> field.tokens().length > 0)
+            .sorted(Comparator.comparingInt(field -> KEYS.indexOf(field.key())))
+            .limit(1)
             .toList();
     return features.withFields(safe);
   }
