@@ -93,6 +93,7 @@ public final class LocalService implements AutoCloseable {
     LocalStorage storage = LocalStorage.open(folder, settings.shards);
     parts.register(storage::close);
     requireRoomForUpgrade(storage, DiskReserve.usableBytes(folder));
+    storage.claimFormat();
     SegmentCache segments = new SegmentCache(folder.resolve("segments"), storage.blobs());
     parts.register(segments::close);
     ShardServer server = new ShardServer(segments, storage.pointer());

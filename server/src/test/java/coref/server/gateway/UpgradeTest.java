@@ -25,6 +25,7 @@ import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.segment.DamagedSegment;
 import coref.store.segment.FileBytes;
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
@@ -284,6 +285,20 @@ class UpgradeTest {
     GatewayFixture.await(() -> gateway.get("/v1/mentions/meanwhile").status() == 200);
     assertThat(gateway.get("/readyz").status()).isEqualTo(200);
     assertHolds(old, ExportContents.from(gateway.client(), folder));
+  }
+
+  @ParameterizedTest
+  @MethodSource("fixtures")
+  void aClaimedFolderHasTheSameSnapshotInAManifestThatOlderVersionsRefuse(Path fixture)
+      throws Exception {
+    unpack(fixture);
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      files.claimFormat();
+
+      Path newest = folder.resolve("data/epochs/" + files.newest().epoch() + ".manifest");
+      assertThat(newest).hasBinaryContent(files.newest().toBytes());
+      assertThat(Manifest.fromBytes(Files.readAllBytes(newest))).isEqualTo(files.newest());
+    }
   }
 
   @Test

@@ -89,6 +89,11 @@ final class LocalEpochPointer implements EpochPointer {
     }
   }
 
+  /** Writes the newest manifest again in this build's version, which an older build refuses. */
+  synchronized void rewriteNewest() throws IOException {
+    DurableFiles.replace(fileOf(latest.epoch()), latest.toBytes());
+  }
+
   @Override
   public Manifest latest() {
     return latest;

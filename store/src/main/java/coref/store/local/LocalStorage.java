@@ -7,6 +7,7 @@ import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.nio.file.Files;
@@ -79,6 +80,13 @@ public final class LocalStorage implements Storage {
   @Override
   public EpochPointer pointer() {
     return pointer;
+  }
+
+  /** Keeps older builds off the folder, since they would misread what this one appends to it. */
+  public void claimFormat() throws IOException {
+    if (!newest().provenance().format().equals(FormatVersions.CURRENT)) {
+      pointer.rewriteNewest();
+    }
   }
 
   /** The newest snapshot, which is always in memory. */
