@@ -38,6 +38,23 @@ The number is in no JSON. So an export has none, every restored row has load 0, 
 - Equal names are too strict a test, since corrections change names. Any shared word is too lax: "Holdings Ltd". A shared word or value counts if it is rare in the sample itself, which needs no model and no list of words.
 - The client first waits for the backlog. Otherwise two commands in a row, without `--wait`, would not see each other.
 
+## What it costs
+
+`coref serve` and `ingest --wait` on 8 cores of a busy machine, with a CSV of 100,000 rows. One version ran after the other, so small differences are noise.
+
+| | `66293c16` | with loads and the check |
+| --- | --- | --- |
+| the first load, once | 13.1 s | 13.2 s |
+| the same table again, three times | 4.1, 6.7, 4.7 s | 3.9, 3.7, 4.4 s |
+| ten of its rows again, three times | 2.2, 1.7, 2.0 s | 1.7, 1.8, 1.7 s |
+
+The check of 2,000 known ids took 0.09 s. The same table as a frame took 4.2 s from Python. Its epochs made no proposal, but wrote 64 bytes for each unchanged row. Nothing larger was timed.
+
+## Exit codes
+
+A wrong guess: the first version failed `--wait` whenever the service's count of conflicts had grown. Under the checker's writers that is always. Now a grown count makes the client look for its own ids in the list.
+`resolve` fails for a conflict too, unless `--report` keeps the loser.
+
 ## Files in Python
 
 pandas drops the zone of INT96 and categorical times, so no frame can show it. The client now reads a path with the commands' own Java reader. That needs Hadoop's client and two codecs in the wheel, which grew from 34 to 89 MB. A second reader on pyarrow would have been smaller, and would have had to agree with the first in every rule.
