@@ -67,6 +67,11 @@ public record NodeConfig(
     }
     parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
     erasureDeadlineIn(settings);
+    if (!settings.getOrDefault("engine", "spark").matches("spark|resident")) {
+      throw new BadInputException(
+          "engine is \"%s\"; expected \"spark\" or \"resident\"."
+              .formatted(settings.get("engine")));
+    }
     if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw new BadInputException(
           "The zone is \"%s\"; use letters, digits, dots, dashes and underscores."

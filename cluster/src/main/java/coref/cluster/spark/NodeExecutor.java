@@ -2,6 +2,7 @@ package coref.cluster.spark;
 
 import com.google.common.util.concurrent.ThreadFactoryBuilder;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.process.TaskWatchdog;
 import coref.cluster.process.ThreadPriority;
 import coref.inference.dataflow.Packet;
 import coref.spark.ShardRunner;

@@ -1,4 +1,4 @@
-package coref.cluster.spark;
+package coref.cluster.process;
 
 import static org.assertj.core.api.Assertions.assertThat;
 

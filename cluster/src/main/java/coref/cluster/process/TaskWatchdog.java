@@ -1,8 +1,7 @@
-package coref.cluster.spark;
+package coref.cluster.process;
 
 import static java.util.concurrent.TimeUnit.SECONDS;
 
-import coref.cluster.process.Watchdog;
 import coref.store.ThreadPools;
 import java.util.concurrent.Future;
 import java.util.concurrent.ScheduledExecutorService;
@@ -12,13 +11,13 @@ import java.util.concurrent.atomic.AtomicLong;
  * Ends an executor whose task is blocked, say on a dead disk. Its heartbeats would go on, and the
  * driver cannot tell it from one with much to do. A task that computes may take any time.
  */
-final class TaskWatchdog {
+public final class TaskWatchdog {
   private static final long TIMEOUT_SECONDS = 20;
 
   private TaskWatchdog() {}
 
   /** Watches until the result is cancelled. */
-  static Future<?> watchThisThread(ScheduledExecutorService timer) {
+  public static Future<?> watchThisThread(ScheduledExecutorService timer) {
     Thread thread = Thread.currentThread();
     AtomicLong lastCpu = new AtomicLong(-1);
     Runnable check =
