@@ -44,7 +44,12 @@ public final class DiskReserve {
 
   /** How many bytes epochs can write to the folder's disk. */
   public static long usableBytes(Path folder) {
-    return Math.max(0, folder.toFile().getUsableSpace() - BOOKIE_BYTES);
+    return Math.max(0, headroom(folder));
+  }
+
+  /** The same, but negative if the disk has less free than it must keep. */
+  public static long headroom(Path folder) {
+    return folder.toFile().getUsableSpace() - BOOKIE_BYTES;
   }
 
   /** How many mentions may wait for an epoch, for each node that has this {@link #usableBytes}. */

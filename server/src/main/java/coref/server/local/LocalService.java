@@ -92,7 +92,7 @@ public final class LocalService implements AutoCloseable {
       throws IOException {
     LocalStorage storage = LocalStorage.open(folder, settings.shards);
     parts.register(storage::close);
-    requireRoomForUpgrade(storage, DiskReserve.usableBytes(folder));
+    requireRoomForUpgrade(storage, DiskReserve.headroom(folder));
     storage.claimFormat();
     SegmentCache segments = new SegmentCache(folder.resolve("segments"), storage.blobs());
     parts.register(segments::close);
