@@ -51,6 +51,9 @@ final class ColumnProfile {
   }
 
   String role() {
+    if (AttributeKeys.namesIdentifier(key, type == Mention.Type.PERSON)) {
+      return "identifier";
+    }
     return AttributeKeys.isWellKnown(key) ? AttributeKeys.canonical(key) : "other evidence";
   }
 
