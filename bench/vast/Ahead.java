@@ -8,7 +8,7 @@ import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
 import coref.model.codec.Hashes;
 import coref.model.features.ParsedName;
-import coref.model.features.WordNormalizer;
+import coref.model.text.WordNormalizer;
 import coref.model.mentions.Mention;
 import coref.tools.corpus.LabeledMention;
 import coref.tools.corpus.SyntheticCorpus;

@@ -1,5 +1,5 @@
 import coref.model.codec.Hashes;
-import coref.model.features.WordNormalizer;
+import coref.model.text.WordNormalizer;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.tools.corpus.LabeledMention;

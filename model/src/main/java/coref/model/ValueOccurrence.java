@@ -7,8 +7,8 @@ import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.IdentifierParser;
-import coref.model.features.WordNormalizer;
 import coref.model.mentions.Mention;
+import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.List;
 

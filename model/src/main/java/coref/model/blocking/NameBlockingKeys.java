@@ -8,7 +8,7 @@ import coref.model.factors.FrequencyClass;
 import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Nicknames;
-import coref.model.features.WordNormalizer;
+import coref.model.text.WordNormalizer;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.Arrays;
 

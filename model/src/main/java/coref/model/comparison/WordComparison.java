@@ -1,10 +1,10 @@
 package coref.model.comparison;
 
-import coref.model.features.EditDistance;
 import coref.model.features.Nicknames;
-import coref.model.features.Numerals;
-import coref.model.features.Romanization;
-import coref.model.features.WordNormalizer;
+import coref.model.text.EditDistance;
+import coref.model.text.Numerals;
+import coref.model.text.Romanization;
+import coref.model.text.WordNormalizer;
 
 /** Tells how two different words of names may be one. */
 public final class WordComparison {

@@ -6,7 +6,7 @@ import coref.model.codec.Hashes;
 import coref.model.comparison.ValueWords;
 import coref.model.comparison.WeightedValue;
 import coref.model.features.Features;
-import coref.model.features.WordNormalizer;
+import coref.model.text.WordNormalizer;
 import it.unimi.dsi.fastutil.ints.Int2IntArrayMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMap;
 import it.unimi.dsi.fastutil.ints.Int2IntMaps;

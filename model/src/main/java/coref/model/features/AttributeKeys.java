@@ -1,6 +1,7 @@
 package coref.model.features;
 
 import coref.model.mentions.Mention;
+import coref.model.text.WordList;
 import it.unimi.dsi.fastutil.objects.Object2IntOpenHashMap;
 import java.util.Comparator;
 import java.util.HashMap;

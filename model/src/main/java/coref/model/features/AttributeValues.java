@@ -1,5 +1,8 @@
 package coref.model.features;
 
+import coref.model.text.ExportArtifacts;
+import coref.model.text.WordList;
+import coref.model.text.WordNormalizer;
 import java.util.Map;
 
 /** Reads attributes' values as the model does, for the search index. */

@@ -1,6 +1,8 @@
 package coref.model.features;
 
 import coref.model.features.DateLayout.Order;
+import coref.model.text.WordList;
+import coref.model.text.WordNormalizer;
 import java.time.LocalDate;
 import java.time.format.DateTimeFormatter;
 import java.util.ArrayList;

@@ -1,5 +1,6 @@
 package coref.model.features;
 
+import coref.model.text.WordNormalizer;
 import java.math.BigDecimal;
 import java.util.regex.Matcher;
 import java.util.regex.Pattern;

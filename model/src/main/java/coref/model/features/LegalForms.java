@@ -1,5 +1,9 @@
 package coref.model.features;
 
+import coref.model.text.EditDistance;
+import coref.model.text.Transliteration;
+import coref.model.text.WordList;
+import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;

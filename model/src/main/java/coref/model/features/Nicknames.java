@@ -1,5 +1,6 @@
 package coref.model.features;
 
+import coref.model.text.WordList;
 import java.util.BitSet;
 import java.util.HashMap;
 import java.util.HashSet;

@@ -1,5 +1,8 @@
 package coref.model.features;
 
+import coref.model.text.Transliteration;
+import coref.model.text.WordList;
+import coref.model.text.WordNormalizer;
 import java.util.Map;
 import java.util.regex.Pattern;
 

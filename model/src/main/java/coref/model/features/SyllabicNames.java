@@ -2,6 +2,9 @@ package coref.model.features;
 
 import com.ibm.icu.lang.UScript;
 import com.ibm.icu.text.Transliterator;
+import coref.model.text.Transliteration;
+import coref.model.text.WordList;
+import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;

@@ -5,7 +5,7 @@ import static java.util.stream.Collectors.groupingBy;
 
 import coref.model.features.Features;
 import coref.model.features.ParsedName.NameForm;
-import coref.model.features.WordNormalizer;
+import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.HashMap;

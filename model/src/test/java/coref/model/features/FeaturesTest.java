@@ -2,6 +2,9 @@ package coref.model.features;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.text.EditDistance;
+import coref.model.text.Transliteration;
+import coref.model.text.WordNormalizer;
 import java.util.List;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;

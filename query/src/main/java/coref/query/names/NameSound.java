@@ -1,7 +1,7 @@
 package coref.query.names;
 
 import coref.model.features.NameWords;
-import coref.model.features.Romanization;
+import coref.model.text.Romanization;
 import java.util.ArrayList;
 import java.util.List;
 

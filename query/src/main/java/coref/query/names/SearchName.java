@@ -2,10 +2,10 @@ package coref.query.names;
 
 import coref.model.codec.Hashes;
 import coref.model.comparison.WordComparison;
-import coref.model.features.EditDistance;
 import coref.model.features.NameWords;
-import coref.model.features.Romanization;
 import coref.model.mentions.Mention;
+import coref.model.text.EditDistance;
+import coref.model.text.Romanization;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -3,7 +3,7 @@ package coref.server.gateway;
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.features.AttributeKeys;
-import coref.model.features.EditDistance;
+import coref.model.text.EditDistance;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.Route;

@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.text;
 
 import com.ibm.icu.lang.UCharacter;
 import com.ibm.icu.lang.UCharacterCategory;
@@ -14,7 +14,7 @@ import java.util.concurrent.ConcurrentHashMap;
  * can be remembered: a whole word takes it a tenth of a millisecond. ICU's tables, unlike the
  * JVM's, are the same wherever this runs.
  */
-final class Transliteration {
+public final class Transliteration {
   private static final Map<Integer, String> SPELLINGS =
       // ICU would spell these as "t" and "s", which they seldom are in names.
       new ConcurrentHashMap<>(Map.of((int) 'ة', "a", (int) 'ש', "sh"));
@@ -73,7 +73,7 @@ final class Transliteration {
   }
 
   /** In lower case, and with one form for each character. */
-  static String normalize(String text) {
+  public static String normalize(String text) {
     return Normalizer2.getNFKCCasefoldInstance().normalize(withoutExcessMarks(text));
   }
 
@@ -163,7 +163,7 @@ final class Transliteration {
    * Also with plain apostrophes and spaces. Normalizing sorts the marks of each letter, which takes
    * minutes for a megabyte of them.
    */
-  static CharSequence withoutExcessMarks(String text) {
+  public static CharSequence withoutExcessMarks(String text) {
     Normalizer2 rules = Normalizer2.getNFKCCasefoldInstance();
     StringBuilder kept = new StringBuilder(text.length());
     for (int i = 0, marks = 0, c; i < text.length(); i += Character.charCount(c)) {
@@ -181,23 +181,23 @@ final class Transliteration {
   }
 
   /** Whether it begins in the Arabic script. */
-  static boolean isArabic(String text) {
+  public static boolean isArabic(String text) {
     return !text.isEmpty()
         && text.charAt(0) >= FIRST_NON_LATIN
         && UScript.getScript(text.charAt(0)) == UScript.ARABIC;
   }
 
   /** By ICU's tables: the JVM's own differ from one version to the next. */
-  static boolean isLowerCase(char c) {
+  public static boolean isLowerCase(char c) {
     return c < 0x80 ? c >= 'a' && c <= 'z' : UCharacter.isULowercase(c);
   }
 
-  static boolean isUpperCase(char c) {
+  public static boolean isUpperCase(char c) {
     return c < 0x80 ? c >= 'A' && c <= 'Z' : UCharacter.isUUppercase(c);
   }
 
   /** Whether this is a script of syllables, written without spaces and family name first. */
-  static boolean isSyllable(int codePoint) {
+  public static boolean isSyllable(int codePoint) {
     if (codePoint < FIRST_NON_LATIN) {
       return false;
     }
@@ -206,7 +206,7 @@ final class Transliteration {
   }
 
   /** The spelling of a character that stands alone. */
-  static String of(int codePoint) {
+  public static String of(int codePoint) {
     return SPELLINGS.computeIfAbsent(codePoint, Transliteration::spell);
   }
 

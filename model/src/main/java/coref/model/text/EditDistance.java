@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.text;
 
 /**
  * The Damerau-Levenshtein distance: characters added, dropped, replaced, or swapped with the next.

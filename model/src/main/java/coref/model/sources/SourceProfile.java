@@ -1,4 +1,4 @@
-package coref.model.fitting;
+package coref.model.sources;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;

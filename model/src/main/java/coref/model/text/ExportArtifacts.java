@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -13,7 +13,7 @@ import org.jsoup.parser.Parser;
  * Undoes what an earlier system did to a text: HTML's escapes, UTF-8 that was read as Windows-1252
  * or Latin-1, and "NULL" for a part of a name. The stored mention stays as it was sent.
  */
-final class ExportArtifacts {
+public final class ExportArtifacts {
   /** A text may have passed through two such systems. */
   private static final int MAX_REPAIRS = 2;
 
@@ -33,7 +33,7 @@ final class ExportArtifacts {
   private ExportArtifacts() {}
 
   /** The text as it was before it was escaped or decoded wrongly. */
-  static String repair(String text) {
+  public static String repair(String text) {
     for (int i = 0; i < MAX_REPAIRS && mayNeedRepair(text); i++) {
       text = decodeAgain(text.indexOf(';') < 0 ? text : Parser.unescapeEntities(text, true));
     }
@@ -41,7 +41,7 @@ final class ExportArtifacts {
   }
 
   /** The same, and without the words that stand for a missing part of the name. */
-  static String cleanName(String name, boolean person) {
+  public static String cleanName(String name, boolean person) {
     String text = repair(name);
     if (!mayHaveNull(text)) {
       return text;

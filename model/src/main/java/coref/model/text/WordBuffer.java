@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.text;
 
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 
@@ -8,7 +8,7 @@ import java.util.Arrays;
  * The {@link WordNormalizer} of one text after another, side by side without spaces. Most words are
  * only hashed, and never become strings.
  */
-final class WordBuffer {
+public final class WordBuffer {
   private static final int MAX_WORD_LENGTH = 40;
   private static final long MULTIPLIER = 0x9E3779B97F4A7C15L;
 
@@ -30,7 +30,7 @@ final class WordBuffer {
   private int count;
 
   /** Reads the first {@code limit} words of a text. An apostrophe does not end a word. */
-  WordBuffer read(String text, int limit) {
+  public WordBuffer read(String text, int limit) {
     if (!readAscii(text, limit)) {
       readAscii(Transliteration.toLatin(text), limit);
     }
@@ -73,33 +73,33 @@ final class WordBuffer {
     return starts[count];
   }
 
-  int count() {
+  public int count() {
     return count;
   }
 
   /** Where a word starts among the characters of all. */
-  int start(int word) {
+  public int start(int word) {
     return starts[word];
   }
 
-  int length(int word) {
+  public int length(int word) {
     return starts[word + 1] - starts[word];
   }
 
   /** How many characters all words have. */
-  int length() {
+  public int length() {
     return starts[count];
   }
 
-  String word(int word) {
+  public String word(int word) {
     return new String(characters, starts[word], length(word), ISO_8859_1);
   }
 
-  String joined() {
+  public String joined() {
     return new String(characters, 0, length(), ISO_8859_1);
   }
 
-  boolean hasDigit(int word) {
+  public boolean hasDigit(int word) {
     for (int i = starts[word]; i < starts[word + 1]; i++) {
       if (characters[i] <= '9') {
         return true;
@@ -108,12 +108,12 @@ final class WordBuffer {
     return false;
   }
 
-  long hash(int word) {
+  public long hash(int word) {
     return hash(starts[word], starts[word + 1]);
   }
 
   /** Of some characters. Quick, and not to be used as random bits without mixing. */
-  long hash(int from, int to) {
+  public long hash(int from, int to) {
     long hash = 0;
     for (int i = from; i < to; i++) {
       hash = (hash + characters[i]) * MULTIPLIER;
@@ -122,7 +122,7 @@ final class WordBuffer {
   }
 
   /** The same hash, of a word that is a string. */
-  static long hash(String word) {
+  public static long hash(String word) {
     long hash = 0;
     for (int i = 0; i < word.length(); i++) {
       hash = (hash + word.charAt(i)) * MULTIPLIER;

@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.text;
 
 import java.util.Map;
 import java.util.regex.Pattern;
@@ -27,7 +27,7 @@ public final class Numerals {
   /**
    * A Roman numeral under 400 in digits. Any other word stays, as do CC and CV, which are forms.
    */
-  static String fromRoman(String word) {
+  public static String fromRoman(String word) {
     int value = 0;
     for (int i = word.length() - 1, greatest = 0; i >= 0; i--) {
       int digit = ROMAN_DIGITS.indexOf(word.charAt(i));

@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.text;
 
 /** Removes the differences between the ways in which one name is written in Latin letters. */
 public final class Romanization {

@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.text;
 
 import java.util.ArrayList;
 import java.util.List;
@@ -6,10 +6,10 @@ import java.util.List;
 /** Words of lower-case Latin letters and digits, which is all that the model ever compares. */
 public final class WordNormalizer {
   /** A short text has no more words than this. */
-  static final int MAX_JOINED = 12;
+  public static final int MAX_JOINED = 12;
 
   /** Further words of a text are ignored. */
-  static final int MAX_IN_TEXT = 400;
+  public static final int MAX_IN_TEXT = 400;
 
   /** For a to z: letters that transliterations and clerks confuse share a sound. 0 is silent. */
   private static final String PHONETIC_CLASSES = "0bkt0fk00kklmn0bkrst0f0s0s";
@@ -17,7 +17,7 @@ public final class WordNormalizer {
   private WordNormalizer() {}
 
   /** The first {@code limit} words of a text. An apostrophe does not end a word. */
-  static List<String> of(String text, int limit) {
+  public static List<String> of(String text, int limit) {
     WordBuffer buffer = new WordBuffer().read(text, limit);
     List<String> words = new ArrayList<>(buffer.count());
     for (int i = 0; i < buffer.count(); i++) {
@@ -27,12 +27,12 @@ public final class WordNormalizer {
   }
 
   /** The letters and digits of a short text, run together. */
-  static String joined(String text) {
+  public static String joined(String text) {
     return new WordBuffer().read(text, MAX_JOINED).joined();
   }
 
   /** The same of a text of any length, however long its words are. */
-  static String allJoined(String text) {
+  public static String allJoined(String text) {
     char[] letters = new char[text.length()];
     int length = 0;
     for (int i = 0; i < letters.length; i++) {
@@ -78,7 +78,7 @@ public final class WordNormalizer {
     return false;
   }
 
-  static boolean isDigit(char c) {
+  public static boolean isDigit(char c) {
     return c >= '0' && c <= '9';
   }
 }

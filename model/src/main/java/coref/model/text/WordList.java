@@ -1,4 +1,4 @@
-package coref.model.features;
+package coref.model.text;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
@@ -10,18 +10,18 @@ import java.util.List;
 import java.util.Map;
 
 /** The word lists in this package's resources, which hold one group of words a line. */
-final class WordList {
+public final class WordList {
   private WordList() {}
 
   /** From each word to the first of its line. */
-  static Map<String, String> synonyms(String resource) {
+  public static Map<String, String> synonyms(String resource) {
     Map<String, String> heads = new HashMap<>();
     lines(resource).forEach(line -> line.forEach(word -> heads.put(word, line.get(0))));
     return heads;
   }
 
   /** From each word to the label that starts its line. */
-  static Map<String, String> labelled(String resource) {
+  public static Map<String, String> labelled(String resource) {
     Map<String, String> labels = new HashMap<>();
     for (List<String> line : lines(resource)) {
       line.subList(1, line.size()).forEach(word -> labels.put(word, line.get(0)));
@@ -29,8 +29,8 @@ final class WordList {
     return labels;
   }
 
-  static List<List<String>> lines(String resource) {
-    try (InputStream in = WordList.class.getResourceAsStream(resource)) {
+  public static List<List<String>> lines(String resource) {
+    try (InputStream in = WordList.class.getResourceAsStream("/coref/model/features/" + resource)) {
       return new String(in.readAllBytes(), UTF_8)
           .lines()
           .filter(line -> !line.startsWith("#"))

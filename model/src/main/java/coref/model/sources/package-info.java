@@ -1,0 +1,2 @@
+/** Tells the sources of a corpus apart by the fields that their mentions have. */
+package coref.model.sources;
