@@ -50,10 +50,18 @@ final class CorpusSpecOptions {
       description = "The share of mentions that name one company. Default: 0.1 if skewed, else 0.")
   Double giantShare;
 
+  @Option(
+      names = "--placeholder-share",
+      paramLabel = "X",
+      description =
+          "The share of each day's company mentions that have one identifier, which is another each day. Default: 0.")
+  double placeholderShare;
+
   CorpusSpec recipe() {
     CorpusSpec usual = CorpusSpec.of(profile, seed, mentions);
     return usual
         .withDays(days, requireNonNullElse(dayMentions, usual.dayMentions()))
+        .withPlaceholders(placeholderShare)
         .withSkew(
             requireNonNullElse(hotNameShare, usual.hotNameShare()),
             requireNonNullElse(giantShare, usual.giantShare()));

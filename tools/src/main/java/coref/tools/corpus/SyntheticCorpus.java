@@ -40,7 +40,7 @@ public final class SyntheticCorpus {
     this.corpusSpec = corpusSpec;
     calendar = new FilingCalendar(corpusSpec.mentions(), corpusSpec.dayMentions());
     schedule = new FilingSchedule(corpusSpec, calendar);
-    mentionGenerator = new MentionGenerator(corpusSpec.seed(), corpusSpec.profile());
+    mentionGenerator = new MentionGenerator(corpusSpec, calendar);
   }
 
   public CorpusSpec corpusSpec() {

@@ -53,6 +53,20 @@ class SyntheticCorpusTest {
     base = all(corpus, 0);
   }
 
+  @Test
+  void eachDayHasItsOwnPlaceholderAndNothingElseChanges() {
+    SyntheticCorpus other = new SyntheticCorpus(corpus.corpusSpec().withPlaceholders(0.2));
+    assertThat(all(other, 0)).isEqualTo(base);
+    Set<String> placeholders = new HashSet<>();
+    for (int day = 1; day <= 2; day++) {
+      List<LabeledMention> changed = new ArrayList<>(all(other, day));
+      changed.removeAll(new HashSet<>(all(corpus, day)));
+      assertThat(changed).hasSizeBetween(64, 400);
+      changed.forEach(labeled -> placeholders.add(labeled.mention().attrs().get("identifier")));
+      assertThat(placeholders).hasSize(day);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "HOUSEHOLDS")
   void groupingByNameScoresUnderSeventyPercentEvenAfterCleaningTheNames(CorpusProfile profile) {

@@ -2,6 +2,7 @@ package coref.tools.corpus.filings;
 
 import coref.model.mentions.Mention;
 import coref.tools.corpus.spec.CorpusProfile;
+import coref.tools.corpus.spec.CorpusSpec;
 import coref.tools.corpus.world.Person;
 import coref.tools.corpus.world.SeededRandom;
 import coref.tools.corpus.world.TrueEntity;
@@ -24,8 +25,14 @@ public final class MentionGenerator {
   /** What the land registry writes for an identifier that it lacks; null if it writes nothing. */
   private final String placeholder;
 
-  public MentionGenerator(long seed, CorpusProfile profile) {
-    random = new SeededRandom(seed).split("clerk");
+  private final FilingCalendar calendar;
+  private final double dailyPlaceholderShare;
+
+  public MentionGenerator(CorpusSpec spec, FilingCalendar calendar) {
+    CorpusProfile profile = spec.profile();
+    this.calendar = calendar;
+    dailyPlaceholderShare = spec.placeholderShare();
+    random = new SeededRandom(spec.seed()).split("clerk");
     textOnly = profile == CorpusProfile.TEXT;
     severalIdentifiers = profile == CorpusProfile.IDENTIFIERS;
     placeholder = profile.isVaried() ? random.split("placeholder").fillPattern("AA99999") : null;
@@ -69,9 +76,23 @@ public final class MentionGenerator {
       if (placeholder != null && filing.source() == FilingSource.LAND && pen.chance(0.2)) {
         facts.putIfAbsent(GeneratedAttribute.IDENTIFIER, placeholder);
       }
+      addDailyPlaceholder(filing, i, facts);
       mentions.add(mention(filing, i, names.get(i), facts, stamp, pen));
     }
     return mentions;
+  }
+
+  /** It draws from its own random numbers, so that all else stays as it is without placeholders. */
+  private void addDailyPlaceholder(
+      Filing filing, int party, Map<GeneratedAttribute, String> facts) {
+    long number = filing.first() + party;
+    int day = calendar.dayOf(number);
+    if (day > 0 && !(filing.parties().get(party) instanceof Person)) {
+      SeededRandom ofDay = random.split("daily placeholder").split(day);
+      if (ofDay.split(number).chance(dailyPlaceholderShare)) {
+        facts.put(GeneratedAttribute.IDENTIFIER, ofDay.fillPattern("AA999999"));
+      }
+    }
   }
 
   /** Attributes of the filing. They look like evidence, and say nothing of who is named. */

@@ -14,6 +14,8 @@ import java.util.Properties;
  *     coref.tools.corpus.SyntheticCorpus#HOT_NAME}
  * @param giantShare the share of the mentions that name one company, {@link
  *     coref.tools.corpus.SyntheticCorpus#GIANT_NAME}
+ * @param placeholderShare the share of each day's company mentions that have one identifier, which
+ *     is another each day
  */
 public record CorpusSpec(
     CorpusProfile profile,
@@ -22,7 +24,8 @@ public record CorpusSpec(
     int days,
     long dayMentions,
     double hotNameShare,
-    double giantShare)
+    double giantShare,
+    double placeholderShare)
     implements Serializable {
 
   public static final int DEFAULT_DAYS = 10;
@@ -43,6 +46,11 @@ public record CorpusSpec(
         "giant-share",
         giantShare,
         "0 to 0.9, less the hot name's share");
+    check(
+        placeholderShare >= 0 && placeholderShare <= 1,
+        "placeholder-share",
+        placeholderShare,
+        "0 to 1");
   }
 
   private static void check(boolean holds, String option, Object value, String expected) {
@@ -55,27 +63,35 @@ public record CorpusSpec(
   public static CorpusSpec of(CorpusProfile profile, long seed, long mentions) {
     long day = Math.max(1, Math.round((double) mentions * 0.03));
     return new CorpusSpec(
-        profile, seed, mentions, DEFAULT_DAYS, day, profile.skew(), profile.skew());
+        profile, seed, mentions, DEFAULT_DAYS, day, profile.skew(), profile.skew(), 0);
   }
 
   public CorpusSpec withDays(int days, long dayMentions) {
-    return new CorpusSpec(profile, seed, mentions, days, dayMentions, hotNameShare, giantShare);
+    return new CorpusSpec(
+        profile, seed, mentions, days, dayMentions, hotNameShare, giantShare, placeholderShare);
   }
 
   public CorpusSpec withSkew(double hotNameShare, double giantShare) {
-    return new CorpusSpec(profile, seed, mentions, days, dayMentions, hotNameShare, giantShare);
+    return new CorpusSpec(
+        profile, seed, mentions, days, dayMentions, hotNameShare, giantShare, placeholderShare);
+  }
+
+  public CorpusSpec withPlaceholders(double share) {
+    return new CorpusSpec(
+        profile, seed, mentions, days, dayMentions, hotNameShare, giantShare, share);
   }
 
   public String toText() {
     return String.join(
-        "\n",
-        "profile=" + profile,
-        "seed=" + seed,
-        "mentions=" + mentions,
-        "days=" + days,
-        "day-mentions=" + dayMentions,
-        "hot-name-share=" + hotNameShare,
-        "giant-share=" + giantShare + "\n");
+            "\n",
+            "profile=" + profile,
+            "seed=" + seed,
+            "mentions=" + mentions,
+            "days=" + days,
+            "day-mentions=" + dayMentions,
+            "hot-name-share=" + hotNameShare,
+            "giant-share=" + giantShare + "\n")
+        + (placeholderShare == 0 ? "" : "placeholder-share=" + placeholderShare + "\n");
   }
 
   public static CorpusSpec fromText(String text) throws IOException {
@@ -88,6 +104,7 @@ public record CorpusSpec(
         Integer.parseInt(values.getProperty("days", "")),
         Long.parseLong(values.getProperty("day-mentions", "")),
         Double.parseDouble(values.getProperty("hot-name-share", "")),
-        Double.parseDouble(values.getProperty("giant-share", "")));
+        Double.parseDouble(values.getProperty("giant-share", "")),
+        Double.parseDouble(values.getProperty("placeholder-share", "0")));
   }
 }
