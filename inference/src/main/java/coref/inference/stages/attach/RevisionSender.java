@@ -1,0 +1,66 @@
+package coref.inference.stages.attach;
+
+import coref.inference.context.CounterNames;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.ShardLookup;
+import coref.inference.stages.decisions.MentionConstraints;
+import coref.inference.superentities.NewMention;
+import coref.inference.updates.SubEntityExpander;
+import coref.inference.updates.SummaryRevision;
+import coref.model.Summary;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+
+/** One shard's revised mentions on their way to be sampled. */
+final class RevisionSender {
+  final List<NewMention> restarted = new ArrayList<>();
+  private final Long2IntOpenHashMap revised = new Long2IntOpenHashMap();
+  private final ShardLookup lookup;
+  private final Shard shard;
+  private final Exchange exchange;
+  private final Counters counters;
+
+  RevisionSender(ShardLookup lookup, Shard shard, Exchange exchange, Counters counters) {
+    this.lookup = lookup;
+    this.shard = shard;
+    this.exchange = exchange;
+    this.counters = counters;
+  }
+
+  void revise(long handle, Summary stored, Summary summary, boolean mayTransfer) {
+    Assignment now = lookup.assignment(handle);
+    long target = mayTransfer ? SubEntityExpander.targetOf(handle, shard) : EntityIds.NONE;
+    boolean transfers =
+        target != EntityIds.NONE
+            && target != now.entity()
+            && !summary.isPlaceholder()
+            && !waitsForLastStep(handle, shard);
+    if (transfers) {
+      counters.add(CounterNames.TRANSFERRED, 1);
+    }
+    SummaryRevision.sendRemoval(
+        now,
+        handle,
+        stored.withConstraints(MentionConstraints.release(shard, handle, counters)),
+        exchange);
+    long most = Math.max(4, HomeShards.GROUP / shard.sharding().shards());
+    if (transfers) {
+      SummaryRevision.sendTransfer(target, handle, summary, exchange);
+    } else if (now.page() == EntityIds.NONE || revised.addTo(now.entity(), 1) < most) {
+      SummaryRevision.sendAddition(now.entity(), handle, summary, exchange);
+    } else {
+      restarted.add(NewMention.chargedTo(handle, summary, exchange.budget()));
+    }
+  }
+
+  /** A decided mention stays with those that it is tied to. */
+  static boolean waitsForLastStep(long handle, Shard shard) {
+    return SubEntityExpander.targetOf(handle, shard) != EntityIds.NONE
+        && MentionConstraints.current(shard, handle).length > 0;
+  }
+}
