@@ -94,9 +94,10 @@ final class TaskLocalityTest {
   void anExecutorsSilenceCountsUntilSparkRemovesIt() {
     clock.set(Duration.ofSeconds(40).toNanos());
     List.of("0", "1", "2", "driver").forEach(executors::recordHeartbeat);
-    assertThat(executors.longestHeartbeatGap()).hasSeconds(40);
+    assertThat(executors.silentFor(Duration.ofSeconds(40))).isEmpty();
+    assertThat(executors.silentFor(Duration.ofSeconds(39))).containsExactly("3");
     executors.remove("3");
-    assertThat(executors.longestHeartbeatGap()).isZero();
+    assertThat(executors.silentFor(Duration.ZERO)).isEmpty();
   }
 
   private void observe(int... secondsByNode) {
