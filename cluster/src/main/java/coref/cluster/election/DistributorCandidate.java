@@ -4,6 +4,7 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.SegmentLoadClient;
 import coref.cluster.process.DiskProbe;
+import coref.cluster.workers.Engine;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
@@ -43,11 +44,16 @@ public final class DistributorCandidate {
       DistributorElection election =
           new DistributorElection(
               curator,
-              node.id(),
+              node.address(),
+              ProcessHandle.current().pid(),
               () -> {
                 LOG.warn("Deposed");
                 exit(curator);
               });
+      // On Spark a successor starts cold, which costs far more than a short pause of the leader.
+      if (Engine.isResident(node)) {
+        SilentLeaderCheck.start(node, election);
+      }
       election.awaitNextInLine();
       StandbyDistributor standby = StandbyDistributor.prepare(node, curator, servers);
       LOG.info("Ready to lead");

@@ -2,35 +2,49 @@ package coref.cluster.election;
 
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import coref.cluster.config.NodeAddress;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CountDownLatch;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.cache.ChildData;
+import org.apache.curator.framework.recipes.cache.CuratorCache;
+import org.apache.curator.framework.recipes.cache.CuratorCacheListener;
 import org.apache.curator.framework.recipes.leader.LeaderLatch;
 import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
 
 /**
  * Leader election among the candidates for distributor. A leader may be deposed long before it
  * hears of it, so its writes are fenced: each is conditional on its ephemeral znode.
+ *
+ * <p>That znode goes when its session ends, or sooner: the supervisor deletes it once the process
+ * has ended, and the {@link SilentLeaderCheck} once the whole node is silent.
  */
 final class DistributorElection {
-  private static final String PATH = "/coref/distributor/candidates";
-
   /** A candidate moves up when the leader is lost, and its core is then needed for catching up. */
   private static final Duration POLL_INTERVAL = Duration.ofSeconds(30);
 
   private final CuratorFramework curator;
   private final LeaderLatch latch;
+  private final CuratorCache candidates;
   private final CountDownLatch elected = new CountDownLatch(1);
 
-  /** Joins the line of candidates. */
-  DistributorElection(CuratorFramework curator, String node, Runnable whenDeposed)
+  /** Joins the line of candidates, as the process with this pid. */
+  DistributorElection(CuratorFramework curator, NodeAddress node, long pid, Runnable whenDeposed)
       throws IOException {
     this.curator = curator;
-    latch = new LeaderLatch(curator, PATH, node);
+    // A node runs one candidate at a time, so any other was left by an earlier supervisor.
+    ResignationPolicy.withGrace(
+        () -> {
+          CandidateZnodes.delete(curator, owner -> CandidateZnodes.isOn(node, owner));
+          return null;
+        },
+        System::nanoTime);
+    latch = new LeaderLatch(curator, CandidateZnodes.PATH, CandidateZnodes.owner(node, pid));
     latch.addListener(
         new LeaderLatchListener() {
           @Override
@@ -43,6 +57,19 @@ final class DistributorElection {
             whenDeposed.run();
           }
         });
+    candidates = CuratorCache.build(curator, CandidateZnodes.PATH);
+    // The latch does not watch its own znode.
+    CuratorCacheListener ownDeletion =
+        CuratorCacheListener.builder()
+            .forDeletes(
+                deleted -> {
+                  if (deleted.getPath().equals(latch.getOurPath())) {
+                    whenDeposed.run();
+                  }
+                })
+            .build();
+    candidates.listenable().addListener(ownDeletion);
+    candidates.start();
     ZooKeeperClients.call(
         () -> {
           latch.start();
@@ -52,23 +79,27 @@ final class DistributorElection {
 
   /** Waits until this candidate leads, or has been next in line for a while. */
   void awaitNextInLine() throws InterruptedException {
-    for (int looks = 0; looks < 2; looks = isNextInLine() ? looks + 1 : 0) {
+    for (int looks = 0; looks < 2; looks = leaderToSucceed().isPresent() ? looks + 1 : 0) {
       if (elected.await(POLL_INTERVAL.toMillis(), MILLISECONDS)) {
         return;
       }
     }
   }
 
-  private boolean isNextInLine() {
-    try {
-      List<String> line =
-          ZooKeeperClients.call(() -> curator.getChildren().forPath(PATH)).stream()
-              .sorted(Comparator.comparing(name -> name.substring(name.lastIndexOf('-'))))
-              .toList();
-      return line.size() > 1 && (PATH + "/" + line.get(1)).equals(latch.getOurPath());
-    } catch (IOException e) {
-      return false;
-    }
+  /** The leader's znode as last heard, if this candidate is next in line. It does not block. */
+  Optional<ChildData> leaderToSucceed() {
+    List<ChildData> line =
+        candidates.stream()
+            .filter(znode -> !znode.getPath().equals(CandidateZnodes.PATH))
+            .sorted(Comparator.comparingLong(znode -> znode.getStat().getCzxid()))
+            .toList();
+    return line.size() > 1 && line.get(1).getPath().equals(latch.getOurPath())
+        ? Optional.of(line.get(0))
+        : Optional.empty();
+  }
+
+  void depose(ChildData leader) throws IOException {
+    ZooKeeperClients.call(() -> curator.delete().quietly().forPath(leader.getPath()));
   }
 
   /** Waits to be elected, and returns the leader's znode. */

@@ -18,6 +18,7 @@ import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
 import java.util.concurrent.ThreadPoolExecutor;
+import java.util.function.LongConsumer;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,6 +39,7 @@ public final class ChildProcess {
   private final NodeConfig node;
   private final ChildSpec child;
   private final Path pidFile;
+  private final LongConsumer onEnded;
 
   /** Not the supervisor's thread, since a paused child's pipe fills. Nothing queues up for it. */
   private final Executor heartbeats =
@@ -55,7 +57,15 @@ public final class ChildProcess {
   private boolean crashed;
 
   public ChildProcess(NodeConfig node, ChildSpec child) {
+    this(node, child, pid -> {});
+  }
+
+  /**
+   * @param onEnded gets the pid of each process that has ended, before the next one is started
+   */
+  public ChildProcess(NodeConfig node, ChildSpec child, LongConsumer onEnded) {
     this.node = node;
+    this.onEnded = onEnded;
     this.child = child;
     this.pidFile = node.path("pids").resolve(child.name() + ".pid");
     killOrphan();
@@ -118,8 +128,11 @@ public final class ChildProcess {
   }
 
   public void awaitStop() throws InterruptedException {
-    if (process != null && !process.waitFor(GRACE_SECONDS, SECONDS)) {
-      process.destroyForcibly().waitFor();
+    if (process != null) {
+      if (!process.waitFor(GRACE_SECONDS, SECONDS)) {
+        process.destroyForcibly().waitFor();
+      }
+      onEnded.accept(process.pid());
     }
     process = null;
     pidFile.toFile().delete();

@@ -82,6 +82,11 @@ public final class NodeRegistration implements AutoCloseable {
     return joined;
   }
 
+  /** The supervisor's client. There is none until the node knows its cluster. */
+  public Optional<CuratorFramework> curator() {
+    return Optional.ofNullable(curator);
+  }
+
   public ClusterMembers members() {
     return membership == null ? ClusterMembers.NONE : membership.get();
   }

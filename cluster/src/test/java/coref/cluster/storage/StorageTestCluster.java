@@ -28,15 +28,21 @@ import org.apache.curator.framework.CuratorFramework;
 /** A cluster of real processes that only stores: supervisors, voters and bookies. */
 public final class StorageTestCluster implements AutoCloseable {
   static final Duration TIMEOUT = Duration.ofMinutes(4);
-  private static final List<String> MAIN = List.of(StorageTestCluster.class.getName());
   private static final String LEADER = "/test/leader";
 
   final LocalCluster cluster;
 
+  private final List<String> main;
   private final int lostAfterSeconds;
   private final List<AutoCloseable> opened = new ArrayList<>();
 
   public StorageTestCluster(Path dir, int lostAfterSeconds) {
+    this(dir, lostAfterSeconds, StorageTestCluster.class);
+  }
+
+  /** With another class for a node's process, which may give it roles. */
+  public StorageTestCluster(Path dir, int lostAfterSeconds, Class<?> main) {
+    this.main = List.of(main.getName());
     this.cluster = new LocalCluster(dir);
     this.lostAfterSeconds = lostAfterSeconds;
   }
@@ -50,7 +56,7 @@ public final class StorageTestCluster implements AutoCloseable {
   /** Starts so many nodes, and waits for their bookies. */
   public void up(int nodes, String... zones) throws Exception {
     plan(nodes, zones);
-    cluster.start(MAIN);
+    cluster.start(main);
     cluster.await(node -> true, TIMEOUT);
     awaitBookies(cluster.nodes());
   }
@@ -88,7 +94,7 @@ public final class StorageTestCluster implements AutoCloseable {
 
   void start(int... nodes) throws IOException {
     for (int node : nodes) {
-      cluster.start(node(node), MAIN);
+      cluster.start(node(node), main);
     }
   }
 
@@ -98,7 +104,7 @@ public final class StorageTestCluster implements AutoCloseable {
     }
   }
 
-  NodeStatus status(int node) throws Exception {
+  public NodeStatus status(int node) throws Exception {
     return retry(() -> cluster.status(node(node)).orElseThrow(() -> new IOException("no answer")));
   }
 
@@ -107,7 +113,7 @@ public final class StorageTestCluster implements AutoCloseable {
   }
 
   /** Sends a signal to a process, or to a process group if the number is negative. */
-  static void signal(String signal, long pid) throws Exception {
+  public static void signal(String signal, long pid) throws Exception {
     assertThat(new ProcessBuilder("sh", "-c", "kill -" + signal + " " + pid).start().waitFor())
         .isZero();
   }
@@ -151,7 +157,7 @@ public final class StorageTestCluster implements AutoCloseable {
     }
   }
 
-  static void await(String what, Callable<Boolean> condition) throws Exception {
+  public static void await(String what, Callable<Boolean> condition) throws Exception {
     retry(
         () -> {
           if (!condition.call()) {

@@ -1,0 +1,100 @@
+package coref.cluster.election;
+
+import static java.util.concurrent.TimeUnit.MILLISECONDS;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.process.Watchdog;
+import coref.cluster.rpc.RpcMethod;
+import coref.cluster.rpc.StatusClient;
+import coref.cluster.zookeeper.VoterEnsemble;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import org.apache.curator.framework.recipes.cache.ChildData;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Lets the next in line depose a leader whose whole node is silent, long before its session ends.
+ *
+ * <p>The session has to outlast a full collection of the distributor's heap, and an election of
+ * ZooKeeper's leader. Neither keeps that node's supervisor and voter from answering a ping. A false
+ * alarm costs the epoch under way and no more, since the deposed leader's writes are fenced.
+ */
+final class SilentLeaderCheck {
+  private static final Logger LOG = LoggerFactory.getLogger(SilentLeaderCheck.class);
+
+  private static final Duration PAUSE = Duration.ofMillis(250);
+
+  /** A ping without an answer takes this long. So does one that is refused, as a cut may do. */
+  private static final Duration ROUND = Duration.ofSeconds(1);
+
+  /** Whether a port answers. It completes within about a round, and never fails. */
+  interface Pings {
+    CompletableFuture<Boolean> ping(NodeAddress node, NodePort port);
+  }
+
+  private final NodeAddress self;
+  private final Pings pings;
+  private final int maxSilentRounds;
+  private String suspect = "";
+  private int silentRounds;
+
+  SilentLeaderCheck(NodeAddress self, Pings pings, int maxSilentRounds) {
+    this.self = self;
+    this.pings = pings;
+    this.maxSilentRounds = maxSilentRounds;
+  }
+
+  static void start(NodeConfig node, DistributorElection election) throws IOException {
+    StatusClient client = StatusClient.of(node);
+    Pings pings =
+        (peer, port) ->
+            client
+                .call(peer, port, RpcMethod.PING, new byte[0])
+                .thenApply(answer -> true)
+                .exceptionallyCompose(failure -> new CompletableFuture<>())
+                .completeOnTimeout(false, ROUND.toMillis(), MILLISECONDS);
+    SilentLeaderCheck check =
+        new SilentLeaderCheck(node.address(), pings, 2 + node.timeoutFactor());
+    Watchdog.repeat(
+        "leader-check",
+        PAUSE,
+        () -> election.leaderToSucceed().ifPresent(leader -> check.watch(node, election, leader)));
+  }
+
+  private void watch(NodeConfig node, DistributorElection election, ChildData leader) {
+    try {
+      String owner = CandidateZnodes.owner(leader.getData());
+      Optional<NodeAddress> address =
+          VoterEnsemble.known(node).voters().stream()
+              .filter(voter -> CandidateZnodes.isOn(voter, owner))
+              .findAny();
+      if (address.isPresent() && staysSilent(leader.getPath(), address.get())) {
+        LOG.warn("Deposing the distributor, since its node {} is silent", address.get());
+        election.depose(leader);
+      }
+    } catch (IOException e) {
+      LOG.warn("Will try again: {}", e.getMessage());
+    }
+  }
+
+  /**
+   * One round of pings. It counts rounds and reads no clock, and a round counts only if this node's
+   * own supervisor answers, so a candidate that was paused or starved blames nobody else.
+   */
+  boolean staysSilent(String leaderZnode, NodeAddress leader) {
+    CompletableFuture<Boolean> own = pings.ping(self, NodePort.SUPERVISOR);
+    List<CompletableFuture<Boolean>> answers =
+        List.of(pings.ping(leader, NodePort.SUPERVISOR), pings.ping(leader, NodePort.VOTER_STATUS));
+    boolean silent = own.join() && answers.stream().noneMatch(CompletableFuture::join);
+    int before = leaderZnode.equals(suspect) ? silentRounds : 0;
+    suspect = leaderZnode;
+    silentRounds = silent ? before + 1 : 0;
+    return silentRounds >= maxSilentRounds;
+  }
+}

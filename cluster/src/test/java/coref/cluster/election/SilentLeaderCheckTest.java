@@ -1,0 +1,65 @@
+package coref.cluster.election;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodePort;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+
+final class SilentLeaderCheckTest {
+  private static final NodeAddress SELF = new NodeAddress("self", 7000);
+  private static final NodeAddress LEADER = new NodeAddress("leader", 7000);
+  private static final int ROUNDS = 3;
+
+  private enum Fault {
+    NONE,
+    SUPERVISOR_HANGS,
+    VOTER_RESTARTS,
+    OBSERVER_STARVES,
+    NODE_IS_SILENT;
+
+    boolean answers(NodeAddress node, NodePort port) {
+      return switch (this) {
+        case NONE -> true;
+        case SUPERVISOR_HANGS -> node.equals(SELF) || port != NodePort.SUPERVISOR;
+        case VOTER_RESTARTS -> port != NodePort.VOTER_STATUS;
+        case OBSERVER_STARVES -> false;
+        case NODE_IS_SILENT -> node.equals(SELF);
+      };
+    }
+  }
+
+  private Fault fault;
+
+  @Test
+  void aLeaderIsDeposedExactlyWhenItsWholeNodeHasBeenSilentForTheLastRoundsOfItsTerm() {
+    int verdicts = 0;
+    for (int seed = 0; seed < 200; seed++) {
+      Random random = new Random(seed);
+      SilentLeaderCheck check =
+          new SilentLeaderCheck(
+              SELF, (node, port) -> completedFuture(fault.answers(node, port)), ROUNDS);
+      for (int term = 0; term < 10; term++) {
+        List<Fault> history = new ArrayList<>();
+        for (int round = random.nextInt(20); round >= 0; round--) {
+          if (fault == null || random.nextInt(3) == 0) {
+            fault = Fault.values()[random.nextInt(Fault.values().length)];
+          }
+          history.add(0, fault);
+          boolean silent =
+              history.stream().takeWhile(Fault.NODE_IS_SILENT::equals).count() >= ROUNDS;
+          assertThat(check.staysSilent("term-" + term, LEADER))
+              .as("seed %d, latest first: %s", seed, history)
+              .isEqualTo(silent);
+          verdicts += silent ? 1 : 0;
+        }
+      }
+      fault = null;
+    }
+    assertThat(verdicts).isPositive();
+  }
+}
