@@ -90,7 +90,8 @@ public final class SourceClassifier {
   boolean isFamiliar(Mention mention) {
     long layout = layout(mention);
     List<SourceProfile> candidates = profiles.get(mention.type().ordinal());
-    return candidates.get(SourceProfile.likeliest(candidates, layout)).isFamiliar(layout);
+    int source = candidates.size() == 1 ? 0 : SourceProfile.likeliest(candidates, layout);
+    return candidates.get(source).isFamiliar(layout);
   }
 
   /** Whether it is not familiar, although the sample was large enough to show what is. */

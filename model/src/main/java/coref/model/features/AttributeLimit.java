@@ -6,6 +6,7 @@ import java.util.Comparator;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.ToIntFunction;
 
 /**
  * How much of a mention's attributes the model reads. The training sample keeps just that, so that
@@ -24,9 +25,8 @@ public final class AttributeLimit {
    * others, by key, with the longest values cut short.
    */
   public static Map<String, String> apply(Map<String, String> attrs) {
-    long[] size = {0};
-    attrs.forEach((key, value) -> size[0] += 1 + bytes(key) + bytes(value));
-    if (size[0] <= KEY_BYTES + VALUE_BYTES) {
+    // A character takes three bytes at most, which spares nearly all mentions the exact count.
+    if (fits(attrs, text -> 3 * text.length()) || fits(attrs, AttributeLimit::bytes)) {
       return attrs;
     }
     Map<String, String> kept = new TreeMap<>();
@@ -49,6 +49,12 @@ public final class AttributeLimit {
       kept.replaceAll((key, value) -> cut(value, length));
     }
     return kept;
+  }
+
+  private static boolean fits(Map<String, String> attrs, ToIntFunction<String> bytes) {
+    long[] size = {0};
+    attrs.forEach((key, value) -> size[0] += 1L + bytes.applyAsInt(key) + bytes.applyAsInt(value));
+    return size[0] <= KEY_BYTES + VALUE_BYTES;
   }
 
   /** At most so many of the first characters, and no half of one. */

@@ -33,6 +33,9 @@ record HouseholdEstimate(double relativeShare, double provenShare, double identi
 
   private static final double PSEUDO_COUNT = 20;
 
+  /** With so many dated or identified pairs, the names alone would change little. */
+  private static final double ENOUGH_PAIRS = 1000;
+
   /** How often something held, among pairs. */
   private static final class Rate {
     double pairs;
@@ -75,7 +78,7 @@ record HouseholdEstimate(double relativeShare, double provenShare, double identi
         });
     double assumed =
         weights.person() ? GivenNameConflicts.MIN_RELATIVE_SHARE : byLegalForms(sample);
-    double byNames = weights.person() ? GivenNameConflicts.relativeShare(sample, weights) : assumed;
+    double byNames = weights.person() && relatives.pairs < ENOUGH_PAIRS ? GivenNameConflicts.relativeShare(sample, weights) : assumed;
     double unsteady = identifiers.value(0) / UNSTABLE_IDENTIFIER_RATE;
     return new HouseholdEstimate(
         relatives.value(byNames), relatives.value(assumed), fading(unsteady * unsteady));

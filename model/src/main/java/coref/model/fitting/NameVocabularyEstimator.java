@@ -80,10 +80,13 @@ final class NameVocabularyEstimator {
           String kept = end(one, family);
           long beside = Hashes.of(Hashes.of(kept), family ? 1 : 0);
           String word = end(one, !family);
+          List<String> lastMet = null;
           for (int i = 0; i < values.length && word.length() > 1 && kept.length() > 1; i++) {
             Features other = lastHolder.put(Hashes.of(beside, values[i]), one);
             int order = other == null ? 0 : word.compareTo(end(other, !family));
-            if (order != 0) {
+            // Relatives share several values, and one vote will do.
+            if (order != 0 && !other.name().words().equals(lastMet)) {
+              lastMet = other.name().words();
               String theirs = end(other, !family);
               boolean steady =
                   mentions.get(one.name().words()) > 1 && mentions.get(other.name().words()) > 1;
