@@ -78,7 +78,10 @@ record HouseholdEstimate(double relativeShare, double provenShare, double identi
         });
     double assumed =
         weights.person() ? GivenNameConflicts.MIN_RELATIVE_SHARE : byLegalForms(sample);
-    double byNames = weights.person() && relatives.pairs < ENOUGH_PAIRS ? GivenNameConflicts.relativeShare(sample, weights) : assumed;
+    double byNames =
+        weights.person() && relatives.pairs < ENOUGH_PAIRS
+            ? GivenNameConflicts.relativeShare(sample, weights)
+            : assumed;
     double unsteady = identifiers.value(0) / UNSTABLE_IDENTIFIER_RATE;
     return new HouseholdEstimate(
         relatives.value(byNames), relatives.value(assumed), fading(unsteady * unsteady));
