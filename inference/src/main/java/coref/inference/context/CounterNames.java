@@ -43,6 +43,12 @@ public final class CounterNames {
   /** Collapsed mentions that were marked to be sampled again, one by one. */
   public static final String EXPANDED = "unsealed";
 
+  /** Of those, how many the pass that marked them has sampled again itself. */
+  public static final String EXPANDED_AT_ONCE = "expanded_at_once";
+
+  /** How many times the pass has done so. */
+  public static final String EXPANSIONS = "expansions";
+
   /**
    * Candidate pairs that were not scored, since the merged entity would exceed the limit in bytes.
    */
@@ -64,6 +70,9 @@ public final class CounterNames {
   public static final String LARGE_WAITING = "large_waiting";
 
   public static final String UNSETTLED = "restless";
+
+  /** Entities whose probes wait for the next epoch, but are not worth an epoch of their own. */
+  public static final String POSTPONED = "postponed";
 
   /** Entities that a round has changed, and that have yet to look for candidates. */
   public static final String PROBING = "probing";

@@ -20,7 +20,7 @@ import java.util.stream.Stream;
  * @param decisions how many of the analysts' decisions are active
  * @param contradicted how many of those are contradicted
  * @param quarantine the mentions that made epochs fail
- * @param expansions how many epochs have marked mentions for expansion since the last new evidence
+ * @param expansions how often mentions were marked for expansion since the last new evidence
  */
 public record ResolutionState(
     long epoch,

@@ -53,8 +53,7 @@ final class SubEntityExpanderTest {
   void comeApartOnceTheEntityGrowsByContradictions() {
     fuse(strangers(0, 30), null);
     fuse(strangers(30, 130), InvariantChecker.of(resolver, corpus).get("s0"));
-    assertThat(resolver.resolution().settled()).isFalse();
-    resolver.resolve(source(List.of()));
+    assertThat(resolver.resolution().settled()).isTrue();
     assertThat(entitiesOfStrangers()).isGreaterThan(80);
   }
 
@@ -85,9 +84,8 @@ final class SubEntityExpanderTest {
     assertThat(entitiesOfStrangers()).isGreaterThan(80);
   }
 
-  /** Most of its mentions start afresh when it is expanded, and their return marks it again. */
   @Test
-  void anEntityThatComesTogetherAgainAfterEachExpansionSettlesWithNoWorkLeft() {
+  void aLargeEntityThatIsRightStaysWholeAndSettlesInTheEpochThatExpandsIt() {
     Map<String, String> own = Map.of("identifier", "77314321", "address", "17 polwick Road");
     List<Mention> filings = new ArrayList<>();
     for (int i = 0; i < 12_000; i++) {
@@ -98,24 +96,64 @@ final class SubEntityExpanderTest {
     }
     try (InMemoryResolver fixed =
         new InMemoryResolver(2, 2, InferenceSettings.STANDARD, TestPopulation.MODEL)) {
-      fixed.resolve(source(filings.subList(0, 5000)));
-      fixed.advance(source(filings.subList(5000, filings.size())), false);
-      for (int i = 0; i < 10 && !fixed.resolution().settled(); i++) {
-        fixed.advance();
-      }
-      assertThat(fixed.resolution().settled()).isTrue();
+      fixed.resolve(source(filings.subList(0, 7000)));
+      long before = fixed.totals().get(CounterNames.EXPANDED);
+      assertThat(fixed.advance(source(filings.subList(7000, filings.size())), false).settled())
+          .isTrue();
       long marked = fixed.totals().get(CounterNames.EXPANDED);
-      assertThat(marked).isGreaterThan(2L * filings.size());
+      assertThat(marked - before).isBetween(1L, (long) filings.size());
 
       fixed.advance();
       assertThat(fixed.totals().get(CounterNames.EXPANDED)).isEqualTo(marked);
     }
   }
 
+  @Test
+  void anExpansionNeverLowersTheScore() {
+    for (int person = 0; person < 40; person++) {
+      List<Mention> filings = new ArrayList<>();
+      for (int i = 0; i < 40; i++) {
+        // Two filings in a row share a phone, and all share the name: no one move gains much.
+        Map<String, String> attrs = Map.of("phone", "" + (5_550_000 + 1000 * person + i / 10));
+        String name = people.mention("x", 9000 + person, 0).name();
+        filings.add(
+            new Mention("f" + person + "/" + i, null, Mention.Type.PERSON, name, attrs, null));
+      }
+      send(filings);
+    }
+    send(people.mentions("many", 6000, 100));
+    resolver.resolve(source(List.copyOf(corpus.values())));
+    Stage markAll =
+        (shard, exchange, counters) ->
+            shard.scan(
+                InferenceTables.MENTIONS,
+                (handle, row) -> {
+                  shard.put(InferenceTables.MENTIONS_TO_EXPAND, handle, new byte[1]);
+                  return true;
+                });
+    List<Long> gains = new ArrayList<>();
+    resolver.intercept(
+        stage -> {
+          if (stage instanceof InitialClusteringStage) {
+            return stage.then(
+                (shard, exchange, counters) -> gains.add(counters.get(CounterNames.GAIN)));
+          }
+          return stage.name().contains("AdmitMentionsStage") ? markAll.then(stage) : stage;
+        });
+    for (int time = 0; time < 3; time++) {
+      resolver.advance();
+    }
+    assertThat(gains).hasSize(3).allMatch(gain -> gain >= 0);
+    InvariantChecker.of(resolver, corpus);
+  }
+
   /** Sends the mentions, and puts them all into a new entity or the given one, with no search. */
   private void fuse(List<Mention> mentions, Long entity) {
     resolver.intercept(
-        stage -> stage instanceof InitialClusteringStage real ? fusing(real, entity) : stage);
+        stage ->
+            stage instanceof InitialClusteringStage real && real.context().round() == 0
+                ? fusing(real, entity)
+                : stage);
     resolver.advance(send(mentions), false);
     resolver.intercept(stage -> stage);
   }

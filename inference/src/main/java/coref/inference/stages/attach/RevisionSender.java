@@ -51,11 +51,23 @@ final class RevisionSender {
     long most = Math.max(4, HomeShards.GROUP / shard.sharding().shards());
     if (transfers) {
       SummaryRevision.sendTransfer(target, handle, summary, exchange);
-    } else if (now.page() == EntityIds.NONE || revised.addTo(now.entity(), 1) < most) {
+    } else if (now.page() == EntityIds.NONE
+        || (mayTransfer && SubEntityExpander.isMarked(handle, shard))
+        || revised.addTo(now.entity(), 1) < most) {
       SummaryRevision.sendAddition(now.entity(), handle, summary, exchange);
     } else {
       restarted.add(NewMention.chargedTo(handle, summary, exchange.budget()));
     }
+  }
+
+  /** For a mention that may have been revised earlier in this pass, and so released already. */
+  void expand(long handle, Summary summary) {
+    Assignment now = lookup.assignment(handle);
+    long[] held = MentionConstraints.current(shard, handle);
+    var unused = MentionConstraints.release(shard, handle, counters);
+    SummaryRevision.sendRemoval(now, handle, summary.withConstraints(held), exchange);
+    SummaryRevision.sendAddition(
+        now.entity(), handle, summary.withConstraints(new long[0]), exchange);
   }
 
   /** A decided mention stays with those that it is tied to. */

@@ -117,6 +117,28 @@ final class MentionAttacherTest {
   }
 
   @Test
+  void aSmallDaySearchesToTheEndInOneEpoch() {
+    resolver.resolve(send(people.mentions("m", 12_000, 12_000)));
+    assertThat(resolver.advance(send(people.mentions("day", 4900, 12_000)), false).settled())
+        .isTrue();
+    assertThat(resolver.totals().get(CounterNames.POSTPONED)).isZero();
+  }
+
+  @Test
+  void aLargeDaySettlesInOneEpochAndTheNextTakesUpItsLastProbes() {
+    resolver.resolve(send(people.mentions("m", 30_000, 20_000)));
+    assertThat(resolver.advance(send(people.mentions("day", 14_000, 20_000)), false).settled())
+        .isTrue();
+    assertThat(resolver.totals().get(CounterNames.POSTPONED)).isPositive();
+    InvariantChecker.of(resolver, corpus);
+
+    long offers = resolver.totals().get(CounterNames.SCORED_PAIRS);
+    resolver.advance();
+    assertThat(resolver.totals().get(CounterNames.SCORED_PAIRS)).isGreaterThan(offers);
+    InvariantChecker.of(resolver, corpus);
+  }
+
+  @Test
   void theMentionsOfAVeryLargeEntityAreNotOfferedToItOneByOne() {
     resolver.resolve(send(marias("old", 12_000)));
     AtomicInteger offers = countMessages(MessageChannels.SCORE_REQUESTS);

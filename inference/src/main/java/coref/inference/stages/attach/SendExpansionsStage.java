@@ -1,0 +1,27 @@
+package coref.inference.stages.attach;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.ShardLookup;
+import coref.inference.updates.SubEntityExpander;
+import coref.model.Model;
+
+/**
+ * Sends the mentions that this pass's own search has marked for expansion to their entities, for a
+ * further {@link InitialClusteringStage}. None of the marks may be that of a transfer.
+ */
+public record SendExpansionsStage(RoundContext context) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    Model model = context.model();
+    ShardLookup lookup = new ShardLookup(shard, context.tables());
+    RevisionSender sender = new RevisionSender(lookup, shard, exchange, counters);
+    for (long handle :
+        SubEntityExpander.markedWithinBudget(shard, lookup, context.settings(), any -> true)) {
+      sender.expand(handle, model.summarize(lookup.effectiveMention(handle)));
+    }
+  }
+}
