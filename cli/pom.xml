@@ -34,22 +34,6 @@
   </dependencies>
 
   <build>
-    <resources>
-      <resource>
-        <directory>src/main/resources</directory>
-        <excludes>
-          <exclude>coref/cli/version.txt</exclude>
-        </excludes>
-      </resource>
-      <!-- It gets the release's number. -->
-      <resource>
-        <directory>src/main/resources</directory>
-        <includes>
-          <include>coref/cli/version.txt</include>
-        </includes>
-        <filtering>true</filtering>
-      </resource>
-    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -75,6 +75,22 @@
   </dependencies>
 
   <build>
+    <resources>
+      <resource>
+        <directory>src/main/resources</directory>
+        <excludes>
+          <exclude>coref/cluster/config/version.txt</exclude>
+        </excludes>
+      </resource>
+      <!-- It gets the release's number. -->
+      <resource>
+        <directory>src/main/resources</directory>
+        <includes>
+          <include>coref/cluster/config/version.txt</include>
+        </includes>
+        <filtering>true</filtering>
+      </resource>
+    </resources>
     <plugins>
       <plugin>
         <artifactId>maven-surefire-plugin</artifactId>

@@ -1,17 +1,12 @@
 package coref.cli;
 
-import static java.nio.charset.StandardCharsets.UTF_8;
-
-import java.io.IOException;
-import java.io.InputStream;
+import coref.cluster.config.Release;
 import picocli.CommandLine.IVersionProvider;
 
-/** What {@code --version} prints. The build copies the number from the root pom.xml. */
+/** What {@code --version} prints. */
 final class ReleaseVersion implements IVersionProvider {
   @Override
-  public String[] getVersion() throws IOException {
-    try (InputStream file = ReleaseVersion.class.getResourceAsStream("version.txt")) {
-      return new String[] {"coref " + new String(file.readAllBytes(), UTF_8).strip()};
-    }
+  public String[] getVersion() {
+    return new String[] {"coref " + Release.VERSION};
   }
 }

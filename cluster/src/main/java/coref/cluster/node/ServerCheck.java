@@ -4,8 +4,8 @@ import java.time.Duration;
 import java.util.OptionalLong;
 
 /**
- * Tells when a node's shard server has hung. The other children hold a session or send heartbeats,
- * and lose their posts without them. The server has only its port.
+ * Tells when a node's shard server or resident worker has hung. The other children hold a session
+ * or send heartbeats, and lose their posts without them. These two have only their ports.
  */
 final class ServerCheck {
   /** At one ping every two seconds. */

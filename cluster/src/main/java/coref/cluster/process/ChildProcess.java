@@ -12,8 +12,10 @@ import java.io.BufferedReader;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.OptionalInt;
 import java.util.OptionalLong;
 import java.util.concurrent.Executor;
 import java.util.concurrent.SynchronousQueue;
@@ -36,6 +38,8 @@ public final class ChildProcess {
 
   private static final String FOLLOWS_A_CRASH = "coref.followsACrash";
 
+  private record Exit(int code, long nanoTime) {}
+
   private final NodeConfig node;
   private final ChildSpec child;
   private final Path pidFile;
@@ -54,6 +58,7 @@ public final class ChildProcess {
 
   private long startedNanos = System.nanoTime() - START_INTERVAL_NANOS;
   private volatile Process process;
+  private volatile Exit lastExit;
   private boolean crashed;
 
   public ChildProcess(NodeConfig node, ChildSpec child) {
@@ -85,10 +90,19 @@ public final class ChildProcess {
     return now != null && now.isAlive() ? OptionalLong.of(now.pid()) : OptionalLong.empty();
   }
 
+  /** The code that it last exited with, if that was noticed within this time before now. */
+  public OptionalInt exitCodeWithin(Duration time) {
+    Exit exit = lastExit;
+    return exit != null && System.nanoTime() - exit.nanoTime <= time.toNanos()
+        ? OptionalInt.of(exit.code)
+        : OptionalInt.empty();
+  }
+
   /** Starts or stops the child, if need be. */
   public void supervise(ClusterMembers members) throws InterruptedException {
     if (process != null && !process.isAlive()) {
       LOG.warn("The {} exited with code {}", name(), process.exitValue());
+      lastExit = new Exit(process.exitValue(), System.nanoTime());
       crashed = !KILLED.contains(process.exitValue());
       awaitStop();
     }

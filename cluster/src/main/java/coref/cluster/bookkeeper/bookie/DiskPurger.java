@@ -192,13 +192,13 @@ final class DiskPurger implements Runnable {
   }
 
   /**
-   * Spark's shuffle files and half-written segments normally go when their pass ends. Deleting one
-   * that is still in use costs a rerun of its task.
+   * Spark's shuffle files, a worker's spilled mail and half-written segments normally go when their
+   * pass ends. Deleting one that is still in use costs a rerun of its task.
    */
   private void deleteTemporaryFiles() throws IOException, InterruptedException {
     List<Path> files = new ArrayList<>(filesIn(node.segments(), ".*\\.tmp"));
     for (String folder : List.of("spark", "tmp")) {
-      files.addAll(filesIn(node.path(folder), "(.*/)?(blockmgr-|coref-blob).*"));
+      files.addAll(filesIn(node.path(folder), "(.*/)?(blockmgr-|coref-blob|coref-spill).*"));
     }
     if (!await(() -> files.stream().allMatch(Files::notExists))) {
       deleteAll(files);

@@ -1,19 +1,23 @@
-package coref.cluster.workers;
+package coref.cluster.workers.executor;
 
 import coref.cluster.rpc.RpcMethod;
+import coref.cluster.workers.protocol.Mail;
+import coref.cluster.workers.protocol.Outcome;
+import coref.cluster.workers.protocol.OutcomeCollector;
+import coref.cluster.workers.protocol.View;
 import coref.model.codec.ByteWriter;
 import java.util.concurrent.CompletableFuture;
 
-/** Gathers a row's light mail for the nodes of one column. Used on the event loop only. */
+/** Collects a row's light mail for the nodes of one column. Used on the event loop only. */
 final class Relay {
   private final View view;
-  private final Outbox.Caller caller;
+  private final Peers peers;
   private final ByteWriter[] batches;
   private int stage;
 
-  Relay(View view, Outbox.Caller caller) {
-    this.view = view;
-    this.caller = caller;
+  Relay(Peers peers) {
+    this.view = peers.view();
+    this.peers = peers;
     batches = new ByteWriter[view.nodes.size()];
   }
 
@@ -29,7 +33,7 @@ final class Relay {
           if (batches[node] == null) {
             batches[node] = new ByteWriter();
           }
-          if (batches[node].raw(bytes, from, length).size() >= Mail.CHUNK_BYTES) {
+          if (batches[node].raw(bytes, from, length).size() >= view.settings.batchBytes()) {
             passedOn.expect(send(node));
           }
         });
@@ -50,6 +54,6 @@ final class Relay {
   private CompletableFuture<Outcome> send(int node) {
     byte[] message = Mail.message(view, stage, batches[node].toBytes());
     batches[node] = null;
-    return Outcome.ofCall(node, caller.call(node, RpcMethod.MAIL, message));
+    return peers.call(node, RpcMethod.MAIL, message);
   }
 }

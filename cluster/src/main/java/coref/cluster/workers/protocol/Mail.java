@@ -1,4 +1,4 @@
-package coref.cluster.workers;
+package coref.cluster.workers.protocol;
 
 import coref.inference.dataflow.Packet;
 import coref.model.codec.ByteReader;
@@ -7,28 +7,25 @@ import java.util.List;
 import java.util.zip.CRC32C;
 
 /** Packets back to back. Senders, relays and inboxes copy them without making objects. */
-final class Mail {
-  /** Mail is kept and sent in pieces of about this size. */
-  static final int CHUNK_BYTES = 128 << 10;
-
-  interface Visitor {
+public final class Mail {
+  public interface Visitor {
     void visit(int toShard, byte[] bytes, int from, int length);
   }
 
   private Mail() {}
 
-  static void write(Packet packet, ByteWriter out) {
+  public static void write(Packet packet, ByteWriter out) {
     out.varint(packet.from()).varint(packet.to()).varint(packet.channel());
     out.varint(packet.sequence()).bytes(packet.bytes());
   }
 
-  static void decode(byte[] bytes, List<Packet> packets) {
+  public static void decode(byte[] bytes, List<Packet> packets) {
     for (ByteReader in = new ByteReader(bytes); in.hasMore(); ) {
       packets.add(new Packet(in.count(), in.count(), in.count(), in.count(), in.bytes()));
     }
   }
 
-  static void forEach(byte[] bytes, int from, Visitor visitor) {
+  public static void forEach(byte[] bytes, int from, Visitor visitor) {
     for (ByteReader in = new ByteReader(bytes).seek(from); in.hasMore(); ) {
       int start = in.position();
       in.count();
@@ -40,12 +37,12 @@ final class Mail {
   }
 
   /** A message with these packets. It has a checksum, since TLS may be off. */
-  static byte[] message(View view, int stage, byte[] packets) {
+  public static byte[] message(View view, int stage, byte[] packets) {
     ByteWriter out = view.message(packets.length).varint(stage).fixed32(checksum(packets, 0));
     return out.raw(packets, 0, packets.length).toBytes();
   }
 
-  static int checksum(byte[] bytes, int from) {
+  public static int checksum(byte[] bytes, int from) {
     CRC32C crc = new CRC32C();
     crc.update(bytes, from, bytes.length - from);
     return (int) crc.getValue();

@@ -1,4 +1,4 @@
-package coref.cluster.workers;
+package coref.cluster.workers.protocol;
 
 import coref.inference.dataflow.Counters;
 import coref.model.codec.ByteReader;
@@ -12,71 +12,66 @@ import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
 /** The answer to an order. Those of shards add up to a node's, and those of nodes to a row's. */
-final class Outcome {
-  enum Fault {
-    NONE,
-    UNREACHABLE,
-    SLOW,
-    INPUT_OUTPUT,
-    BUG
-  }
-
+public final class Outcome {
   private record Payload(int shard, byte[] bytes) {}
 
-  Fault fault = Fault.NONE;
-  int faultyNode;
-  String error = "";
+  /** Null if the order was carried out. If not, no other field means anything. */
+  public Failure failure;
 
   /** The shards that were sent mail. */
-  final BitSet mailed = new BitSet();
+  public final BitSet mailed = new BitSet();
 
   /** The nodes that hold mail for others. */
-  final BitSet relays = new BitSet();
+  public final BitSet relays = new BitSet();
 
   /** Of all writes and mail. A stage that is run again must give the same. */
-  long digest;
+  public long digest;
 
-  long bytesSent;
-  long bytesReceived;
-  long taskNanos;
-  long exchangeNanos;
-  long shardsRun;
-  long slowestShardNanos;
-  int slowestShard;
-  long lastNodeNanos;
-  long lastNodeCpuNanos;
-  int lastNode;
-  long nodeNanos;
-  long nodesRun;
+  public long bytesSent;
+  public long bytesReceived;
+  public long taskNanos;
+  public long exchangeNanos;
+  public long shardsRun;
+  public long slowestShardNanos;
+  public int slowestShard;
+  public long lastNodeNanos;
+  public long lastNodeCpuNanos;
+  public int lastNode;
+  public long nodeNanos;
+  public long nodesRun;
 
   private final Map<String, Long> sums = new HashMap<>();
   private final List<Payload> payloads = new ArrayList<>();
 
-  static Outcome failed(Fault fault, int node, Throwable cause) {
+  public static Outcome of(Failure failure) {
     Outcome outcome = new Outcome();
-    outcome.fault = fault;
-    outcome.faultyNode = node;
-    outcome.error = cause.toString();
+    outcome.failure = failure;
     return outcome;
   }
 
   /** A call that fails is held against the node that was called. */
-  static CompletableFuture<Outcome> ofCall(int node, CompletableFuture<byte[]> answer) {
+  public static CompletableFuture<Outcome> ofCall(
+      int caller, int callee, CompletableFuture<byte[]> answer) {
     return answer
         .thenApply(Outcome::of)
-        .exceptionally(cause -> failed(Fault.UNREACHABLE, node, cause));
+        .thenApply(read -> read.failed() ? of(read.failure.answeredBy(callee)) : read)
+        .exceptionally(
+            cause -> {
+              String message = Failure.unwrap(cause).toString();
+              return of(Failure.of(Failure.Kind.UNREACHABLE, callee, caller, message));
+            });
   }
 
-  boolean failed() {
-    return fault != Fault.NONE;
+  public boolean failed() {
+    return failure != null;
   }
 
-  void count(int shard, Counters counters) {
+  public void count(int shard, Counters counters) {
     sums.putAll(counters.sums());
     counters.payloads().forEach(bytes -> payloads.add(new Payload(shard, bytes)));
   }
 
-  Counters counters() {
+  public Counters counters() {
     Counters counters = new Counters();
     sums.forEach(counters::add);
     payloads.sort(Comparator.comparingInt(Payload::shard));
@@ -84,7 +79,7 @@ final class Outcome {
     return counters;
   }
 
-  void add(Outcome other) {
+  public void add(Outcome other) {
     other.sums.forEach((name, sum) -> sums.merge(name, sum, Long::sum));
     payloads.addAll(other.payloads);
     mailed.or(other.mailed);
@@ -108,8 +103,12 @@ final class Outcome {
     }
   }
 
-  byte[] toBytes() {
-    ByteWriter out = new ByteWriter().varint(fault.ordinal()).varint(faultyNode).string(error);
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter().varint(failed() ? 1 : 0);
+    if (failed()) {
+      failure.writeTo(out);
+      return out.toBytes();
+    }
     out.bytes(mailed.toByteArray()).bytes(relays.toByteArray()).fixed64(digest);
     out.varint(bytesSent).varint(bytesReceived);
     out.varint(taskNanos).varint(exchangeNanos).varint(shardsRun);
@@ -120,15 +119,16 @@ final class Outcome {
     return out.toBytes();
   }
 
-  static Outcome of(byte[] bytes) {
+  /** No bytes stand for a success with nothing to report. */
+  public static Outcome of(byte[] bytes) {
     Outcome outcome = new Outcome();
     if (bytes.length == 0) {
       return outcome;
     }
     ByteReader in = new ByteReader(bytes);
-    outcome.fault = Fault.values()[in.count()];
-    outcome.faultyNode = in.count();
-    outcome.error = in.string();
+    if (in.count() == 1) {
+      return of(Failure.read(in));
+    }
     outcome.mailed.or(BitSet.valueOf(in.bytes()));
     outcome.relays.or(BitSet.valueOf(in.bytes()));
     outcome.digest = in.fixed64();

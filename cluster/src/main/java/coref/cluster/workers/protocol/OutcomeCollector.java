@@ -1,31 +1,28 @@
-package coref.cluster.workers;
+package coref.cluster.workers.protocol;
 
 import java.util.concurrent.CompletableFuture;
 
 /** Adds up the answers to several calls. The first failure ends the wait at once. Thread-safe. */
-final class OutcomeCollector {
+public final class OutcomeCollector {
   private final CompletableFuture<Outcome> done = new CompletableFuture<>();
   private final Outcome sum = new Outcome();
   private int open = 1;
 
-  void expect(int node, CompletableFuture<byte[]> answer) {
-    expect(Outcome.ofCall(node, answer));
-  }
-
-  void expect(CompletableFuture<Outcome> answer) {
+  /** The answer must not complete exceptionally. */
+  public void expect(CompletableFuture<Outcome> answer) {
     synchronized (this) {
       open++;
     }
-    var unused = answer.thenAccept(this::add);
+    var unused = answer.thenAccept(this::arrived);
   }
 
   /** Says that no more calls follow. */
-  CompletableFuture<Outcome> close() {
-    add(new Outcome());
+  public CompletableFuture<Outcome> close() {
+    arrived(new Outcome());
     return done;
   }
 
-  private void add(Outcome outcome) {
+  private void arrived(Outcome outcome) {
     if (outcome.failed()) {
       done.complete(outcome);
       return;

@@ -1,0 +1,32 @@
+package coref.cluster.workers.executor;
+
+import coref.inference.dataflow.Packet;
+import coref.store.worker.ShardTask;
+import coref.store.worker.StageWrites;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.Executor;
+
+/** The threads, the memory and the disk that a {@link Worker} runs on. */
+public interface Machine {
+  /** Runs the tasks, as many at once as the node has cores. */
+  Executor cores();
+
+  /** One thread, which moves mail into and out of buffers that may be on the disk. */
+  Executor mailThread();
+
+  /** Runs a task on the calling thread. */
+  ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received);
+
+  long heapBytes();
+
+  Path spillFolder();
+
+  long processCpuNanos();
+
+  /** Of the calling thread. */
+  long threadCpuNanos();
+
+  /** A figure that changes whenever a task or the mail thread gets anywhere. */
+  long progress();
+}

@@ -1,0 +1,92 @@
+package coref.cluster.workers.executor;
+
+import com.sun.management.OperatingSystemMXBean;
+import coref.cluster.process.TaskWatchdog;
+import coref.cluster.process.ThreadPriority;
+import coref.inference.dataflow.Packet;
+import coref.store.ThreadPools;
+import coref.store.worker.ShardTask;
+import coref.store.worker.StageWrites;
+import coref.store.worker.TaskEnvironment;
+import java.lang.management.ManagementFactory;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.Executors;
+import java.util.concurrent.Future;
+import java.util.concurrent.ScheduledThreadPoolExecutor;
+
+/** This JVM's threads and heap, with the node's segment files and the cluster's storage. */
+final class NodeMachine implements Machine {
+  private static final OperatingSystemMXBean OS =
+      ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
+
+  /** Compiling at a low priority, behind a server that starts too, would take most of a minute. */
+  private static final Duration WARM_UP = Duration.ofMinutes(2);
+
+  private final TaskEnvironment environment;
+  private final Executor cores;
+  private final Executor mail = Executors.newSingleThreadExecutor(ThreadPools.background("mail"));
+  private final Thread mailThread =
+      CompletableFuture.supplyAsync(Thread::currentThread, mail).join();
+  private final ScheduledThreadPoolExecutor timer =
+      new ScheduledThreadPoolExecutor(1, ThreadPools.background("stall-guard"));
+
+  NodeMachine(int cores, TaskEnvironment environment) {
+    this.environment = environment;
+    this.cores = Executors.newFixedThreadPool(cores, ThreadPools.daemons("task"));
+    timer.setRemoveOnCancelPolicy(true);
+    // Now, so that it does not inherit the priority of a task.
+    timer.prestartCoreThread();
+  }
+
+  @Override
+  public Executor cores() {
+    return cores;
+  }
+
+  @Override
+  public Executor mailThread() {
+    return mail;
+  }
+
+  @Override
+  public ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received) {
+    if (ManagementFactory.getRuntimeMXBean().getUptime() > WARM_UP.toMillis()) {
+      ThreadPriority.EXECUTOR.apply();
+    }
+    Future<?> guard = TaskWatchdog.watchThisThread(timer);
+    try {
+      return task.run(environment, earlier, received);
+    } finally {
+      guard.cancel(false);
+    }
+  }
+
+  @Override
+  public long heapBytes() {
+    return Runtime.getRuntime().maxMemory();
+  }
+
+  @Override
+  public Path spillFolder() {
+    return Path.of(System.getProperty("java.io.tmpdir"));
+  }
+
+  @Override
+  public long processCpuNanos() {
+    return OS.getProcessCpuTime();
+  }
+
+  @Override
+  public long threadCpuNanos() {
+    return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public long progress() {
+    return ThreadPools.cpuNanosWith(mailThread);
+  }
+}

@@ -1,0 +1,211 @@
+package coref.cluster.workers.executor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
+import com.google.common.base.Suppliers;
+import coref.cluster.rpc.RpcMethod;
+import coref.cluster.workers.protocol.Failure;
+import coref.cluster.workers.protocol.Heartbeat;
+import coref.cluster.workers.protocol.Mail;
+import coref.cluster.workers.protocol.ObjectCodec;
+import coref.cluster.workers.protocol.Outcome;
+import coref.cluster.workers.protocol.OutcomeCollector;
+import coref.cluster.workers.protocol.Scheduler;
+import coref.cluster.workers.protocol.View;
+import coref.inference.dataflow.Stage;
+import coref.model.codec.ByteReader;
+import java.io.IOException;
+import java.util.BitSet;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CancellationException;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.Supplier;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * A worker's part in one view of an attempt: it runs its shards, receives and relays mail, and
+ * passes orders on if it is the first of its row. Called on the event loop only.
+ */
+final class Participant {
+  private static final Logger LOG = LoggerFactory.getLogger(Participant.class);
+
+  private final Peers peers;
+  private final Map<Integer, ResidentShard> shards;
+  private final Scheduler loop;
+  private final Machine machine;
+  private final Relay relay;
+  private volatile boolean superseded;
+  private volatile long renewedAt;
+  private Outbox outbox;
+  private long cpuAtStart;
+
+  Participant(Peers peers, Map<Integer, ResidentShard> shards, Scheduler loop, Machine machine) {
+    this.peers = peers;
+    this.shards = shards;
+    this.loop = loop;
+    this.machine = machine;
+    relay = new Relay(peers);
+    renewedAt = loop.nanoTime();
+  }
+
+  View.Id id() {
+    return peers.view().id;
+  }
+
+  void renewLease() {
+    renewedAt = loop.nanoTime();
+  }
+
+  boolean hasExpired() {
+    return loop.since(renewedAt).compareTo(Heartbeat.LEASE) > 0;
+  }
+
+  /**
+   * @param in the payload, after the view's id
+   */
+  CompletableFuture<Outcome> answer(RpcMethod method, ByteReader in, byte[] payload) {
+    return switch (method) {
+      case ROW_RUN -> runRow(in);
+      case RUN -> run(in);
+      case MAIL, RELAY -> receive(method, in, payload);
+      case FLUSH -> relay.flush();
+      case PROGRESS -> {
+        Outcome soFar = new Outcome();
+        soFar.lastNodeCpuNanos = machine.processCpuNanos() - cpuAtStart;
+        yield completedFuture(soFar);
+      }
+      case ROW_END -> {
+        peers.ownRow().forEach(node -> peers.call(node, RpcMethod.END, payload));
+        yield completedFuture(new Outcome());
+      }
+      default -> throw new IllegalArgumentException("a worker does not answer " + method);
+    };
+  }
+
+  /** Has the row's nodes run a stage, and then its relays pass their mail on. */
+  private CompletableFuture<Outcome> runRow(ByteReader in) {
+    BitSet busy = BitSet.valueOf(in.bytes());
+    StragglerWatch stragglers = new StragglerWatch(loop, peers, in.varint());
+    byte[] order = in.bytes();
+    OutcomeCollector ran = new OutcomeCollector();
+    peers
+        .ownRow()
+        .filter(busy::get)
+        .forEach(
+            node -> ran.expect(stragglers.watch(node, peers.call(node, RpcMethod.RUN, order))));
+    return ran.close()
+        .applyToEither(stragglers.verdict(), first -> first)
+        .thenCompose(row -> row.failed() ? completedFuture(row) : flushRelays(row));
+  }
+
+  private CompletableFuture<Outcome> flushRelays(Outcome row) {
+    byte[] order = peers.view().message(0).toBytes();
+    OutcomeCollector all = new OutcomeCollector();
+    row.relays.stream().forEach(node -> all.expect(peers.call(node, RpcMethod.FLUSH, order)));
+    row.relays.clear();
+    return all.close().thenApply(flushed -> flushed.failed() ? flushed : row);
+  }
+
+  /** Completes once every shard has run the stage and its mail has left. */
+  private CompletableFuture<Outcome> run(ByteReader in) {
+    int number = in.count();
+    BitSet recipients = BitSet.valueOf(in.bytes());
+    byte[] code = in.bytes();
+    Supplier<Stage> stage = Suppliers.memoize(() -> ObjectCodec.read(code, Stage.class));
+    Outbox out = new Outbox(peers, number, recipients, delivery(number), machine.mailThread());
+    outbox = out;
+    cpuAtStart = machine.processCpuNanos();
+    AtomicLong cpu = new AtomicLong();
+    OutcomeCollector ran = new OutcomeCollector();
+    for (ResidentShard shard : shards.values()) {
+      ran.expect(
+          supplyAsync(() -> run(shard, number, stage, out, cpu), machine.cores())
+              .exceptionally(this::failed));
+    }
+    OutcomeCollector all = new OutcomeCollector();
+    all.expect(out.delivered());
+    all.expect(ran.close().thenApply(own -> finish(own, out, cpu.get())));
+    return all.close();
+  }
+
+  private Outcome run(
+      ResidentShard shard, int number, Supplier<Stage> stage, Outbox out, AtomicLong cpu) {
+    if (superseded || hasExpired()) {
+      throw new CancellationException();
+    }
+    long began = loop.nanoTime();
+    long cpuBefore = machine.threadCpuNanos();
+    Outcome outcome = new Outcome();
+    outcome.add(shard.run(number, stage.get(), out::send));
+    outcome.exchangeNanos = Math.max(0, loop.nanoTime() - began - outcome.taskNanos);
+    cpu.addAndGet(machine.threadCpuNanos() - cpuBefore);
+    return outcome;
+  }
+
+  private Outcome failed(Throwable thrown) {
+    if (superseded || hasExpired()) {
+      return Outcome.of(ended());
+    }
+    LOG.warn("A task failed", thrown);
+    return Outcome.of(Failure.thrownOn(peers.self(), thrown));
+  }
+
+  private Failure ended() {
+    return Failure.of(Failure.Kind.REFUSED, peers.self(), peers.self(), "it has left this view");
+  }
+
+  private Outcome finish(Outcome own, Outbox out, long cpuNanos) {
+    if (!own.failed()) {
+      own.lastNode = peers.self();
+      own.lastNodeCpuNanos = cpuNanos;
+      own.lastNodeNanos = own.taskNanos;
+      own.nodeNanos = own.taskNanos;
+      own.nodesRun = 1;
+      out.close();
+    }
+    return own;
+  }
+
+  /** Mail is acknowledged only once it is in its inbox, which holds the sender back. */
+  private CompletableFuture<Outcome> receive(RpcMethod method, ByteReader in, byte[] payload) {
+    int stage = in.count();
+    if (in.fixed32() != Mail.checksum(payload, in.position())) {
+      return CompletableFuture.failedFuture(new IOException("mail has the wrong checksum"));
+    }
+    int start = in.position();
+    if (method == RpcMethod.RELAY) {
+      return relay.add(stage, payload, start);
+    }
+    Supplier<Outcome> deliver =
+        () -> {
+          Mail.forEach(payload, start, delivery(stage));
+          return new Outcome();
+        };
+    return supplyAsync(deliver, machine.mailThread()).exceptionally(this::failed);
+  }
+
+  private Mail.Visitor delivery(int stage) {
+    return (to, bytes, from, length) -> shards.get(to).receive(stage + 1, bytes, from, length);
+  }
+
+  /**
+   * Hands the shards to the next view. A task that has begun goes on, and that finds its result.
+   */
+  Map<Integer, ResidentShard> supersede() {
+    superseded = true;
+    if (outbox != null) {
+      outbox.abandon(ended());
+    }
+    return new TreeMap<>(shards);
+  }
+
+  void end() {
+    for (ResidentShard shard : supersede().values()) {
+      machine.mailThread().execute(shard::close);
+    }
+  }
+}

@@ -1,0 +1,66 @@
+package coref.cluster.workers.executor;
+
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.Release;
+import coref.cluster.placement.PlacementCache;
+import coref.cluster.placement.PreferredBookies;
+import coref.cluster.process.ChildSpec;
+import coref.cluster.process.JvmOptions;
+import coref.cluster.rpc.EventLoop;
+import coref.cluster.rpc.RpcServer;
+import coref.cluster.storage.ClusterStorage;
+import coref.cluster.workers.protocol.Scheduler;
+import coref.cluster.workers.protocol.Transport;
+import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.store.lsm.SegmentCache;
+import coref.store.worker.TaskEnvironment;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import org.apache.curator.framework.CuratorFramework;
+
+/** The JVM of a node's resident worker. */
+public final class WorkerMain {
+  /** Its log, its pid file and its Java options have this name, as a Spark executor's have. */
+  public static final String NAME = "executor";
+
+  private static final int MIN_HEAP_MB = 512;
+  private static final int PERCENT_OF_MEMORY = 35;
+
+  private WorkerMain() {}
+
+  /** For the supervisor. */
+  public static ChildSpec child(NodeConfig node) {
+    int heapMb = Math.max(MIN_HEAP_MB, node.memoryMb() * PERCENT_OF_MEMORY / 100);
+    List<String> options = new ArrayList<>(JvmOptions.SHRINK_HEAP_AT_ONCE);
+    // A heap that starts small is collected in full, again and again, on its way up.
+    options.addAll(List.of("-Xms" + heapMb * 2 / 5 + "m", "-Xmn" + heapMb / 5 + "m"));
+    // Less inlining halves the compiler's work, which shares the core, and the code is no slower.
+    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+    return ChildSpec.everywhere(NAME, WorkerMain.class, heapMb, options.toArray(String[]::new));
+  }
+
+  /** The argument is the node's folder. It listens only once it can run tasks. */
+  public static void main(String[] args) throws IOException, InterruptedException {
+    NodeConfig node = NodeConfig.load(Path.of(args[0]));
+    CuratorFramework curator = ZooKeeperClients.connect(node);
+    curator.blockUntilConnected();
+    ClusterStorage storage = ClusterStorage.open(node, curator);
+    storage.setPreferredNodes(
+        new PreferredBookies(new PlacementCache(curator), new MembershipCache(curator)));
+    TaskEnvironment environment =
+        new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
+    EventLoop loop = new EventLoop();
+    Worker worker =
+        new Worker(
+            Transport.workerAt(node.address()),
+            Release.VERSION,
+            Scheduler.of(loop),
+            Transport.of(loop, node),
+            new NodeMachine(node.cores(), environment));
+    new RpcServer(loop, node, worker).listen(node.address().socket(Transport.WORKER_PORT));
+    Thread.currentThread().join();
+  }
+}

@@ -1,0 +1,41 @@
+package coref.cluster.workers.protocol;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
+import coref.cluster.rpc.EventLoop;
+import coref.cluster.rpc.RpcClient;
+import coref.cluster.rpc.RpcClient.PeerAddress;
+import coref.cluster.rpc.RpcMethod;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Calls to other processes, and so also the failure detector. A call may take any time, but fails
+ * soon after its peer has died or fallen silent. One that has failed may still be delivered.
+ */
+public interface Transport {
+  /** Where a worker listens. No Spark executor runs beside it. */
+  NodePort WORKER_PORT = NodePort.EXECUTOR_BLOCKS;
+
+  /** A false alarm costs the replay of a few shards, and kills nothing. */
+  Duration MAX_SILENCE = Duration.ofSeconds(3);
+
+  /** Completes on the caller's event loop. Thread-safe. */
+  CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload);
+
+  /** The real one. It keeps idle connections, since making many at once takes seconds. */
+  static Transport of(EventLoop loop, NodeConfig node) throws IOException {
+    return new RpcClient(loop, node, MAX_SILENCE, Duration.ofSeconds(500))::call;
+  }
+
+  static PeerAddress workerAt(NodeAddress node) {
+    return new PeerAddress(node.host(), node.port(WORKER_PORT));
+  }
+
+  static PeerAddress supervisorOf(PeerAddress worker) {
+    int basePort = worker.port() - WORKER_PORT.ordinal();
+    return new PeerAddress(worker.host(), basePort + NodePort.SUPERVISOR.ordinal());
+  }
+}

@@ -1,0 +1,102 @@
+package coref.cluster.workers.protocol;
+
+import coref.cluster.rpc.RpcClient.PeerAddress;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.stream.IntStream;
+
+/**
+ * Who takes part in an attempt, and who runs each shard. The nodes stand in a square grid, and are
+ * named by their places in it. Orders go to the first node of each row, and light mail goes along
+ * the sender's row and then down the recipient's column.
+ */
+public final class View {
+  /**
+   * The start of every message that belongs to a view.
+   *
+   * @param term the distributor's, which is greater than its predecessor's
+   * @param version rises whenever a node leaves the attempt
+   */
+  public record Id(long term, long attempt, int version) {
+    public static Id read(ByteReader in) {
+      return new Id(in.varint(), in.fixed64(), in.count());
+    }
+  }
+
+  public final Id id;
+  public final List<PeerAddress> nodes;
+  public final ExchangeSettings settings;
+  private final int[] runners;
+  private final int columns;
+
+  public View(Id id, List<PeerAddress> nodes, int[] runners, ExchangeSettings settings) {
+    this.id = id;
+    this.nodes = nodes;
+    this.runners = runners;
+    this.settings = settings;
+    columns = settings.columns(nodes.size());
+  }
+
+  public int shards() {
+    return runners.length;
+  }
+
+  public int runner(int shard) {
+    return runners[shard];
+  }
+
+  public IntStream shardsOf(int node) {
+    return IntStream.range(0, runners.length).filter(shard -> runners[shard] == node);
+  }
+
+  public int rows() {
+    return rowOf(nodes.size() - 1) + 1;
+  }
+
+  public int rowOf(int node) {
+    return node / columns;
+  }
+
+  public int leader(int row) {
+    return row * columns;
+  }
+
+  public IntStream row(int row) {
+    return IntStream.range(leader(row), Math.min(nodes.size(), leader(row + 1)));
+  }
+
+  /** A short last row borrows the relays that it lacks from the row above. */
+  public int relay(int from, int to) {
+    int relay = leader(rowOf(from)) + to % columns;
+    return relay < nodes.size() ? relay : relay - columns;
+  }
+
+  /** Begins a message, with room for so many more bytes. */
+  public ByteWriter message(int capacity) {
+    return new ByteWriter(capacity + 40).varint(id.term).fixed64(id.attempt).varint(id.version);
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = message(0);
+    settings.writeTo(out);
+    out.varint(nodes.size());
+    nodes.forEach(node -> out.string(node.host()).varint(node.port()));
+    out.varint(runners.length);
+    IntStream.of(runners).forEach(out::varint);
+    return out.toBytes();
+  }
+
+  public static View of(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    Id id = Id.read(in);
+    ExchangeSettings settings = ExchangeSettings.read(in);
+    List<PeerAddress> nodes = new ArrayList<>();
+    for (int left = in.items(); left > 0; left--) {
+      nodes.add(new PeerAddress(in.internedString(), in.count()));
+    }
+    int[] runners = IntStream.range(0, in.items()).map(shard -> in.count()).toArray();
+    return new View(id, nodes, runners, settings);
+  }
+}
