@@ -152,6 +152,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [An epoch that one can read: maintenance tasks, passes, and the refit as a table](readable-epoch.md)
 - [Planted bugs and mutation testing](mutation-testing.md)
 - [An outside check of the promises](an-outside-check.md)
+- [The checks of release 0.1.0](checks-of-0.1.0.md), and [of 0.2.0](checks-of-0.2.0.md)
 - [Fuzzing that luck cannot fail](fuzzing.md)
 - [Measuring the main job without flattering it](measuring-the-main-job.md)
 

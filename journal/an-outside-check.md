@@ -2,7 +2,7 @@
 
 **The problem.** Those who built a system test the failures that they thought of. So the checker was written by
 someone who saw only the contract and the user documents, and no source. Its results are in
-[docs/faults.md](../docs/faults.md); this is how it came to be as it is.
+[the checks of 0.1.0](checks-of-0.1.0.md); this is how it came to be as it is.
 
 ## Record first, judge later
 
@@ -124,7 +124,7 @@ Where it was wrong this time:
 ## A fourth reader: stock Spark, lost ledgers, upgrades
 
 The checker gained Spark's masters and workers as targets, combinations of faults, hard input, lost ledgers, and upgrades and restores under kills.
-[The results](../docs/faults.md). This reader wrote none of the product, but did read a few lines of it: to plant a failure, and to name the cause of bug 25.
+[The results](checks-of-0.1.0.md). This reader wrote none of the product, but did read a few lines of it: to plant a failure, and to name the cause of bug 25.
 The logs of the runs before `962b518` were lost with the machines that held them. What this section says of those runs is from notes, and cannot be checked again.
 
 - **A salvage and a restore break the promises on purpose.** Teaching every check to excuse them would have weakened all of them. So they come after the
@@ -176,7 +176,7 @@ This reader wrote none of the product either, and read only the lines that a pla
 
 Where it was wrong:
 
-- **A seed was written down without its kinds,** so seed 1602 cannot be repeated. A run now prints its command line, and [runs.txt](../checker/runs.txt) keeps them.
+- **A seed was written down without its kinds,** so seed 1602 cannot be repeated. A run now prints its command line, and [a list](checks-of-0.1.0-commands.txt) keeps them.
 - **It returned a lost ledger to a bookie that no longer counted** (seed 1818). It had taken every file of that name for one of the three copies. It now returns all but two, which is one unless a former bookie has the file too.
 - **It deleted the export that `coref verify` had rejected** (seed 1807), which was the best evidence of bug 32. Such an export is now kept.
 - **`huge-entity` relied on a bug.** Its entity passed the documented limit only through the merges that bug 31 was about. The size that it asks for on nodes of 4 GiB fell from 10,000 mentions to 4,000. So that nothing is

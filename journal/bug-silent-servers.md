@@ -13,7 +13,7 @@ If no server has answered 60 pings, the supervisor reports that in ZooKeeper. Th
 
 ## A server that started slowly never started
 
-**How it showed.** In a search for why [a restart on an overloaded machine is slow](../docs/faults.md#the-check-at-52deb5c9). Three nodes were restarted on three cores, with three busy loops on each core and unit tests beside them.
+**How it showed.** In a search for why [a restart on an overloaded machine is slow](checks-of-0.1.0.md#the-check-at-52deb5c9). Three nodes were restarted on three cores, with three busy loops on each core and unit tests beside them.
 Each supervisor killed its server after 90 s, and then the next one, and none had served after five minutes.
 
 **Cause.** The 90 pings took no account of progress. Each successor was as slow, and took the core from the node's other processes.

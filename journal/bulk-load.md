@@ -47,7 +47,7 @@ and 126 the 7 million that the disks' reserve had kept out. An executor got 0.45
 ## Faults
 
 We killed processes in loads of 2.25 million on three nodes with disks of 2,350 MiB, which is a quarter of a real node each (`--shards 3 --days 3 --quality`). Both runs passed `verify` and the quality gate.
-[The checker](../docs/faults.md) has its own, smaller bulk loads. Reading the code and these runs found three flaws:
+[The checker](checks-of-0.1.0.md) has its own, smaller bulk loads. Reading the code and these runs found three flaws:
 
 1. **A new distributor left its predecessor's passes on the disks** until its own epoch was published, or an attempt failed. After one kill in the sixth pass of seven (seed 1802) the fullest disk reached 1,826 MiB, and a second kill would have left no room.
    It now deletes them first (`d6984b44`). With two such kills, and then an executor's (seed 1803), the peak was 1,238. The lost executor cost about 10 s; each lost distributor cost all passes so far.

@@ -3,7 +3,7 @@
 ## The problem
 
 The loss of one node may pause ingest for 5 s, and that of ZooKeeper's leader may cost 10 s of 503s. The
-[checker](../docs/faults.md) had seen 5.1 to 8.6 s and 11.5 to 16.6 s, and failed queries in five kinds of fault that nobody had
+[checker](checks-of-0.1.0.md) had seen 5.1 to 8.6 s and 11.5 to 16.6 s, and failed queries in five kinds of fault that nobody had
 explained. Its first reports had been met by shortening one time-out after another. This time we ran the faults with ZooKeeper's
 and BookKeeper's own logs on, read their code, and accounted for each second.
 

@@ -3,7 +3,7 @@
 ## The problem
 
 The independent checker found that an overloaded one-core gateway let requests time out, for minutes at worst, where promise 5
-asks for a 429 or a 503 ([bug 16](../docs/faults.md)). A first remedy (`016a97f`) let 256 queries work at once, and refused those that had waited
+asks for a 429 or a 503 ([bug 16](checks-of-0.1.0.md)). A first remedy (`016a97f`) let 256 queries work at once, and refused those that had waited
 for a second. It shed only some.
 
 Reading the path again, we found four ways in which the overload kept itself up.

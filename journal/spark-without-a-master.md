@@ -81,7 +81,7 @@ driver would mend it. We chose the restart because it is simple, and had not gue
 Lowering the priority of executor and distributor for the queries' sake then made it worse. On eight such nodes at peak load (`7188f04`) the
 independent checker saw a new leader take 28 and 46 s to start Spark, and an epoch over 90 s late. Both now start at the normal priority, and
 lower it after their first epoch. In the same test (`e79fa40`) Spark then started in 9 s, but the cold epoch, by then of 120,000
-mentions, took 88 s: still 97 s late ([docs/faults.md](../docs/faults.md)).
+mentions, took 88 s: still 97 s late ([the checks of 0.1.0](checks-of-0.1.0.md)).
 
 With the distributor's whole node killed (`MainJobTest`, five nodes on one 32-core Xeon VM), the election took
 10.5 s, the executors had joined after 14 s, and the epoch was published after 20 s.

@@ -23,11 +23,16 @@ from .testbed import sandbox
 from .testbed.cluster import BACKLOG, MEMORY_MB
 
 ROOT = Path(__file__).resolve().parents[2]
+AT_SIZE = (
+    "--nodes 5 --base 1000000 --hot-name 0.02 --backlog 25000 --mentions 200 --queries 100 --loads 2"
+    " --stream-every 3600 --export-every 3600 --timeout 900 --jobs 8"
+)
 
 
 def main():
     signal.signal(signal.SIGTERM, lambda *_: sys.exit(1))
-    arguments = _parser().parse_args()
+    words = [word for given in sys.argv[1:] for word in (AT_SIZE.split() if given == "--at-size" else [given])]
+    arguments = _parser().parse_args(words)
     return arguments.command(arguments)
 
 
@@ -38,7 +43,12 @@ def _parser():
     def command(name, action, description, parents=()):
         formatter = argparse.ArgumentDefaultsHelpFormatter
         added = commands.add_parser(
-            name, help=description, description=description, parents=parents, formatter_class=formatter
+            name,
+            help=description,
+            description=description,
+            parents=parents,
+            formatter_class=formatter,
+            allow_abbrev=False,
         )
         added.set_defaults(command=action)
         return added
@@ -75,6 +85,8 @@ def _parser():
         default=Load.inspect_every,
         help="seconds between inspections of rights, notes, spellings and reconciliation; 0 for none",
     )
+    run.add_argument("--loads", type=float, default=Load.loads, help="requests a second that correct one table")
+    run.add_argument("--hot-name", type=float, default=Load.hot_name, help="the share of the base that has one name")
     run.add_argument("--timeout", type=int, default=300, help='seconds after which "eventually" has failed')
     run.add_argument(
         "--stall", type=int, default=Load.stall, help="the longest wait for an epoch, in seconds; 0 judges no speed"
@@ -93,6 +105,7 @@ def _parser():
     local.add_argument("--set", action="append", default=[], metavar="NAME=VALUE", help="for every coref node")
     local.add_argument("--old-coref", type=Path, help="an older version's command, for upgrade-under-kills")
     local.add_argument("--failing-name", help="mentions of this name make a stage of --coref throw: see README.md")
+    local.add_argument("--at-size", action="store_true", help=f"stands for {AT_SIZE}; later options override it")
     local.add_argument("--no-namespaces", action="store_true", help="runs as on a machine that allows none")
 
     remote = command("remote", _remote, "checks a running service; the admin token is in COREF_TOKEN", [run])

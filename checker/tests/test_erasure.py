@@ -34,10 +34,24 @@ class Erasure(AnalysisTest):
             change | {"kind": "mention_erased", "entity": "e1", "mention": "b"},
             change | {"kind": "mention_erased", "mention": "c"},
         ]
-        for op, changes in (("changes", [change, *gone]), ("merges", [change])):
+        for op, changes in (("changes", [change, *gone]), ("merges", [change]), ("erased-mentions", gone)):
             record.read(op, op, 5, listing=op, body={"from": 4, "to": 5, "changes": changes, "next": None})
         record.exchange("decide again", "decide", 410, ruling=("same", "a", "b"))
         record["last"]["epoch"] = 5
+
+    def test_the_feed_leaves_out_an_erased_mention(self):
+        self.record["erased-mentions"]["body"]["changes"].pop()
+        self.noticed_by(explanations_and_changes.the_feed_names_each_erased_mention)
+
+    def test_the_feed_names_a_mention_that_nobody_erased(self):
+        changes = self.record["erased-mentions"]["body"]["changes"]
+        changes.append(changes[0] | {"mention": "a"})
+        self.noticed_by(explanations_and_changes.the_feed_names_each_erased_mention)
+
+    def test_the_history_changes_without_a_restore(self):
+        self.record["changes"]["body"]["history"] = "h1"
+        self.record["merges"]["body"]["history"] = "h2"
+        self.noticed_by(explanations_and_changes.history_forks_only_at_a_restore)
 
     def test_erased_mentions_leave_with_their_conflicts_decisions_and_entities(self):
         self.is_allowed()

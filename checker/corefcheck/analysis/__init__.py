@@ -14,6 +14,7 @@ from . import (
     forward,
     fresh,
     inspections,
+    loads,
     quarantine,
     shown,
     successors,
@@ -42,6 +43,7 @@ CHECKS = [
         voters,
         quarantine,
         inspections,
+        loads,
     )
     for check in module.CHECKS
 ]

@@ -11,6 +11,7 @@ SEARCH_PAGE = 10
 ALWAYS_ALLOWED = {None, 200, 503}
 ALSO_ALLOWED = {
     "ingest": {429},
+    "load": {429},
     "decide": {409, 429},
     "revoke": {429},
     "decision": {404},

@@ -30,7 +30,7 @@ def no_conflict_is_dropped(history):
     unlisted = collections.defaultdict(set)
     for write in history.acknowledged:
         for version in write["versions"]:
-            if version not in rejected and not write.get("triggers_epoch"):
+            if version not in rejected and not write.get("triggers_epoch") and "load" not in write:
                 unlisted[version.id, version.revision].add(version)
     for (mention_id, revision), versions in unlisted.items():
         held = history.last_versions.get(mention_id)

@@ -44,6 +44,37 @@ def changes_are_those_of_the_assignments(history):
                 yield Violation("changes", f"epoch {stream.epoch}: {detail}", pages[-1])
 
 
+def the_feed_names_each_erased_mention(history):
+    """Over the whole run: each that a snapshot has held is named once, by the epoch that erased it, and no other."""
+    listings = [pages for pages in history.listings("erased-mentions") if pages[-1]["body"]["next"] is None]
+    if not listings:
+        return
+    pages = listings[-1]
+    named = {}
+    for change in (change for page in pages for change in page["body"]["changes"]):
+        mention_id, epoch = change["mention"], change["epoch"]
+        in_time = history.may_be_erased(mention_id, epoch) and not history.is_erased(mention_id, epoch - 1)
+        if history.ours(mention_id) and (mention_id in named or not in_time):
+            yield Violation("changes", f"the feed says that epoch {epoch} erased {mention_id!r}", pages[-1])
+        named[mention_id] = epoch
+    erased = {mention_id for mention_id, epoch in history.erased_from.items() if epoch <= pages[0]["body"]["to"]}
+    for epoch, observations, _ in history.by_epoch():
+        held = {seen.id for seen in observations if seen.version is not None} & erased
+        for mention_id in held if epoch >= pages[0]["body"]["from"] else []:
+            if named.get(mention_id, -1) <= epoch:
+                erased.remove(mention_id)
+                detail = f"epoch {epoch} held {mention_id!r}, and the feed has its erasure in {named.get(mention_id)}"
+                yield Violation("changes", detail, pages[-1])
+
+
+def history_forks_only_at_a_restore(history):
+    first = None
+    for exchange in history.answers("latest", "snapshot", "changes", "merges"):
+        first = first or exchange["body"].get("history")
+        if exchange["body"].get("history", first) != first:
+            yield Violation("changes", f"the history was {first}, and is {exchange['body']['history']}", exchange)
+
+
 def whole_changes(pages):
     """The entries of a listing, with those joined that one change took for its many destinations."""
     changes, continued = [], None
@@ -81,4 +112,10 @@ def _shown(before, after):
             yield "split" if entity in after else "merged", entity, left.total(), tuple(sorted(left.items()))
 
 
-CHECKS = [explanations_add_up, a_lone_mention_gains_nothing, changes_are_those_of_the_assignments]
+CHECKS = [
+    explanations_add_up,
+    a_lone_mention_gains_nothing,
+    changes_are_those_of_the_assignments,
+    the_feed_names_each_erased_mention,
+    history_forks_only_at_a_restore,
+]

@@ -15,6 +15,7 @@ REFUSED = range(400, 500)
 """After any of these statuses, nothing was stored."""
 
 WITHOUT_EPOCH = {"ingest", "decide", "revoke", "erase", "erase-unknown", "set-rights", "revoke-token", "me", "audit"}
+WITHOUT_EPOCH |= {"load"}
 
 BY_MENTION = {"mention", "explanation"}
 """They answer 410 for an erased mention."""
@@ -70,6 +71,9 @@ class History:
         for write in self.writes:
             write["versions"] = batches[write["batch"]]
         self.acknowledged = [write for write in self.writes if write["status"] == 200]
+        self.loads = [write for write in self.writes if "load" in write]
+        self.loaded_ids = {version.id for write in self.loads for version in write["versions"]}
+        """The rows of loads. `loads.py` judges which of their bodies wins, and that the others are kept."""
         self.rulings = self.requests("decide", "revoke")
         self.erasures = [request for request in self.requests("erase") if not _was_erased_before(request)]
         self.answered = [e for e in self.exchanges if is_from_a_snapshot(e) and "epoch" in e]

@@ -28,7 +28,8 @@ def no_replaced_revision_is_dropped(history):
         epoch = slices[0]["epoch"]
         listed = {Version.of(json.loads(line)) for part in slices for line in history.lines(part)}
         for version in listed:
-            wrong = version not in history.first_sent or version.revision >= highest[version.id]
+            replaceable = version.revision < highest[version.id] or version.id in history.loaded_ids
+            wrong = version not in history.first_sent or not replaceable
             if history.ours(version.id) and wrong:
                 yield Violation("whole", f"epoch {epoch} lists {version} as replaced", slices[-1])
             if history.is_erased(version.id, epoch):

@@ -21,6 +21,7 @@ PROMISES = [
     "explanations",
     "changes",
     "conflicts",
+    "loads",
     "retention",
     "entity-ids",
     "search",

@@ -113,7 +113,7 @@ def each_epoch_holds_the_one_before(history):
             if version is None and mention_id in held:
                 yield Violation("whole", f"{mention_id!r} was in an earlier epoch, and is not in {epoch}", event)
             elif isinstance(version, Version) and (earlier := versions.setdefault(mention_id, version)) != version:
-                if version.revision < earlier.revision or version in left:
+                if version.revision < earlier.revision or (version in left and mention_id not in history.loaded_ids):
                     yield Violation("whole", f"epoch {epoch} went back from {earlier} to {version}", event)
                 left.add(earlier)
                 versions[mention_id] = version

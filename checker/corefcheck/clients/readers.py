@@ -79,6 +79,11 @@ class Readers:
             self.merges_read_to = span["to"]
         return bool(pages)
 
+    def erased_mentions(self, rng, since: int, epoch: int) -> bool:
+        """Reads all that the feed of changes names as erased. Whether the listing reached its end."""
+        span = {"from": since, "to": epoch, "kind": "mention_erased"}
+        return bool(self.pages(rng, rng.choice(self._urls), "erased-mentions", "/v1/changes", 1000, 1000, span))
+
     def stream(self, rng, what, epoch):
         """Reads one of a snapshot's streams in slices from any nodes. Whether all came."""
         parts = rng.choice([1, 1, 2, 5])

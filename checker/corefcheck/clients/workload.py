@@ -13,6 +13,7 @@ from .api import status_of
 from .erasers import Erasers
 from .exports import export_and_verify
 from .inspectors import Inspectors
+from .loaders import Loaders
 from .readers import Readers
 from .voters import compare_trees
 from .writers import Writers
@@ -36,6 +37,8 @@ class Load:
     export_every: int = 60
     token_every: int = 4
     inspect_every: int = 0
+    loads: float = 0
+    hot_name: float = 0
     stall: int = 120
 
 
@@ -50,6 +53,7 @@ class Workload:
         self.analysts = Analysts(api, self.readers)
         self.erasers = Erasers(api, self.writers, self.readers, self.analysts)
         self._administrators = Administrators(api, self.readers, self.urls, self.prefix + "user")
+        self._loaders = Loaders(api, self.writers, self.urls, self.prefix)
         self._is_current = False
         self.erasing = False
         self.coref = coref
@@ -64,6 +68,7 @@ class Workload:
         self._erasures_paused = False
         self._exporting = threading.Lock()
         self._threads = []
+        self._first_epoch = 0
         self._next_epoch = 0
         self._share = 1
         self._due = None
@@ -72,12 +77,11 @@ class Workload:
         first = wait_for(lambda: self._latest(urls), self._timeout)
         if not first:
             raise SystemExit(f"None of {urls} answers GET /v1/snapshots/latest. Are the URLs and COREF_TOKEN right?")
-        self._next_epoch = self.readers.merges_read_to = first["epoch"]
+        self._first_epoch = self._next_epoch = self.readers.merges_read_to = first["epoch"]
         facts = {"prefix": self.prefix, "seed": self._seed, "retention": retention, "load": asdict(self._load)}
         facts["stall"] = self.stall
         self.record.add("run", **facts, empty=first["mentions"] == 0, unix_origin=time.time() - self.record.now())
-        for _ in range(0, self._load.base, 1000):
-            self.writers.send(self._rng.choice(urls), self.writers.new_batch(self._rng, 1000))
+        self._send_base(urls)
         self._share = 1 / len(urls)
         for url in urls:
             self.add_node(url)
@@ -91,8 +95,21 @@ class Workload:
         if every := self._load.inspect_every:
             for step in self._inspectors.steps():
                 self._repeat(step.__name__, every, lambda rng, step=step: self._may_inspect() and step(rng))
+        if rate := self._load.loads:
+            self._repeat("loads", 1 / rate, lambda rng: self._may_inspect() and self._loaders.step(rng))
+            self._repeat("rows", 0.2 / rate, self._loaders.look_up)
         self._repeat("streams", self._load.stream_every, self._stream)
         self._repeat("exports", self._load.export_every, self.export)
+
+    def _send_base(self, urls: list[str]) -> None:
+        """A request that is refused for the backlog is sent again, so that a large base arrives whole."""
+        rng, writers = self._rng, self.writers
+        for _ in range(0, self._load.base, 1000):
+            is_hot = self._load.hot_name and rng.random() < self._load.hot_name
+            batch = writers.namesakes(rng, 1000) if is_hot else writers.new_batch(rng, 1000)
+            taken = wait_for(lambda batch=batch: writers.send(rng.choice(urls), batch)["status"] != 429, self._timeout)
+            if not self.record.probe("progress", taken, "the base is taken"):
+                return
 
     def add_node(self, url):
         self.urls.append(url)
@@ -194,6 +211,9 @@ class Workload:
         }
         if self.erasing:
             readings["erasures"] = lambda: self.readers.stream(rng, "erasures", epoch)
+            readings["erased mentions"] = lambda: self.readers.erased_mentions(rng, self._first_epoch, epoch)
+        if self._load.loads:
+            readings["replaced rows"] = lambda: self.readers.stream(rng, "superseded", epoch)
         if self._is_current and self._load.token_every:
             readings["audit trail"] = lambda: self._administrators.read_audit_trail(rng)
         for name, reading in readings.items():

@@ -48,12 +48,16 @@ class Writers:
     def new_batch(self, rng, size):
         return self.batch_of(rng, self._new(rng, size))
 
+    def namesakes(self, rng, size: int) -> Batch:
+        return self.batch_of(rng, [mentions.as_namesake(rng, mention) for mention in self._new(rng, size)])
+
     def mixed_batch(self, rng, size):
         """Mostly new mentions, and some repeats, revisions and conflicts of earlier ones."""
         return self.batch_of(rng, [self._next(rng) for _ in range(size)])
 
     def send(self, url, batch, **notes):
-        exchange = self._api.call(url, "ingest", "/v1/mentions", batch.data, timeout=15, batch=batch.number, **notes)
+        path = "/v1/mentions" + (f"?load={notes['load']}" if "load" in notes else "")
+        exchange = self._api.call(url, "ingest", path, batch.data, timeout=15, batch=batch.number, **notes)
         if exchange["status"] == 200:
             self.acknowledged_at[url] = exchange["start"]
             # The sooner the epoch is read, the tighter the bound on when these mentions are due.

@@ -1,7 +1,9 @@
-# What happens when machines fail
+# The checks of release 0.1.0
 
-An [independent checker](../checker/README.md), written and kept by people who wrote none of the product, records what clients send and get
+An [independent checker](../checker/README.md), written apart from the product, records what clients send and get
 back while faults strike, and judges the record against [each promise](../checker/PROMISES.md).
+
+[The next release's checks](checks-of-0.2.0.md) have a file of their own.
 
 ## The latest check
 
@@ -27,16 +29,16 @@ These verdicts speak of these runs alone, and of no later fix, such as that of t
 
 - **`promises-of-serve` (seed 5504) did not finish.** It was stopped for want of time, before any try of `idling` and `quarantining`. Its 49 tries until then had held.
 - **With a full temporary folder, `coref salvage` replaces an earlier list that it could not save.** It says so, and names the count, but the list of 2,591 lost mentions was gone.
-  That was `unsaved-list-is-replaced` with a full file system as its folder: it failed twice, a third run was cut off by its time limit, and the control held. The case itself, with a missing folder, held. [That has been mended since](../journal/bug-interrupted-salvage-loses-its-list.md).
+  That was `unsaved-list-is-replaced` with a full file system as its folder: it failed twice, a third run was cut off by its time limit, and the control held. The case itself, with a missing folder, held. [That has been mended since](bug-interrupted-salvage-loses-its-list.md).
 - Seed 5601 ran at `b1eb09c6`, after the worker's fix, on three nodes: 4 faults, 13,287 requests, 6,414 acknowledged mentions and 23 epochs. Neither judge found a violation.
-- **`overloaded-machine` failed in its cold start, in all three runs of that day,** with other jobs on the machine. Twice [a worker was ended](../journal/bug-slow-worker-is-ended.md), and once the distributor resigned too.
+- **`overloaded-machine` failed in its cold start, in all three runs of that day,** with other jobs on the machine. Twice [a worker was ended](bug-slow-worker-is-ended.md), and once the distributor resigned too.
   After that fix, one of Spark's masters ended and was restarted, and the first epoch came after 566 s. No run was followed to its end. That is part of the last known issue.
 - In seed 5501, 67 of 1,451 queries failed on the larger side of the split, which refused requests in its first 8 s. The second judge read that record up to its salvage.
 - No seed was repeated, and no check was changed. The clusters ran servers and executors without the optimizing compiler, on 32 shared cores.
 
 ### The known issues
 
-These are [the README's](limits.md). They break 31 promises: P3, P7, P9, P12, P13, P16, P17, P19, P20, P21, P24, P34, P37, P41, P46, P47, P48, P52, P53, P61, P65, P74, P85, P86, P87, P127, P134, P136, P145, P148, P158.
+These are [the README's](../docs/limits.md). They break 31 promises: P3, P7, P9, P12, P13, P16, P17, P19, P20, P21, P24, P34, P37, P41, P46, P47, P48, P52, P53, P61, P65, P74, P85, P86, P87, P127, P134, P136, P145, P148, P158.
 
 | breaks | how | shown by |
 | --- | --- | --- |
@@ -79,7 +81,7 @@ The runs took the faults that the check before had left out. These verdicts spea
 | 5404 | 5 | 8 | 30,767 | 10,519 | 73 | nothing. Its salvage gave up 2,939 mentions |
 | 5405 | 3 | 9 | 28,596 | 10,826 | 82 | nothing. Its salvage gave up 1,632 mentions |
 
-- **In seed 5404, with one node of five killed, ingest got 503 for 32 s,** where the aim is 10 s. A split that had healed 9 s earlier had left three voters, and the node was one of them. So writes waited until another had its vote, as [operations.md](operations.md) says. No query failed.
+- **In seed 5404, with one node of five killed, ingest got 503 for 32 s,** where the aim is 10 s. A split that had healed 9 s earlier had left three voters, and the node was one of them. So writes waited until another had its vote, as [operations.md](../docs/operations.md) says. No query failed.
 - **The upgrade under kills left 168 s between two epochs,** which the checker does not count against P13. Six kills of the master's node on three nodes made epochs up to 67 s late, and none stalled them.
 - The second judge read each record up to its salvage or restore, and found nothing in four. **In seed 5401 it reported P7:** after the upgrade, 1,788 descriptions of older epochs also had `refit_given_up`, and most had `fit`. No field changed or went.
 - No run was repeated, and no check was changed. The clusters ran servers and executors without the optimizing compiler, on 32 shared cores at a load of up to about 110.
@@ -194,7 +196,7 @@ The runs took the faults that [the check before](#the-check-at-38ab2221) had lef
 - At `9a29fad8`, on seed 6, 139 of the 140 held, and none failed. The slowest, `many-tokens`, had not ended when this was written.
   The later fixes are of `coref salvage`, `export`, placeholders, zones in Parquet and a worker's start.
 - At `c4d7a5b8`, on seed 5, the 87 that need no cluster all held, and at `b0324ac2`, on seed 4, the four that install Python packages.
-- At `0fd1b586`, on seed 4, 47 of the other 48 held. `random-histories` failed, for [a bug](../journal/bug-overruled-same-in-no-gain.md) that was then mended, and has held since on seeds 4, 6101 and 6102.
+- At `0fd1b586`, on seed 4, 47 of the other 48 held. `random-histories` failed, for [a bug](bug-overruled-same-in-no-gain.md) that was then mended, and has held since on seeds 4, 6101 and 6102.
 - At `38ab2221`, on seed 4, `outweighed-decision` was not judged, as at `3a1c9726`.
 
 ## The check at `38ab2221`
@@ -362,7 +364,7 @@ Nothing acknowledged was lost, but for what a salvage gave up and counted, and n
 
 - **P13 and P93, six times in seeds 3401 to 3403.** Mentions waited 122 to 171 s for an epoch, where the checker allows 120. The epochs went on by themselves. The VM's 32 cores had a load of 130 to 170,
   and five of the waits were cold starts. The longest has a cause of its own: Spark asked to replace both executors just as its master ended, and then gave them no task.
-  [The remedy for that](../journal/bug-executor-never-removed.md) needs another executor that works, so the distributor resigned after 60 s, and its successor began cold.
+  [The remedy for that](bug-executor-never-removed.md) needs another executor that works, so the distributor resigned after 60 s, and its successor began cold.
 - **P159.** An upload that stops gets its 408 after 121 s, but its connection is closed only after 242 s.
 
 These verdicts speak of these runs alone, which had no cuts or splits. [The known issues](#the-known-issues) break further promises. P159 and the idle executors have been mended since.
@@ -463,7 +465,7 @@ Every node was its own processes, network and disk, and `--inspect-every` was on
   The processes took 46 s to start and take up the epoch, and 79 s to build it with cold executors. Three workers restarted needlessly, which cost each 14 s:
   they seem to have taken the recovering master's entry for their predecessor as their own (`SparkWorkerMain.exitWhenUnregistered`). The run was not repeated.
 
-These verdicts speak of these runs alone, which had no cuts, splits or emptied disks. The [known issues](limits.md) break further promises, in circumstances that the runs do not bring about.
+These verdicts speak of these runs alone, which had no cuts, splits or emptied disks. The [known issues](../docs/limits.md) break further promises, in circumstances that the runs do not bring about.
 
 | verdict | promises |
 | --- | --- |
@@ -503,15 +505,15 @@ Nothing acknowledged was lost, but for what a salvage gave up and counted. **Thr
 
 - **P65, in plain use.** For two seconds after a right was given, other nodes answered `/v1/me` and listed conflicts without it (`new-right-not-yet-seen`). Mended in I, where the case and both runs hold.
 - **P53 and P134, open in I.** An erasure reached the log but got a 503, so no gateway kept it as an order. Snapshots published it. A salvage then lost its segment and listed the id as `maybe-erased`,
-  and the mention was stored when it was sent again. `salvage-forgets-unanswered-erasure` repeats it on `serve`. [Mended since](../journal/bug-salvage-forgets-unanswered-erasure.md).
+  and the mention was stored when it was sent again. `salvage-forgets-unanswered-erasure` repeats it on `serve`. [Mended since](bug-salvage-forgets-unanswered-erasure.md).
 
-These verdicts speak of these runs alone. The [known issues](limits.md) break further promises, in circumstances that the runs do not bring about: see [their list](#the-known-issues).
+These verdicts speak of these runs alone. The [known issues](../docs/limits.md) break further promises, in circumstances that the runs do not bring about: see [their list](#the-known-issues).
 
 | verdict | promises |
 | --- | --- |
 | **violated** | P53, P134 (seed 3106); P65 (seeds 3104 and 3105, mended since) |
 | held | P1, P3, P5 to P9, P11 to P18, P22 to P24, P26 to P30, P32, P33, P35 to P37, P41, P43, P46 to P52, P54 to P56, P59, P61, P66, P67, P71, P72, P75, P86, P87, P89, P92, P95, P96, P100, P102, P110, P123, P128, P129, P140 |
-| held, as far as tried | P2 (cuts, splits and two nodes left); P4, P97, P104 (replaced founders); P10 (the time is only a figure); P19 (two wrong clocks); P25 (not in every order); P34 (the 410 came up to 341 s late, since each new distributor counted the retention anew: [mended since](../journal/bug-retention-starts-again.md)); P38 (the sum only); P39, P40 (cities only); P42 (one answer in an epoch); P44 (a minority is not ready); P57, P116 (purges); P62 (logs and the trail); P63, P64, P68, P70, P143, P144 (personal tokens, no proxy); P73 (two emptied disks); P76 (under load); P77 (decisions taken away); P84 (one salvage); P90 (splits); P91 (the supervisor killed); P93, P131 (epochs were up to 112 s late); P98 (`lost-voters`); P101 (one full disk); P108 (a hung server); P109 (`serve`); P126 (replaced seeds); P130 (64 files); P141 (case, accents and order); P142 (author and note); P147 (erasures); P157 (two hung servers) |
+| held, as far as tried | P2 (cuts, splits and two nodes left); P4, P97, P104 (replaced founders); P10 (the time is only a figure); P19 (two wrong clocks); P25 (not in every order); P34 (the 410 came up to 341 s late, since each new distributor counted the retention anew: [mended since](bug-retention-starts-again.md)); P38 (the sum only); P39, P40 (cities only); P42 (one answer in an epoch); P44 (a minority is not ready); P57, P116 (purges); P62 (logs and the trail); P63, P64, P68, P70, P143, P144 (personal tokens, no proxy); P73 (two emptied disks); P76 (under load); P77 (decisions taken away); P84 (one salvage); P90 (splits); P91 (the supervisor killed); P93, P131 (epochs were up to 112 s late); P98 (`lost-voters`); P101 (one full disk); P108 (a hung server); P109 (`serve`); P126 (replaced seeds); P130 (64 files); P141 (case, accents and order); P142 (author and note); P147 (erasures); P157 (two hung servers) |
 | not tried | P20, P21, P31, P45, P58, P60, P69, P74, P78 to P83, P85, P88, P94, P99, P103, P105, P106, P111 to P115, P117 to P122, P124, P125, P127, P132, P133, P135 to P139, P145, P146, P148 to P156, P158 to P162 |
 | moot | P107 |
 
@@ -584,12 +586,12 @@ Where a salvage has lost the feed of changes too, retired ids still answer 404, 
 | G | Salvage: an assignment that no entity confirms is listed, or given up if its entity denies it |
 
 - **"Held" says only that these runs did not break it,** and many promises were tried only during the fixes, on older code. Most kinds ran once. "Not tried" speaks of the checker: [the cases](../cases/README.md) and the modules' tests cover many of those.
-- **Seed 7101's break of P86 [is mended](../journal/bug-salvage-moves-survivors.md) in G, and that seed was not run again.** The salvages of 2902 and 2905 were much smaller than those that had failed, and do not test that fix.
+- **Seed 7101's break of P86 [is mended](bug-salvage-moves-survivors.md) in G, and that seed was not run again.** The salvages of 2902 and 2905 were much smaller than those that had failed, and do not test that fix.
   The checker did not yet read the list's new `maybe-moved` lines.
 - Seeds 2902 and 2905 were cut down to their salvages for lack of time, and seed 2907 (`huge-entity`) did not run.
   So these kinds had never run: `seeds-replaced`, `empty-disks-without-margin`, `lost-voter-declared`, `hang-voter`, `hang-two-servers`, `freeze-disk-of-node`,
   `full-disk-of-distributor`, `erasures-race-a-purge-pause-bookie` and the stricter `huge-entity`.
-- Most of the older kinds were not run again: [the commands](../checker/runs.txt) show which were.
+- Most of the older kinds were not run again: [the commands](checks-of-0.1.0-commands.txt) show which were.
 - In both checks, 56 files were damaged at random, in 14 faults. The aim was 100 such faults.
 - All runs shared one VM of 32 cores with other work, at a load of up to 150. So the times say little. The next epoch was 132 s late at most, in the upgrade under kills.
 - No corpus had more than 1.1 million bodies, and no cluster more than six nodes.
@@ -613,7 +615,7 @@ It ran on the same day, while the code changed: 11 judged runs, with 111 faults 
 
 | seed | code | nodes | faults | requests | acknowledged | epochs | violated |
 | --- | --- | --- | --- | --- | --- | --- | --- |
-| 2803 | A | 5 | 14 | 81,209 | 41,507 | 88 | **available**: erasing a mistyped id got 503, three times of five. [Mended](../journal/bug-erasing-a-waiting-mention.md) in B |
+| 2803 | A | 5 | 14 | 81,209 | 41,507 | 88 | **available**: erasing a mistyped id got 503, three times of five. [Mended](bug-erasing-a-waiting-mention.md) in B |
 | 1 | A | 5 | 8 | 28,171 | 8,378 | 46 | nothing. This is `checker/test` |
 | 2805 | B | 3 |  |  |  |  | not judged: stopped before its first fault, to teach the checker `lost-voters` for two empty voters of three |
 | 2806 | B | 3 | 9 | 68,768 | 19,377 | 28 | **progress**, by the checker's mistake: `most-disks-old` waited for acknowledgements with its own writers silenced. Its last six faults did not run |
@@ -685,14 +687,14 @@ We gave these limits then:
 - Most kinds ran once or twice. [Earlier commits](#before-stock-spark) had bugs that took 550 faults to find, so a clean run does not show that none is left.
 - The nodes of each run shared one machine. The checks on eight real machines are from before stock Spark.
 - The checker's corpora have 1.2 million mentions at most, and its bulk loads 100,000. Bugs 17, 18 and 21 need far more, and were found by [the benchmarks](../bench/README.md).
-- One case was known and open, and is [mended now](../journal/bug-rotten-voter-snapshot.md): a leader of ZooKeeper whose tree was wrong could hand that tree to enough followers to
-  [outvote the right one](../journal/voters-that-are-new-or-wrong.md).
+- One case was known and open, and is [mended now](bug-rotten-voter-snapshot.md): a leader of ZooKeeper whose tree was wrong could hand that tree to enough followers to
+  [outvote the right one](voters-that-are-new-or-wrong.md).
 
 The checker can fail: at `6cdf22f`, `checker/check planted` caught a planted bug for each of the five promises, and one in decisions. At `6416dc7a`, after the checks had learned to excuse erased mentions,
 it caught those for durable, whole, fresh and decisions again, and shortly before one in the purge. The other two were not run again.
 
 Each run was `checker/check local` on a VM of its own, mostly with six nodes on six cores, and with TLS between the nodes. An epoch usually took 2 to 7 s. Seed 1918 was `coref serve`, and seed 1932 had nine nodes in three zones.
-Clients erased mentions and revoked tokens throughout. [Each run's command](../checker/runs.txt).
+Clients erased mentions and revoked tokens throughout. [Each run's command](checks-of-0.1.0-commands.txt).
 
 | commit | seeds | faults | violated |
 | --- | --- | --- | --- |
@@ -731,9 +733,9 @@ Spark's masters, workers, executors or driver were the target of 47 faults, and 
 
 - **Seed 1602** found bugs 29 and 30, but its list of kinds was not kept. So this is not the same run: it has the kinds that those bugs need, twice. Both are rare races, and the evidence for their mending is mostly their own tests.
 - **Seed 1818** takes every copy of a ledger away and puts one back. It chose a bookie that still had the file, though the ledger had been rebuilt elsewhere, and coref asks only a ledger's three bookies.
-  Epochs went on as soon as we copied the file to one of those. So the status could say that no copy was left while a former bookie had one: [a bug, mended much later](../journal/bug-former-bookie.md).
+  Epochs went on as soon as we copied the file to one of those. So the status could say that no copy was left while a former bookie had one: [a bug, mended much later](bug-former-bookie.md).
 - **Seed 1102** no longer stops the epochs (bug 31), since entities then kept to a limit on their size. That is below the size that the checker wanted. Seed 1822 met the unchanged check with nodes of 12 GiB and the
-  same heap for the gateways. On nodes of 4 GiB the checker then asked for 4,000 mentions, which hid [a bug](../journal/bug-large-entities-merge.md). It now asks for 99% of the 20,000.
+  same heap for the gateways. On nodes of 4 GiB the checker then asked for 4,000 mentions, which hid [a bug](bug-large-entities-merge.md). It now asks for 99% of the 20,000.
 
 ### The lost check at `aac46ab`, and bug 31
 
@@ -770,12 +772,12 @@ planted ones were rightly released. It now throws on both. Bug 29 is a rare race
 learned that it was deposed. When two nodes were then cut off, the executors were replaced under the second id, and the driver refused them every block.
 `distributor.log` says `Client app-... not authorized to read stream`, and the status `Failed to get broadcast_...`. Every attempt at the epoch failed for six minutes, the last
 of them after the cut was healed. Queries went on. We then killed the distributor by hand: epochs resumed within 31 s, and the record showed nothing lost or wrong.
-By its code it would have resigned after 15 minutes. It then did so after two stages in a row failed with that message. That was tested with a thrown message, not with the race. [A watchdog has replaced it](../journal/bug-driver-registered-twice.md).
+By its code it would have resigned after 15 minutes. It then did so after two stages in a row failed with that message. That was tested with a thrown message, not with the race. [A watchdog has replaced it](bug-driver-registered-twice.md).
 
 ## The check at `962b518`
 
 None of the five promises was violated in 246 faults of 126 kinds, in 33 runs. Entity ids were violated twice (bug 26, seeds 1209 and 1227). In seed 1215 the checker expected a loss
-to be reported, but its fault had lost nothing; [it was mended](../journal/an-outside-check.md#a-fourth-reader-stock-spark-lost-ledgers-upgrades).
+to be reported, but its fault had lost nothing; [it was mended](an-outside-check.md#a-fourth-reader-stock-spark-lost-ledgers-upgrades).
 
 Each run was `checker/check local --nodes 6 --seed S --kinds ...`. Seeds 1102 and 1201 to 1229 each had a VM of four cores (six for the hard input), which six nodes overload:
 its load was about 20. Seeds 1300, 1301 and 1215 again ran on a shared VM of 32 cores. The kinds were shuffled and dealt out, once each, and twice if they were new since `18a24da`.
@@ -824,31 +826,31 @@ These are the bugs before the review of `3a1c9726`. [Its own](../cases/README.md
 | 8 | When its disk filled, all nodes once gave 503 for 49 s. A race, which the same seed did not bring back; the cause is a guess | `ee87946` |
 | 9 | After ZooKeeper's leader was drained, the new voter never joined, and the status showed no voters | `f28ff96` |
 | 10 | At peak load on one core, a new distributor took up to 46 s to start Spark. Now 9 s | `ea40b04` |
-| 11 | Once, after its leader's node was killed, ZooKeeper took 14 s to elect another. [The cause](../journal/losing-a-leader-quickly.md) was found by reading | `db67f0b` |
+| 11 | Once, after its leader's node was killed, ZooKeeper took 14 s to elect another. [The cause](losing-a-leader-quickly.md) was found by reading | `db67f0b` |
 | 12 | A refit that was asked for did not end while ingest went on, once its distributor had been killed | `3af4cde` |
 | 13 | **A voter outlived its full disk, with a hole in its log.** After a loss of power it had a wrong tree, and later it led. Epochs stopped for good | `11ffb3e` |
 | 14 | **A leader that had once caught up by snapshot sent a follower its log, gap and all.** Epochs stopped for good, in two runs | `f2fb553` |
 | 15 | An entity of one mention changed its id, in the epoch in which a decision on it was revoked | `15813f5` |
 | 16 | At peak load on one core, a gateway that falls behind lets queries and ingest time out, for minutes at worst | `9d4b3bf`, `d7ee1be` |
 | 17 | At 96 million mentions a refit ran executors out of memory, and epochs stopped | `df9d569` |
-| 18 | With 3 million mentions on each 8 GiB disk, a day that arrived during a refit filled the disks. Its epoch failed, and was repeated unchanged | [room is rationed](../journal/room.md) |
+| 18 | With 3 million mentions on each 8 GiB disk, a day that arrived during a refit filled the disks. Its epoch failed, and was repeated unchanged | [room is rationed](room.md) |
 | 19 | Losing a node before a founding or added voter had caught up stalled the cluster. Found by reading | `950a98d` |
-| 20 | A leader of ZooKeeper that lost 30 to 40% of its packets kept its post, and paused ingest for up to 25 s. [Now 8 s](../journal/losing-a-leader-quickly.md#a-leader-that-loses-packets) | `8910338` |
-| 21 | With the disks nearly full, a node was lost. Rebuilding its copies turned every bookie read-only, and epochs stopped for good | [rebuilding waits for room](../journal/room.md#a-node-lost-on-full-disks) |
+| 20 | A leader of ZooKeeper that lost 30 to 40% of its packets kept its post, and paused ingest for up to 25 s. [Now 8 s](losing-a-leader-quickly.md#a-leader-that-loses-packets) | `8910338` |
+| 21 | With the disks nearly full, a node was lost. Rebuilding its copies turned every bookie read-only, and epochs stopped for good | [rebuilding waits for room](room.md#a-node-lost-on-full-disks) |
 | 22 | An executor that took over 20 s to write one shard's segments could take itself for stuck, and restart. Found by reading | `226b616` |
 | 23 | The feed of changes was wrong for an epoch that was taken in several passes: it listed each pass's changes. In seed 801, 242 of 4,428 new entities had too few mentions, and one was in neither snapshot | `18a24da` |
 | 24 | Values were compared by their fingerprints alone, and a feeder could have made two of those equal. Found by reading | `a226724` |
 | 25 | Decisions on a huge entity stopped the epochs: a pass that was too large was halved, but halving makes no entity smaller (seed 1102 at `3217242`; it passes at `962b518`) | `3792120` |
 | 26 | An entity changed its id from one epoch to the next, with the same mentions. No fault is needed | `94ac5be` |
-| 27 | The same, in an epoch that was taken in several passes. [The last route](../journal/ids-within-an-epoch.md) was found by reading | `3867a0d`, `d0cc551`, `fd1f70a` |
+| 27 | The same, in an epoch that was taken in several passes. [The last route](ids-within-an-epoch.md) was found by reading | `3867a0d`, `d0cc551`, `fd1f70a` |
 | 28 | The idle search had to gain a share of the score, which decisions swamp. With 87 decisions a slice needed 12,000 nats, and not 200 | `a6619df` |
 | 29 | A bookie that started just as its first voter left for good waited for that voter for ever. The node was ready, and the status listed one bookie too few | `e210c52` |
 | 30 | **A deposed Spark master registered the driver a second time, and epochs stopped** once the executors were replaced. [See above](#the-check-at-1ab99ba) | `63b5d85` |
 | 31 | **Decisions on huge entities ran a stage out of memory,** and after that was mended, a merge of two such entities held an epoch up for five minutes (seed 1102) | `b253cf74`, `20e8b95a` |
 | 32 | **After a salvage and the sending of the sources, the score differed from the export's by one decision's weight** (seed 1807) | `7b94aaed` |
-| 33 | A salvage that lost erasures brought 10 mentions back, and then reported 1,977 lost mentions for 1,987 (seed 1845, just before the check at `3434d469`) | [much later](../journal/bug-salvage-revives-erased.md) |
+| 33 | A salvage that lost erasures brought 10 mentions back, and then reported 1,977 lost mentions for 1,987 (seed 1845, just before the check at `3434d469`) | [much later](bug-salvage-revives-erased.md) |
 
-The checker's own mistakes are in [the journal](../journal/an-outside-check.md).
+The checker's own mistakes are in [the journal](an-outside-check.md).
 
 ## The figures
 
@@ -926,7 +928,7 @@ These were measured with our own scheduler, which recovered sooner.
 
 **None of the five promises was violated in 369 faults of the 90 kinds of that time**: 277 at `6cdf22f` (seeds 801 to 809, 851 and 852), and 92 at `18a24da` (801, and 902 to 907).
 Nor was one violated in 16 faults on eight real machines. The feed of changes was wrong once (bug 23). The checker itself
-[failed in five runs](../journal/an-outside-check.md#a-third-reader-after-a-day-of-changes). Earlier commits did break promises: three runs stopped publishing for good, because ZooKeeper's voters
+[failed in five runs](an-outside-check.md#a-third-reader-after-a-day-of-changes). Earlier commits did break promises: three runs stopped publishing for good, because ZooKeeper's voters
 had come to differ (bugs 13 and 14). On nodes of one core at peak load, some aims were missed in four losses of six.
 
 **Six nodes on one machine**: those runs, four at a time on a 32-core Xeon VM at a load of 40 to 90, with 80 queries and 100 mentions a second. The worst of each group.
