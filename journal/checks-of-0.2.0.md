@@ -5,7 +5,30 @@ Every node had its own processes, network and disk. Each run was confined to 8 o
 
 ## The runs
 
-RUNS
+| seed | product | nodes | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7101 | `dd790299`, after `66293c16` | 5 | 4 | 16,854 | 8,284 | 16 | No violation. It ran before the checker had the checks below |
+| 7102 | `dd790299` | `serve` | 3 | 14,875 | 12,238 | 179 | No violation |
+| 7103 | `e0ef401e` | 5 | 14 | 62,958 | 28,136 | 80 | No violation |
+| 7104 | `e0ef401e` | `serve` | 2 | 7,823 | 1,002,968 | 102 | No violation. It judged no speed |
+
+    SMALL="--nodes 5 --mentions 20 --queries 20 --inspect-every 2 --set server-java-options=-XX:TieredStopAtLevel=1 --set executor-java-options=-XX:TieredStopAtLevel=1"
+    checker/check local --seed 7101 $SMALL --old-coref OLD/coref --kinds upgrade-under-kills
+    checker/check local --seed 7102 --nodes 1 --loads 4 --inspect-every 2 --erasures 3 --kinds kill-all,purge-and-power-loss,power-loss-on-all
+    checker/check local --seed 7103 $SMALL --loads 2 --jobs 4 --kinds export-outlasts-retention,deposed-distributor-before-publishing,split,slow-node,old-disk,empty-disk,damaged-files,purge-and-kill-distributor,power-loss-on-all,sources-under-kills,restore-under-kills
+    checker/check local --at-size --seed 7104 --nodes 1 --backlog 200000 --stall 0 --kinds kill-all,power-loss-on-all
+
+- No run was repeated, and no check was changed after a run. The machine's load was 45 to 80, so the times say little.
+- In seed 7103, 989 requests of 201 loads were acknowledged, 481 of them after a request of a later load, and 118 more ended in doubt. The feed named 432 erased mentions.
+  The old service had reached epoch 88, and the restore appeared as epoch 100,667.
+- The upgrade under kills left about 140 s between two epochs, which the checker does not count against P13.
+
+| verdict | promises |
+| --- | --- |
+| held | P3, P5 to P9, P11, P12, P17, P18, P22 to P24, P26 to P30, P32, P33, P35 to P37, P41, P43, P46 to P56, P59, P61, P65, P66, P71, P72, P74 to P76, P110, P123, P140, P175 |
+| held, as far as tried | P1, P4, P16, P73, P96, P100, P129, P130 (a loss of power; an old, an empty and a damaged disk); P2, P10, P14, P44, P67, P90, P95 (a split); P13, P15, P92 to P94, P131 (that, kills and pauses); P20 (a hot name); P25, P34, P38 to P40, P42, P62 to P64, P68, P141 to P144, P147 (in part); P57, P116 (purges); P78 to P80, P173, P174 (one restore); P82, P183 (one upgrade); P114, P115, P165, P166, P168 (three tables); P135, P137 (exports); P163, P164 (loads of one revision); P171 (held, and not streamed) |
+| moot | P107 |
+| not tried | All others. Among the new ones: P167, P169, P170, P172, P176 to P182, P184 to P191. No salvage ran, so salted segments were only written, read and fetched again. Nothing ran with `engine=resident` |
 
 ## What the checker gained
 
@@ -19,7 +42,7 @@ RUNS
 
 ## A second reading of the tests that changed
 
-The reading covers the tests, cases and checker files of `66293c16` that had been changed or deleted by `READ`.
+The reading covers the tests, cases and checker files of `66293c16` that had been changed or deleted by `f96a0b02`.
 
 | test | what became less strict |
 | --- | --- |
@@ -32,6 +55,8 @@ The reading covers the tests, cases and checker files of `66293c16` that had bee
 | `ingest-command-and-kill` | It accepts exit 1 if a mention of its file is in a listed conflict, as the command now promises |
 | `SegmentCopiesTest` | Two expected failures now hold for salted segments, and are skipped for older ones, where the limit stays |
 | `EntitySearchTest` | A search with a typo may ask 9 shards, where it was 8 |
+| `SubEntityExpanderTest` | The test of an entity that is expanded again and again has another workload and bound, for the new rule that settles it in one epoch. It is no fault test |
+| `planted/decisions.patch` | It no longer applied, since the tickets had moved to a class of their own. It applies again; the planted bugs were not run |
 | `new-secret-with-upgrade` | It left `cases/ci.txt`. `UsersTest` covers the suspended tokens |
 
 The other deleted tests went with their mechanisms: the emulation of old readings, the guess at an earlier secret, going back from a converted folder, and bulk loads.
