@@ -50,6 +50,7 @@ import coref.store.worker.MemoryBoundedWorkers;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
+import java.io.InterruptedIOException;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -135,8 +136,16 @@ final class BuildAttempt implements PassPlanner.PassRunner {
             .with(base.provenance());
   }
 
-  Manifest build() throws IOException {
+  /** Work that an epoch takes on before its own. */
+  interface Prelude {
+    Prelude NONE = attempt -> {};
+
+    void runIn(BuildAttempt attempt) throws InterruptedIOException;
+  }
+
+  Manifest build(Prelude prelude) throws IOException {
     long start = System.nanoTime();
+    prelude.runIn(this);
     new PassPlanner(this, attempts)
         .run(plan.passes(), built.resolution().quarantine().pending() > 0);
     runFurtherPasses(
@@ -163,6 +172,19 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   Optional<Manifest> buildIdle(
       IdleSearchProgress progress, long sliceBytes, PreemptionSignal signal) throws IOException {
     long start = System.nanoTime();
+    return searchSlice(progress, sliceBytes, signal, PassPosition.ONLY) == 0
+        ? Optional.empty()
+        : Optional.of(finish(start));
+  }
+
+  /**
+   * Runs a slice of the idle search as a pass. Returns its gain, or 0 if that is too little to
+   * keep. If it throws, the attempt is as it was.
+   */
+  long searchSlice(
+      IdleSearchProgress progress, long sliceBytes, PreemptionSignal signal, PassPosition pass)
+      throws IOException {
+    boolean alone = pass == PassPosition.ONLY;
     try (EpochWorkers workers = factory.begin(built, 0)) {
       AtomicBoolean writing = new AtomicBoolean();
       Workers yielding =
@@ -172,21 +194,24 @@ final class BuildAttempt implements PassPlanner.PassRunner {
           || allowance().mergedBytes() < sliceBytes) {
         throw new IdleSearchScheduler.NoDiskSpaceException();
       }
-      ResolutionState before = base.resolution();
+      ResolutionState before = (alone ? base : built).resolution();
       InferenceSettings salted = search.withIdSalt(base.provenance().idSalt());
       Slice slice = new Slice(progress.slice(), progress.slices());
       PassResult outcome = IdleSearch.run(pipeline, models, salted, before, progress.pass(), slice);
-      if (outcome.resolution().score() - before.score() < progress.minGain()) {
-        return Optional.empty();
+      long gain = outcome.resolution().score() - before.score();
+      if (gain < progress.minGain()) {
+        return 0;
       }
-      RoundContext context = RoundContext.after(before, salted, models);
-      SettleIds.run(pipeline, context, QueryIndex::publishedSize);
-      EpochBuilder.index(pipeline, outcome, base.epoch() + 1, PassPosition.ONLY, search);
+      if (alone) {
+        RoundContext context = RoundContext.after(before, salted, models);
+        SettleIds.run(pipeline, context, QueryIndex::publishedSize);
+      }
+      EpochBuilder.index(pipeline, outcome, base.epoch() + 1, pass, search);
       // A cancelled task could still be storing blobs under the next epoch's number.
       writing.set(true);
-      commit(outcome, pipeline, workers, true);
+      commit(outcome, pipeline, workers, alone);
+      return gain;
     }
-    return Optional.of(finish(start));
   }
 
   private Manifest finish(long start) throws IOException {

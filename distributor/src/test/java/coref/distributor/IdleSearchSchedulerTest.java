@@ -111,6 +111,54 @@ final class IdleSearchSchedulerTest {
   }
 
   @Test
+  void underAFeedThatNeverPausesAnEpochBeginsWithASliceAndStillHoldsAllThatWaited()
+      throws Exception {
+    appendPeople(0, 600);
+    AtomicInteger people = new AtomicInteger(600);
+    // Each epoch brings the next mentions, so the loop is never idle.
+    start(Duration.ZERO, candidate -> appendPeople(people.get(), people.incrementAndGet()));
+    await(() -> pointer().progress().idleProgress().gain() > 0);
+    loop.close();
+
+    Manifest last = pointer().latest();
+    for (long epoch = 1; epoch <= last.epoch(); epoch++) {
+      assertThat(pointer().at(epoch).orElseThrow().resolution().mentions())
+          .isEqualTo(1797 + 3 * epoch);
+    }
+    Manifest first = pointer().at(1).orElseThrow();
+    assertThat(last.resolution().score() - first.resolution().score())
+        .isGreaterThanOrEqualTo(pointer().progress().idleProgress().gain());
+  }
+
+  @Test
+  void theSliceOfAnEpochYieldsToABurst() throws Exception {
+    CountDownLatch began = new CountDownLatch(1);
+    onScan =
+        stage ->
+            (shard, exchange, counters) -> {
+              began.countDown();
+              try {
+                new CountDownLatch(1).await();
+              } catch (InterruptedException e) {
+                Thread.currentThread().interrupt();
+              }
+            };
+    appendPeople(0, 600);
+    start(
+        Duration.ZERO,
+        candidate -> {
+          if (candidate.epoch() == 1) {
+            appendPeople(600, 601);
+          }
+        });
+    began.await();
+    assertThat(pointer().latest().epoch()).isOne();
+    appendPeople(601, 700);
+    await(() -> pointer().latest().resolution().mentions() == 2100);
+    assertThat(pointer().progress().attempts().failures()).isZero();
+  }
+
+  @Test
   void theWeightOfDecisionsDoesNotMakeItsGainsLookSmall() throws Exception {
     appendPeople(0, 600);
     for (int person = 0; person < 100; person++) {
@@ -198,11 +246,15 @@ final class IdleSearchSchedulerTest {
   }
 
   private void start(Duration idleDelay) {
+    start(idleDelay, candidate -> {});
+  }
+
+  private void start(Duration idleDelay, EpochLoop.SnapshotLoader beforePublishing) {
     EpochLoop started =
         new EpochLoop(
             local.environment,
             (base, mentions) -> new InterceptingWorkers(local.workers.begin(base, mentions)),
-            candidate -> {},
+            beforePublishing,
             new EpochLoop.Settings(
                 Duration.ofHours(1),
                 Duration.ofMillis(2),
