@@ -463,12 +463,10 @@ def test_parquet_is_read_past_an_empty_page(service: Service, client: Client, tm
         assert [[client.mention(id).mention.attrs["partners"]] for id in ids] == partners
 
 
-def test_a_purge_is_awaited_also_on_a_service_of_an_older_version() -> None:
-    pending = [2, 1, 1, 0]
-
+def test_purge_says_that_it_cannot_wait_for_a_service_of_an_older_version() -> None:
     class Older(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            answer = {"erasures_pending": pending.pop(0)} if self.command == "GET" else {"status": "requested"}
+            answer = {"erasures_pending": 2} if self.command == "GET" else {"status": "requested"}
             self.send_response(200)
             self.end_headers()
             self.wfile.write(json.dumps(answer).encode())
@@ -477,9 +475,9 @@ def test_a_purge_is_awaited_also_on_a_service_of_an_older_version() -> None:
 
     with HTTPServer(("127.0.0.1", 0), Older) as server:
         threading.Thread(target=server.serve_forever, daemon=True).start()
-        Service(f"http://127.0.0.1:{server.server_port}", "token").run("purge", "--wait")
+        refused = Service(f"http://127.0.0.1:{server.server_port}", "token").run("purge", "--wait", expect=1)
         server.shutdown()
-    assert not pending
+    assert "older version" in refused.stderr
 
 
 def test_purge_waits_until_its_request_is_taken() -> None:
@@ -489,7 +487,8 @@ def test_purge_waits_until_its_request_is_taken() -> None:
         def do_GET(self) -> None:
             answer: dict[str, object] = {"status": "requested"}
             if self.command == "GET":
-                answer = {"erasures_pending": 0, "purge": {"requests": 1, "requests_taken": taken.pop(0)}}
+                purge = {"requests": 1, "requests_taken": taken.pop(0), "erasures_wanted": 0, "erasures_purged": 0}
+                answer = {"erasures_pending": 0, "purge": purge}
             self.send_response(200)
             self.end_headers()
             self.wfile.write(json.dumps(answer).encode())

@@ -158,7 +158,15 @@ class ServeTest {
 
     token = run("token", "read").out.strip();
     assertThat(coref("status").out).contains("Epoch 0: 0 mentions");
-    assertFails(coref("ingest", Files.writeString(file, good)), 1, "the right \"ingest\"");
+    CommandResult refused = coref("ingest", Files.writeString(file, good));
+    assertThat(refused.exit).isEqualTo(1);
+    List<String> besideTheProfile =
+        refused
+            .err
+            .lines()
+            .filter(line -> !line.startsWith(file + ": ") && !line.startsWith("  "))
+            .toList();
+    assertThat(besideTheProfile).singleElement().asString().contains("the right \"ingest\"");
     token = "guess";
     assertFails(coref("status"), 1, "refused the token");
     kill();

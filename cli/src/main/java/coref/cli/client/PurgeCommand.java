@@ -51,7 +51,13 @@ public final class PurgeCommand implements Callable<Integer> {
   }
 
   private void awaitPurge(CorefClient client) throws IOException, InterruptedException {
-    long request = client.get("/v1/status", "erasures_pending").at("/purge/requests").asLong();
+    JsonNode purge = client.get("/v1/status", "erasures_pending").path("purge");
+    if (!purge.has("erasures_purged")) {
+      throw new IOException(
+          "The purge is requested, but the service is of an older version that does not say when it"
+              + " is done. Upgrade the service, or wait with the command of its version.");
+    }
+    long request = purge.path("requests").asLong();
     long wanted = Long.MAX_VALUE;
     for (String said = ""; ; Thread.sleep(POLL_MILLIS)) {
       JsonNode status = client.get("/v1/status", "erasures_pending");
