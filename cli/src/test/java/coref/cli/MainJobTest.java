@@ -61,11 +61,15 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** The main job on five nodes with real processes. The tests tell one story, in order. */
+/**
+ * The main job on five nodes with real processes. The tests tell one story, in order. With {@code
+ * -Dengine=resident} it runs on resident workers.
+ */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Timeout(600)
 @Tag("slow")
 class MainJobTest {
+  private static final String ENGINE = System.getProperty("engine", "spark");
   private static final int BASE = 6_000;
   private static final int DAY = 600;
   private static final int QUESTIONS = 40;
@@ -121,6 +125,8 @@ class MainJobTest {
         10,
         "--port",
         firstPort,
+        "--set",
+        "engine=" + ENGINE,
         "--set",
         "spark.ui.enabled=true",
         "--set",
@@ -184,7 +190,10 @@ class MainJobTest {
 
     assertThat(traffic.remove(NodePort.HTTP)).as("clients speak plain HTTP").anyMatch(readable);
     // Only the supervisor beside a master requests its pages.
-    assertThat(traffic.remove(NodePort.MASTER_PAGES)).noneMatch(readable);
+    if (ENGINE.equals("spark")) {
+      assertThat(traffic.remove(NodePort.MASTER_PAGES)).noneMatch(readable);
+      assertThat(traffic).containsKey(NodePort.SPARK_DRIVER);
+    }
     assertThat(traffic)
         .containsKeys(
             NodePort.SHARD_SERVER,
@@ -192,7 +201,6 @@ class MainJobTest {
             NodePort.VOTER_QUORUM,
             NodePort.VOTER_ELECTION,
             NodePort.BOOKIE,
-            NodePort.SPARK_DRIVER,
             NodePort.EXECUTOR_BLOCKS,
             NodePort.SUPERVISOR);
     traffic.forEach(
@@ -218,6 +226,7 @@ class MainJobTest {
   @Test
   @Order(3)
   void sparksPagesOpenWithTheAdminToken() throws Exception {
+    assumeTrue(ENGINE.equals("spark"), "No Spark runs");
     NodeConfig node = new LocalCluster(dir.resolve("cluster")).nodes().get(0);
     URLConnection page =
         URI.create("http://" + node.address().hostAndPort(NodePort.MASTER_PAGES))

@@ -9,6 +9,8 @@ import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.ClusterFile;
 import coref.cluster.node.LocalCluster.NodeEntry;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.workers.Engine;
+import coref.cluster.workers.protocol.Transport;
 import coref.server.client.CorefClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -97,14 +99,20 @@ final class RunningCluster {
 
   /** Signals the process of the node's gateway alone. */
   void signalServer(String signal, NodeEntry node) throws IOException, InterruptedException {
-    ProcessHandle server =
+    signal(signal, node, "server");
+  }
+
+  ProcessHandle signal(String signal, NodeEntry node, String role)
+      throws IOException, InterruptedException {
+    ProcessHandle child =
         ProcessHandle.of(node.pid()).stream()
             .flatMap(ProcessHandle::descendants)
-            .filter(it -> it.info().commandLine().orElse("").contains("-Dcoref.role=server "))
+            .filter(it -> it.info().commandLine().orElse("").contains("-Dcoref.role=" + role + " "))
             .findAny()
             .orElseThrow();
-    Process kill = new ProcessBuilder("bash", "-c", "kill -" + signal + " " + server.pid()).start();
+    Process kill = new ProcessBuilder("bash", "-c", "kill -" + signal + " " + child.pid()).start();
     assertThat(kill.waitFor()).isZero();
+    return child;
   }
 
   interface PortAttack {
@@ -118,15 +126,24 @@ final class RunningCluster {
       Stream.of(NodePort.values()).forEach(port -> known.put(node.address().socket(port), port));
     }
 
+    boolean resident = Engine.isResident(new LocalCluster(dir).nodes().get(0));
     Set<NodePort> attacked = EnumSet.noneOf(NodePort.class);
     for (InetSocketAddress address : ListeningSockets.of(processes())) {
       assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
       assertThat(known).containsKey(address);
-      attack.on(new UnauthenticatedClient(address), known.get(address));
-      attacked.add(known.get(address));
+      NodePort port = known.get(address);
+      // A resident worker speaks the shard server's protocol.
+      boolean worker = resident && port == Transport.WORKER_PORT;
+      attack.on(new UnauthenticatedClient(address), worker ? NodePort.SHARD_SERVER : port);
+      attacked.add(port);
     }
 
-    assertThat(attacked).containsExactly(NodePort.values());
+    Set<NodePort> expected = EnumSet.allOf(NodePort.class);
+    if (resident) {
+      expected.removeAll(EnumSet.of(NodePort.SPARK_DRIVER, NodePort.DRIVER_BLOCKS));
+      expected.removeAll(EnumSet.range(NodePort.SPARK_MASTER, NodePort.DRIVER_PAGES));
+    }
+    assertThat(attacked).isEqualTo(expected);
   }
 
   /** The nodes' supervisors and all that they have started. */

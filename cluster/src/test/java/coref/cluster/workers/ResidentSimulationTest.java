@@ -132,7 +132,7 @@ class ResidentSimulationTest {
     Node node = cluster.nodes.get(random.nextInt(cluster.nodes.size()));
     Duration time =
         Duration.ofMillis(random.nextInt(oneOf(random, 4000, 15_000, MAX_FAULT_MILLIS)));
-    switch (random.nextInt(7)) {
+    switch (random.nextInt(8)) {
       case 0 -> node.exit(SimulatedCluster.KILLED);
       case 1 -> node.start();
       case 2 -> node.process.pause(time);
@@ -143,6 +143,10 @@ class ResidentSimulationTest {
       case 4 -> {
         node.slowness = 50;
         network.after(time, () -> node.slowness = 1);
+      }
+      case 5 -> {
+        node.reaches = peer -> false;
+        network.after(time, () -> node.reaches = peer -> true);
       }
       default -> {
         int index = random.nextInt(cluster.nodes.size());

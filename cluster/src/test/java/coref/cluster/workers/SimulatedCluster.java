@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
 import coref.cluster.placement.ShardPlacement;
 import coref.cluster.rpc.RpcClient.PeerAddress;
+import coref.cluster.rpc.RpcMethod;
 import coref.cluster.workers.executor.Machine;
 import coref.cluster.workers.executor.Worker;
 import coref.cluster.workers.protocol.ExchangeSettings;
@@ -14,7 +15,9 @@ import coref.inference.dataflow.Packet;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
+import coref.store.worker.TaskEnvironment;
 import java.io.File;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,8 +26,10 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.BiConsumer;
+import java.util.function.Predicate;
 import java.util.stream.IntStream;
 
 /** Real workers and distributors on a {@link SimulatedNetwork}, with simulated supervisors. */
@@ -41,6 +46,9 @@ final class SimulatedCluster {
 
   /** Is called before each task. */
   BiConsumer<Node, ShardTask> beforeTask = (node, task) -> {};
+
+  /** Where tasks find storage; or null for stages that need none. */
+  TaskEnvironment environment;
 
   private final Path folder;
   private long terms;
@@ -99,12 +107,18 @@ final class SimulatedCluster {
     /** By what factor other processes keep its tasks from the CPU. */
     int slowness = 1;
 
+    /** Its calls to other workers fail at once, as behind a firewall. Their calls to it do not. */
+    Predicate<PeerAddress> reaches = peer -> true;
+
+    long mostUnacknowledgedBytes;
+    int tasksBegun;
     int tasksRun;
     int exits;
     SimulatedNetwork.Process process;
     Worker worker;
     private Executor core;
     private Executor mailThread;
+    private long unacknowledgedBytes;
     private long cpuNanos;
     private Duration exitedAt;
     private int exitCode;
@@ -134,8 +148,19 @@ final class SimulatedCluster {
       process = network.new Process(name);
       core = process.thread(() -> taskNanos * slowness);
       mailThread = process.thread(() -> network.random.nextInt(200_000));
-      worker = new Worker(address, version, process, process, this);
+      worker = new Worker(address, version, process, this::call, this);
       process.listen(address, worker);
+    }
+
+    private CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload) {
+      if (!reaches.test(peer)) {
+        return CompletableFuture.failedFuture(new IOException("cannot be reached"));
+      }
+      unacknowledgedBytes += payload.length;
+      mostUnacknowledgedBytes = Math.max(mostUnacknowledgedBytes, unacknowledgedBytes);
+      return process
+          .call(peer, method, payload)
+          .whenComplete((answer, failure) -> unacknowledgedBytes -= payload.length);
     }
 
     /** Its supervisor starts it again. */
@@ -170,10 +195,14 @@ final class SimulatedCluster {
 
     @Override
     public ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received) {
+      tasksBegun++;
       beforeTask.accept(this, task);
       tasksRun++;
       cpuNanos += taskNanos;
-      ShardTask.Result result = task.runWithoutStorage(earlier, received);
+      ShardTask.Result result =
+          environment == null
+              ? task.runWithoutStorage(earlier, received)
+              : task.run(environment, earlier, received);
       return new ShardTask.Result(
           result.writes(), result.packets(), result.counters(), taskNanos * slowness);
     }
