@@ -17,6 +17,9 @@ import org.slf4j.LoggerFactory;
 /**
  * Sends some queries to a new server while nobody else does. Until the JVM has compiled it, a query
  * costs ten times as much, and a full load would keep the first analysts waiting for seconds.
+ *
+ * <p>It pauses during a large epoch, whose stages all wait for the busiest node. See
+ * journal/warm-workers.md.
  */
 final class JitWarmup implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);
@@ -24,21 +27,32 @@ final class JitWarmup implements Runnable {
   /** A smaller corpus is a trial, and has no such load. */
   private static final long MIN_MENTIONS = 100_000;
 
+  /** The epochs of a steady feed are smaller. They never end, so waiting for them is no use. */
+  private static final long LARGE_EPOCH_MENTIONS = 10_000;
+
   private static final int QUERIES = 3_000;
   private static final long PAUSE_MILLIS = 20;
+  private static final long BUSY_PAUSE_MILLIS = 3_000;
   private static final int TIMEOUT_MILLIS = 30_000;
+
+  /** How many mentions the epoch under way has taken up. */
+  interface Backlog {
+    long mentions() throws IOException;
+  }
 
   private final ObjectMapper json = new ObjectMapper();
   private final URI url;
   private final String token;
   private final LongSupplier mentions;
   private final LongSupplier queries;
+  private final Backlog backlog;
 
   /**
    * @param mentions how many the newest snapshot has; 0 until the node has its shards
    * @param queries how many the gateway has put to shards, whoever asked
    */
-  JitWarmup(URI url, String token, LongSupplier mentions, LongSupplier queries) {
+  JitWarmup(URI url, String token, LongSupplier mentions, LongSupplier queries, Backlog backlog) {
+    this.backlog = backlog;
     this.url = url;
     this.token = token;
     this.mentions = mentions;
@@ -64,10 +78,12 @@ final class JitWarmup implements Runnable {
   }
 
   /** Returns false once the server has had enough practice. */
-  private boolean awaitIdle() throws InterruptedException {
+  private boolean awaitIdle() throws IOException, InterruptedException {
     for (long before; (before = queries.getAsLong()) < QUERIES; ) {
       Thread.sleep(PAUSE_MILLIS);
-      if (queries.getAsLong() == before) {
+      if (backlog.mentions() >= LARGE_EPOCH_MENTIONS) {
+        Thread.sleep(BUSY_PAUSE_MILLIS);
+      } else if (queries.getAsLong() == before) {
         return true;
       }
     }

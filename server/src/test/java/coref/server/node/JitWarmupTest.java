@@ -16,7 +16,7 @@ import org.junit.jupiter.api.Test;
 
 class JitWarmupTest {
   /** What is asked, after the sample, of a gateway that has one mention. */
-  private static List<String> asked(LongSupplier queries) throws IOException {
+  private static List<String> asked(LongSupplier queries, JitWarmup.Backlog backlog) throws IOException {
     List<String> paths = new CopyOnWriteArrayList<>();
     HttpServer gateway =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);
@@ -32,7 +32,7 @@ class JitWarmupTest {
     gateway.start();
     try {
       URI url = URI.create("http://127.0.0.1:" + gateway.getAddress().getPort());
-      new JitWarmup(url, "token", () -> 1_000_000, queries).run();
+      new JitWarmup(url, "token", () -> 1_000_000, queries, backlog).run();
       return paths.subList(1, paths.size());
     } finally {
       gateway.stop(0);
@@ -41,7 +41,7 @@ class JitWarmupTest {
 
   @Test
   void aQuietServerIsAskedEachKindOfQuestion() throws IOException {
-    assertThat(asked(() -> 0))
+    assertThat(asked(() -> 0, () -> 2_000))
         .containsExactly(
             "/v1/mentions/f%231", "/v1/entities/e1?limit=10", "/v1/search?similar=true&name=Ada");
   }
@@ -49,6 +49,18 @@ class JitWarmupTest {
   @Test
   void aServerUnderLoadIsLeftAlone() throws IOException {
     AtomicLong queries = new AtomicLong();
-    assertThat(asked(() -> queries.addAndGet(100))).isEmpty();
+    assertThat(asked(() -> queries.addAndGet(100), () -> 0)).isEmpty();
+  }
+
+  @Test
+  void nothingIsAskedDuringALargeEpoch() throws IOException {
+    AtomicLong queries = new AtomicLong();
+    AtomicLong looks = new AtomicLong();
+    JitWarmup.Backlog untilAnalystsHaveWarmedIt =
+        () -> {
+          queries.set(looks.incrementAndGet() < 2 ? 0 : 10_000);
+          return 500_000;
+        };
+    assertThat(asked(queries::get, untilAnalystsHaveWarmedIt)).isEmpty();
   }
 }
