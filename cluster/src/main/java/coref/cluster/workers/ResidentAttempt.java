@@ -111,6 +111,8 @@ final class ResidentAttempt implements EpochWorkers {
     mailed = outcome.mailed;
     bytesSent = outcome.bytesSent;
     past.add(new PastStage(code, outcome.digest, report(stage, outcome, began)));
+    IntFunction<String> runnerOf = shard -> registry.nameOf(runners.runner(shard));
+    outcome.times.log(stage.name(), scheduler.since(began).toMillis(), runnerOf);
     stragglers.afterStage(view, outcome).ifPresent(this::removeAsSlow);
     return outcome.counters();
   }

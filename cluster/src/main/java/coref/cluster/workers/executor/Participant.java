@@ -142,7 +142,9 @@ final class Participant {
     Outcome outcome = new Outcome();
     outcome.add(shard.run(number, stage.get(), out::send));
     outcome.exchangeNanos = Math.max(0, loop.nanoTime() - began - outcome.taskNanos);
-    cpu.addAndGet(machine.threadCpuNanos() - cpuBefore);
+    long cpuNanos = machine.threadCpuNanos() - cpuBefore;
+    cpu.addAndGet(cpuNanos);
+    outcome.times.add(shard.index, outcome.taskNanos + outcome.exchangeNanos, cpuNanos);
     return outcome;
   }
 

@@ -30,7 +30,7 @@ final class ResidentShard {
   /** A stage that has been run, with the places of its mail in {@link #sent}. */
   private record Done(Outcome outcome, int firstChunk, int endChunk) {}
 
-  private final int index;
+  final int index;
   private final Rows rows;
   private final int chunkBytes;
   private final SpillBuffer.Budget liveBudget;

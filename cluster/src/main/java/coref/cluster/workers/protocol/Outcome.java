@@ -1,5 +1,6 @@
 package coref.cluster.workers.protocol;
 
+import coref.cluster.stragglers.TaskTimes;
 import coref.inference.dataflow.Counters;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
@@ -39,6 +40,7 @@ public final class Outcome {
   public int lastNode;
   public long nodeNanos;
   public long nodesRun;
+  public final TaskTimes times = new TaskTimes();
 
   private final Map<String, Long> sums = new HashMap<>();
   private final List<Payload> payloads = new ArrayList<>();
@@ -92,6 +94,7 @@ public final class Outcome {
     shardsRun += other.shardsRun;
     nodeNanos += other.nodeNanos;
     nodesRun += other.nodesRun;
+    times.add(other.times);
     if (other.slowestShardNanos > slowestShardNanos) {
       slowestShardNanos = other.slowestShardNanos;
       slowestShard = other.slowestShard;
@@ -115,6 +118,7 @@ public final class Outcome {
     out.varint(slowestShardNanos).varint(slowestShard).varint(nodeNanos).varint(nodesRun);
     out.varint(lastNodeNanos).varint(lastNodeCpuNanos).varint(lastNode).varint(sums.size());
     sums.forEach((name, sum) -> out.string(name).signed(sum));
+    times.writeTo(out);
     payloads.forEach(payload -> out.varint(payload.shard).bytes(payload.bytes));
     return out.toBytes();
   }
@@ -147,6 +151,7 @@ public final class Outcome {
     for (int left = in.items(); left > 0; left--) {
       outcome.sums.put(in.internedString(), in.signed());
     }
+    outcome.times.readFrom(in);
     while (in.hasMore()) {
       outcome.payloads.add(new Payload(in.count(), in.bytes()));
     }
