@@ -12,6 +12,8 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.slf4j.LoggerFactory;
 
 /**
@@ -23,8 +25,9 @@ import org.slf4j.LoggerFactory;
  * use up its time slice, unless its own is shorter (Linux 6.12 and later). So those that compute
  * also ask for long slices.
  *
- * <p>A process does so only after its first epoch: starting and compiling behind a busy server
- * takes minutes, and without privileges a priority cannot be raised again.
+ * <p>A resident worker follows {@link WorkerPriority}. Any other process does so only after its
+ * first epoch: starting and compiling behind a busy server takes minutes, and without privileges a
+ * priority cannot be raised again.
  */
 public enum ThreadPriority {
   /**
@@ -44,6 +47,9 @@ public enum ThreadPriority {
    * A third of a server thread's share. At 10, an overload of queries all but stopped the epochs.
    */
   EXECUTOR(5),
+
+  /** A quarter of the core beside a task, and all of it while the node waits at a barrier. */
+  WARM_WORKER_COMPILER(10),
 
   /** Not the quick compiler, which would starve behind the very code that it has yet to compile. */
   SERVER_COMPILER(6);
@@ -95,12 +101,24 @@ public enum ThreadPriority {
     applyTo(THIS_THREAD, /* computes= */ false);
   }
 
+  /** Applies to this thread and those that it starts, with the slice of one that computes. */
+  void applyToThisComputingThread() {
+    applyTo(THIS_THREAD, /* computes= */ true);
+  }
+
+  /** Applies to all of the JVM's threads, and to those that they start. */
+  void applyToAllThreads(Duration slice) {
+    threads(".*").forEach(thread -> applyTo(thread, slice));
+  }
+
   private void applyToThreads(String names, boolean computes) {
-    for (File thread : requireNonNullElse(THREADS.listFiles(), new File[0])) {
-      if (nameOf(thread.toPath()).matches(names)) {
-        applyTo(Integer.parseInt(thread.getName()), computes);
-      }
-    }
+    threads(names).forEach(thread -> applyTo(thread, computes));
+  }
+
+  private static IntStream threads(String names) {
+    return Stream.of(requireNonNullElse(THREADS.listFiles(), new File[0]))
+        .filter(thread -> nameOf(thread.toPath()).matches(names))
+        .mapToInt(thread -> Integer.parseInt(thread.getName()));
   }
 
   private static String nameOf(Path thread) {
@@ -112,10 +130,15 @@ public enum ThreadPriority {
   }
 
   private void applyTo(int thread, boolean computes) {
+    applyTo(thread, computes ? LONG_SLICE : Duration.ZERO);
+  }
+
+  /** A slice of zero leaves the thread's own as it is. */
+  private void applyTo(int thread, Duration slice) {
     try {
       call("setpriority", PRIO_PROCESS, thread, value);
-      if (computes && Platform.isLinux() && SCHED_SETATTR.containsKey(Platform.ARCH)) {
-        call("syscall", SCHED_SETATTR.get(Platform.ARCH), thread, withLongSlice(), 0);
+      if (!slice.isZero() && Platform.isLinux() && SCHED_SETATTR.containsKey(Platform.ARCH)) {
+        call("syscall", SCHED_SETATTR.get(Platform.ARCH), thread, withSlice(slice), 0);
       }
     } catch (LinkageError e) {
       LoggerFactory.getLogger(ThreadPriority.class)
@@ -124,12 +147,9 @@ public enum ThreadPriority {
   }
 
   /** A {@code struct sched_attr} with the ordinary policy. */
-  private byte[] withLongSlice() {
+  private byte[] withSlice(Duration slice) {
     ByteBuffer attr = ByteBuffer.allocate(48).order(ByteOrder.nativeOrder());
-    return attr.putInt(0, attr.capacity())
-        .putInt(16, value)
-        .putLong(24, LONG_SLICE.toNanos())
-        .array();
+    return attr.putInt(0, attr.capacity()).putInt(16, value).putLong(24, slice.toNanos()).array();
   }
 
   private static void call(String function, Object... arguments) {

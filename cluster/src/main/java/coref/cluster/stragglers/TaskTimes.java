@@ -56,7 +56,8 @@ public final class TaskTimes {
   /** Logs the slowest nodes of a long stage. */
   public void log(String stage, long millis, IntFunction<String> runnerOfShard) {
     if (millis >= MIN_LOGGED_MILLIS) {
-      LOG.info("{} took {} ms. Node ms (shard:ms/CPU ms): {}", stage, millis, byNode(runnerOfShard));
+      LOG.info(
+          "{} took {} ms. Node ms (shard:ms/CPU ms): {}", stage, millis, byNode(runnerOfShard));
     }
   }
 

@@ -16,7 +16,8 @@ import org.junit.jupiter.api.Test;
 
 class JitWarmupTest {
   /** What is asked, after the sample, of a gateway that has one mention. */
-  private static List<String> asked(LongSupplier queries, JitWarmup.Backlog backlog) throws IOException {
+  private static List<String> asked(LongSupplier queries, JitWarmup.Backlog backlog)
+      throws IOException {
     List<String> paths = new CopyOnWriteArrayList<>();
     HttpServer gateway =
         HttpServer.create(new InetSocketAddress(InetAddress.getLoopbackAddress(), 0), 0);

@@ -2,7 +2,7 @@ package coref.cluster.workers.executor;
 
 import com.sun.management.OperatingSystemMXBean;
 import coref.cluster.process.TaskWatchdog;
-import coref.cluster.process.ThreadPriority;
+import coref.cluster.process.WorkerPriority;
 import coref.inference.dataflow.Packet;
 import coref.store.ThreadPools;
 import coref.store.worker.ShardTask;
@@ -10,7 +10,6 @@ import coref.store.worker.StageWrites;
 import coref.store.worker.TaskEnvironment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
-import java.time.Duration;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
@@ -22,9 +21,6 @@ import java.util.concurrent.ScheduledThreadPoolExecutor;
 final class NodeMachine implements Machine {
   private static final OperatingSystemMXBean OS =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
-
-  /** Compiling at a low priority, behind a server that starts too, would take most of a minute. */
-  private static final Duration WARM_UP = Duration.ofMinutes(2);
 
   private final TaskEnvironment environment;
   private final Executor cores;
@@ -54,9 +50,7 @@ final class NodeMachine implements Machine {
 
   @Override
   public ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received) {
-    if (ManagementFactory.getRuntimeMXBean().getUptime() > WARM_UP.toMillis()) {
-      ThreadPriority.EXECUTOR.apply();
-    }
+    WorkerPriority.applyToTaskThread();
     Future<?> guard = TaskWatchdog.watchThisThread(timer);
     try {
       return task.run(environment, earlier, received);

@@ -6,6 +6,7 @@ import coref.cluster.placement.PlacementCache;
 import coref.cluster.placement.PreferredBookies;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.process.WorkerPriority;
 import coref.cluster.rpc.EventLoop;
 import coref.cluster.rpc.RpcServer;
 import coref.cluster.storage.ClusterStorage;
@@ -45,6 +46,7 @@ public final class WorkerMain {
   /** The argument is the node's folder. It listens only once it can run tasks. */
   public static void main(String[] args) throws IOException, InterruptedException {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
+    WorkerPriority.applyAtStart();
     CuratorFramework curator = ZooKeeperClients.connect(node);
     curator.blockUntilConnected();
     ClusterStorage storage = ClusterStorage.open(node, curator);
