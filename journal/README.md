@@ -46,6 +46,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Counting words over the whole corpus](counting-the-whole-corpus.md)
 - [What the model loses at scale, and aliases from a sample by person](aliases-from-a-sample-by-person.md)
 - [Values that turn common, and sources that come late](values-that-turn-common.md)
+- [Finding the holders of a value that turns common](holders-of-a-value.md)
 - [Households without birth dates](households-without-dates.md)
 - [A new source, before its refit](a-new-source.md)
 - [Mentions in one document](mentions-in-one-document.md)

@@ -92,7 +92,7 @@ final class ArchitectureTest {
     List<Table> tables = constants(InferenceTables.class, Table.class);
     tables.addAll(constants(IndexTables.class, Table.class));
     for (InferenceTables of : List.of(InferenceTables.of(0), InferenceTables.of(1))) {
-      tables.addAll(List.of(of.assignments(), of.entities(), of.pages(), of.keys()));
+      tables.addAll(List.of(of.assignments(), of.entities(), of.pages(), of.keys(), of.holders()));
     }
     assertThat(tables).contains(IndexTables.HISTORY).extracting(Table::id).doesNotHaveDuplicates();
     assertThat(constants(MessageChannels.class, Integer.class))

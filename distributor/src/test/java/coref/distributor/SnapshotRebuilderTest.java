@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
 import coref.distributor.rebuild.RebuildPassExecutor;
 import coref.distributor.rebuild.SnapshotRebuilder;
+import coref.inference.blocking.ValueHolders;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ShardOverflowException;
 import coref.inference.dataflow.Counters;
@@ -166,6 +167,7 @@ final class SnapshotRebuilderTest {
     assertThat(old.needsUpgrade()).isTrue();
     assertThat(upgraded.needsUpgrade()).isFalse();
     assertThat(answers(upgraded)).isEqualTo(answers);
+    assertThatHoldersAreListed(upgraded);
     Manifest next = next(upgraded, LogEntry.of(List.of(mention("new", 50))));
     assertThat(entityOf("new", next)).isEqualTo(entityOf("m150", upgraded));
     assertThat(next.resolution().settled()).isTrue();
@@ -517,6 +519,25 @@ final class SnapshotRebuilderTest {
                         .summarize(lookup.effectiveMention(handle))
                         .withConstraints(MentionConstraints.current(lookup.rows(), handle))));
     return entities.values().stream().mapToLong(Summary::score).sum();
+  }
+
+  private void assertThatHoldersAreListed(Manifest snapshot) throws IOException {
+    Model model =
+        Model.fromBytes(
+            BlobModelStore.bytesOf(local.storage.blobs(), snapshot.resolution().model().address()));
+    forEachMention(
+        snapshot,
+        (lookup, handle) -> {
+          if (handle % 100 == 0) {
+            model.summarize(
+                lookup.mention(handle),
+                value ->
+                    assertThat(
+                            ValueHolders.find(new long[] {value}, lookup.rows(), lookup.tables())
+                                .toLongArray())
+                        .contains(handle));
+          }
+        });
   }
 
   private void forEachMention(Manifest snapshot, ObjLongConsumer<ShardLookup> visitor)

@@ -7,7 +7,12 @@ import coref.inference.batch.InMemoryResolver;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RecoveryPass;
 import coref.inference.dataflow.KeyRange;
+import coref.inference.dataflow.RowReader;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Table;
 import coref.inference.pass.PassSpec;
+import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.fitting.ModelFitter;
@@ -16,12 +21,16 @@ import coref.model.SourceClassifier;
 import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
 import coref.model.mentions.Mention;
+import java.lang.reflect.InvocationHandler;
+import java.lang.reflect.Proxy;
 import java.time.LocalDate;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.concurrent.atomic.LongAdder;
 import java.util.function.IntFunction;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
@@ -29,12 +38,14 @@ import org.junit.jupiter.api.Test;
 
 /** Values that turn common after the fit. */
 final class CommonValuesTest {
+  private static final int SHARDS = 3;
+
   private final long seed = TestPopulation.seed();
   private final TestPopulation people = new TestPopulation(seed);
   private final SplittableRandom random = new SplittableRandom(seed);
   private final Map<String, Mention> corpus = new HashMap<>();
   private final InMemoryResolver resolver =
-      new InMemoryResolver(3, 2, InferenceSettings.STANDARD.withSliceMentions(1000), null);
+      new InMemoryResolver(SHARDS, 2, InferenceSettings.STANDARD.withSliceMentions(1000), null);
 
   private void settleOnABase() {
     resolver.resolve(send(people.mentions("base", 10_500, 4000)));
@@ -136,6 +147,75 @@ final class CommonValuesTest {
       assertThat(resolver.model().commonValues().size()).isZero();
       assertThat(entitiesOf(own)).isOne();
     }
+  }
+
+  @Test
+  void noStageOfADayReadsAllOfATableButThatOfTheHolders() {
+    settleOnABase();
+    resolver.resolve(send(some(15, i -> withPlaceholderNumber("early" + i))));
+    Map<String, Long> scanned = new ConcurrentHashMap<>();
+    resolver.intercept(
+        stage ->
+            (shard, exchange, counters) -> stage.run(counting(shard, scanned), exchange, counters));
+    List<Mention> day = new ArrayList<>(some(200, i -> withPlaceholderNumber("n" + i)));
+    day.addAll(people.mentions("day", 100, 4000));
+
+    resolver.resolve(send(day));
+
+    assertThat(resolver.model().commonValues().size()).isOne();
+    InferenceTables tables = InferenceTables.of(resolver.resolution().generation());
+    assertThat(scanned.remove(tables.holders().name())).isPositive();
+    assertThat(scanned).allSatisfy((table, rows) -> assertThat(rows).as(table).isLessThan(100));
+  }
+
+  /** Adds up the rows that scans visit in each table that outlasts an epoch. */
+  private static Shard counting(Shard shard, Map<String, Long> scanned) {
+    InvocationHandler handler =
+        (proxy, method, args) -> {
+          if (method.getName().equals("scan") && ((Table) args[0]).kind() != Table.Kind.SCRATCH) {
+            Shard.Visitor visitor = (Shard.Visitor) args[args.length - 1];
+            args[args.length - 1] =
+                (Shard.Visitor)
+                    (key, row) -> {
+                      scanned.merge(((Table) args[0]).name(), 1L, Long::sum);
+                      return visitor.visit(key, row);
+                    };
+          }
+          return method.invoke(shard, args);
+        };
+    return (Shard)
+        Proxy.newProxyInstance(Shard.class.getClassLoader(), new Class<?>[] {Shard.class}, handler);
+  }
+
+  /** Each purge has a refit. */
+  @Test
+  void aRefitLeavesNoHashOfAnErasedMentionAmongTheHolders() {
+    settleOnABase();
+    long before = bytesOfHolders();
+    resolver.resolve(source(List.of(withPlaceholderNumber("erased"))));
+    resolver.resolve(source(List.of(Mention.tombstone("erased"))));
+    assertThat(bytesOfHolders()).isGreaterThan(before);
+
+    resolver.advance(source(List.of()), true);
+    resolver.resolve(source(List.of()));
+
+    assertThat(bytesOfHolders()).isEqualTo(before);
+  }
+
+  private long bytesOfHolders() {
+    LongAdder bytes = new LongAdder();
+    for (int shard = 0; shard < SHARDS; shard++) {
+      RowReader rows = resolver.shardFor(new Sharding(SHARDS).firstKey(shard)).rows();
+      for (int generation = 0; generation < 2; generation++) {
+        rows.scan(
+            InferenceTables.of(generation).holders(),
+            (key, row) -> {
+              bytes.add(row.length);
+              return true;
+            });
+      }
+    }
+    return bytes.sum();
   }
 
   /** It would pass for one woman who has changed her name. */

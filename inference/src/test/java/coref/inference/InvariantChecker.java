@@ -4,6 +4,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.blocking.BlockingIndexRow;
+import coref.inference.blocking.ValueHolders;
 import coref.inference.entities.StoredEntity;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
@@ -15,8 +16,12 @@ import coref.inference.subentities.UnpackedEntity;
 import coref.model.Decision;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.util.ArrayList;
 import java.util.Arrays;
+import java.util.Collection;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -72,7 +77,30 @@ public final class InvariantChecker {
     assertThat(resolution.entities()).isEqualTo(scores.size());
     assertThat(resolution.score()).isEqualTo(scores.stream().mapToLong(score -> score).sum());
     holders.forEach((key, entities) -> checkBlock(key, entities, mentionsOf.get(key), resolver));
+    checkValueHolders(expected.values(), resolver);
     return entityOf;
+  }
+
+  /** Asks for each mention's first value, then its second, so that one cannot hide another. */
+  private static void checkValueHolders(Collection<Mention> mentions, InMemoryResolver resolver) {
+    Map<List<Object>, List<long[]>> lots = new HashMap<>();
+    for (Mention mention : mentions) {
+      ShardLookup shard = resolver.shardFor(ShardLookup.keyOf(mention.id()));
+      long handle = shard.handleOf(mention.id());
+      LongList values = new LongArrayList();
+      resolver.model().summarize(shard.effectiveMention(handle), values::add);
+      for (int lot = 0; lot < values.size(); lot++) {
+        lots.computeIfAbsent(List.of(shard, lot), absent -> new ArrayList<>())
+            .add(new long[] {handle, values.getLong(lot)});
+      }
+    }
+    lots.forEach(
+        (lot, held) -> {
+          ShardLookup shard = (ShardLookup) lot.get(0);
+          long[] values = held.stream().mapToLong(pair -> pair[1]).toArray();
+          LongSet found = ValueHolders.find(values, shard.rows(), shard.tables());
+          assertThat(held).as("holders of values").allMatch(pair -> found.contains(pair[0]));
+        });
   }
 
   private static long scoreOf(Set<Decision> standing, Long entity, Map<String, Long> entityOf) {

@@ -390,5 +390,8 @@ class ModelTest {
 
     assertThat(cutting.with(listed).weighsDifferently(branch, cutting)).isTrue();
     assertThat(MODEL.with(listed).weighsDifferently(branch, MODEL)).isFalse();
+    List<Long> values = new ArrayList<>();
+    cutting.summarize(branch, values::add);
+    assertThat(values).hasSize(3).contains(key, name);
   }
 }

@@ -49,13 +49,20 @@ public final class Purger {
   /** For tests, whose shards are all small. */
   public static final String STEP_BYTES_PROPERTY = "coref.purgeStepBytes";
 
-  /** They keep hashes of values that no mention has any more. Both are filled anew. */
+  /** They keep hashes of values that no mention has any more. All are filled anew. */
   private static final Set<Table> DROPPED =
-      Set.of(InferenceTables.VALUE_SKETCHES, IndexTables.TERM_INDEX);
+      Set.of(
+          InferenceTables.VALUE_SKETCHES,
+          InferenceTables.SHARED_IDENTIFIERS,
+          IndexTables.TERM_INDEX);
 
   /** Each search replaces the carried probes, but none runs once every mention is erased. */
   private static final Set<Table> DROPPED_WITHOUT_MODEL =
-      Set.of(InferenceTables.VALUE_SKETCHES, IndexTables.TERM_INDEX, InferenceTables.UNSETTLED);
+      Set.of(
+          InferenceTables.VALUE_SKETCHES,
+          InferenceTables.SHARED_IDENTIFIERS,
+          IndexTables.TERM_INDEX,
+          InferenceTables.UNSETTLED);
 
   /** The disks have no room for the next shard, perhaps because they still hold replaced ones. */
   public static final class NoRoomException extends IOException {

@@ -11,8 +11,10 @@ import coref.inference.dataflow.Table.Kind;
  * @param entities entity id to the entity's members and summaries
  * @param pages page id to the handles of up to a few thousand members of a large entity
  * @param keys the blocking index: key to the entities that hold it
+ * @param holders short hashes of each mention's name and identifier, packed by bucket and pass
  */
-public record InferenceTables(Table assignments, Table entities, Table pages, Table keys) {
+public record InferenceTables(
+    Table assignments, Table entities, Table pages, Table keys, Table holders) {
   /** Handle to the mention that is resolved under its id. */
   public static final Table MENTIONS = new Table(0, "mentions", Kind.TEXT);
 
@@ -89,16 +91,20 @@ public record InferenceTables(Table assignments, Table entities, Table pages, Ta
   /** Value to a sketch of who has it. No score depends on it, so it may be lost or cleared. */
   public static final Table VALUE_SKETCHES = new Table(14, "bearers", Kind.PACKED);
 
+  /** The identifiers among those that many entities share, with empty rows. It may be lost too. */
+  public static final Table SHARED_IDENTIFIERS = new Table(31, "shared identifiers", Kind.PACKED);
+
   /** The handles of the mentions whose sub-entities the next epoch takes apart. */
   public static final Table MENTIONS_TO_EXPAND = new Table(15, "unsealing", Kind.PACKED);
 
-  /** The two generations have the ids 16 to 23. */
+  /** The two generations have the ids 16 to 23, 29 and 30. */
   public static InferenceTables of(int generation) {
     int first = 16 + 4 * generation;
     return new InferenceTables(
         new Table(first, "assignments", Kind.PACKED),
         new Table(first + 1, "entities", Kind.PACKED),
         new Table(first + 2, "pages", Kind.PACKED),
-        new Table(first + 3, "keys", Kind.PACKED));
+        new Table(first + 3, "keys", Kind.PACKED),
+        new Table(29 + generation, "value holders", Kind.PACKED));
   }
 }

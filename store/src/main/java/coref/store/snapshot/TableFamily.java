@@ -15,7 +15,10 @@ public enum TableFamily {
    * The other families are derived from it, and an export reads nothing else.
    */
   RECORD,
-  /** The summaries and the blocking index under one model. A refit fills the other generation. */
+  /**
+   * The summaries, the blocking index and the holders of values under one model. A refit fills the
+   * other generation.
+   */
   GENERATION_0,
   GENERATION_1,
   /** What finds and describes entities for analysts. */
@@ -38,7 +41,8 @@ public enum TableFamily {
     InferenceTables tables = InferenceTables.of(generation);
     return table == tables.entities().id()
         || table == tables.pages().id()
-        || table == tables.keys().id();
+        || table == tables.keys().id()
+        || table == tables.holders().id();
   }
 
   public boolean isGeneration() {

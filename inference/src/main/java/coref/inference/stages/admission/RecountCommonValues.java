@@ -1,5 +1,6 @@
 package coref.inference.stages.admission;
 
+import coref.inference.blocking.ValueHolders;
 import coref.inference.context.ModelStore;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -30,29 +31,37 @@ public final class RecountCommonValues {
   private RecountCommonValues() {}
 
   /** The values that are still common. Unless there are none to count, it runs two stages. */
-  public static CommonValues of(Workers workers, ModelStore models, String address) {
+  public static CommonValues of(
+      Workers workers, ModelStore models, String address, int generation) {
     if (models.load(address).commonValues().size() == 0) {
       return CommonValues.NONE;
     }
-    workers.run(new SketchCommonValuesStage(models, address));
+    workers.run(new SketchCommonValuesStage(models, address, generation));
     Counters kept = workers.run(new RecountCommonValuesStage(models, address));
     return CommonValues.NONE.with(DetectCommonValuesStage.reported(kept));
   }
 
-  private record SketchCommonValuesStage(ModelStore models, String address) implements Stage {
+  private record SketchCommonValuesStage(ModelStore models, String address, int generation)
+      implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       Model model = models.load(address);
       OccurrenceSender sender = new OccurrenceSender(mention -> listed(mention, model));
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      LongSet handles = ValueHolders.find(model.commonValues().values(), shard, lookup.tables());
+      // This pass's mentions may not have been listed yet.
       shard.scan(
-          InferenceTables.MENTIONS,
+          InferenceTables.CHANGES,
           (handle, row) -> {
-            if (shard.get(InferenceTables.QUARANTINE, handle) == null) {
-              Mention mention = ShardLookup.mentionOf(row);
-              sender.offer(ShardLookup.keyOf(mention.id()), mention);
-            }
+            handles.add(handle);
             return true;
           });
+      for (long handle : handles) {
+        if (!lookup.isQuarantined(handle)) {
+          Mention mention = lookup.mention(handle);
+          sender.offer(ShardLookup.keyOf(mention.id()), mention);
+        }
+      }
       sender.send(exchange);
     }
 
@@ -92,6 +101,7 @@ public final class RecountCommonValues {
             && !kept.contains(value)
             && shard.get(InferenceTables.VALUE_SKETCHES, value) != null) {
           shard.delete(InferenceTables.VALUE_SKETCHES, value);
+          shard.delete(InferenceTables.SHARED_IDENTIFIERS, value);
         }
       }
     }

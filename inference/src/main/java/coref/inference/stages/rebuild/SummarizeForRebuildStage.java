@@ -1,5 +1,6 @@
 package coref.inference.stages.rebuild;
 
+import coref.inference.blocking.ValueHolders;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -14,7 +15,6 @@ import coref.inference.schema.ResolutionState.Slice;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.decisions.MentionConstraints;
 import coref.inference.updates.SummaryCombiner;
-import coref.model.Model;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
@@ -48,7 +48,7 @@ record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, 
 
   /** Returns the first handle that was left for another pass, or {@link EntityIds#NONE}. */
   private long summarize(long start, Shard shard, Exchange exchange, Counters counters) {
-    Model model = context.model();
+    ValueHolders holders = new ValueHolders(context, shard);
     ShardLookup lookup = new ShardLookup(shard, context.tables());
     SummaryCombiner combiner = new SummaryCombiner(context, shard, exchange);
     long maxMentions =
@@ -81,12 +81,13 @@ record SummarizeForRebuildStage(RoundContext context, Slice slice, long[] from, 
           combiner.add(
               entity,
               handle,
-              model
-                  .summarize(lookup.effectiveMention(handle))
+              holders
+                  .summarize(handle, lookup.effectiveMention(handle))
                   .withConstraints(MentionConstraints.current(shard, handle)));
           return true;
         });
     combiner.flush();
+    holders.flush();
     counters.add(SUMMARIZED, mentions[0]);
     return next[0];
   }

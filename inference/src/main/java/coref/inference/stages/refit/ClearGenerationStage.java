@@ -15,5 +15,6 @@ public record ClearGenerationStage(int generation) implements Stage {
     shard.clear(tables.entities());
     shard.clear(tables.pages());
     shard.clear(tables.keys());
+    shard.clear(tables.holders());
   }
 }

@@ -1,5 +1,6 @@
 package coref.inference.stages.refit;
 
+import coref.inference.blocking.ValueHolders;
 import coref.inference.context.CounterNames;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
@@ -146,7 +147,7 @@ final class InPlaceRescoring {
   private record SummarizeStage(RoundContext context, long[] entities) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      Model model = context.model();
+      ValueHolders holders = new ValueHolders(context, shard);
       ShardLookup lookup = new ShardLookup(shard, context.tables());
       SummaryCombiner combiner = new SummaryCombiner(context, shard, exchange);
       // The combiner writes assignments, which it must not while they are scanned.
@@ -157,10 +158,11 @@ final class InPlaceRescoring {
               combiner.add(
                   assignment,
                   handle,
-                  model
-                      .summarize(lookup.effectiveMention(handle))
+                  holders
+                      .summarize(handle, lookup.effectiveMention(handle))
                       .withConstraints(MentionConstraints.current(shard, handle))));
       combiner.flush();
+      holders.flush();
     }
   }
 }

@@ -41,7 +41,10 @@ public record ModelAmender(
   public ModelState recountCommonValues(ModelState state) {
     String address = state.model().address();
     return amend(
-        state, models.load(address).withOnly(RecountCommonValues.of(workers, models, address)));
+        state,
+        models
+            .load(address)
+            .withOnly(RecountCommonValues.of(workers, models, address, state.generation())));
   }
 
   /** Lists the prolific entities, and rescores only those. */

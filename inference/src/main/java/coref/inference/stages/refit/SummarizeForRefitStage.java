@@ -1,5 +1,6 @@
 package coref.inference.stages.refit;
 
+import coref.inference.blocking.ValueHolders;
 import coref.inference.context.RoundContext;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
@@ -43,6 +44,7 @@ record SummarizeForRefitStage(
     ShardLookup live = new ShardLookup(shard, InferenceTables.of(1 - context.generation()));
     ShardLookup mirror = new ShardLookup(shard, context.tables());
     SummaryCombiner combiner = new SummaryCombiner(context, shard, exchange);
+    ValueHolders holders = new ValueHolders(context, shard);
     removeErased(model, mirror, shard, exchange);
     long first = slice.first(Long.MAX_VALUE);
     long last = advancing ? slice.last(Long.MAX_VALUE) : first - 1;
@@ -75,11 +77,13 @@ record SummarizeForRefitStage(
                   old.withConstraints(oldConstraints == null ? constraints : oldConstraints),
                   exchange);
             }
-            combiner.add(assignment, handle, model.summarize(now).withConstraints(constraints));
+            combiner.add(
+                assignment, handle, holders.summarize(handle, now).withConstraints(constraints));
           }
           return true;
         });
     combiner.flush();
+    holders.flush();
   }
 
   private static void removeErased(

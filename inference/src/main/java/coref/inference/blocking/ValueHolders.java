@@ -1,0 +1,117 @@
+package coref.inference.blocking;
+
+import coref.inference.context.RoundContext;
+import coref.inference.dataflow.RowReader;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.schema.InferenceTables;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.Mention;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
+import it.unimi.dsi.fastutil.longs.LongSortedSet;
+import java.util.BitSet;
+import java.util.stream.LongStream;
+
+/**
+ * Lists the names and identifiers of a shard's mentions, so that the holders of a value that turns
+ * common are found without reading any text. Whoever stores a mention's summary takes it from
+ * {@link #summarize}.
+ *
+ * <p>A row has what one pass has listed for one bucket. An entry has six bytes: three of the
+ * value's hash, and the three that follow the bucket in the handle. Entries are never removed,
+ * since a stale one only costs a needless read. The table belongs to a generation, so each refit
+ * and each purge writes it anew. See journal/holders-of-a-value.md.
+ */
+public final class ValueHolders {
+  private static final int VALUE_BITS = 24;
+  private static final long VALUE = (1L << VALUE_BITS) - 1;
+  private static final int ENTRY_BYTES = 6;
+
+  /** How many of a handle's lowest bits an entry leaves out. */
+  private static final int OMITTED_BITS = 23;
+
+  private final RoundContext context;
+  private final Model model;
+  private final Shard shard;
+
+  /** Each has its bucket in the two highest bytes. */
+  private final LongArrayList entries = new LongArrayList();
+
+  public ValueHolders(RoundContext context, Shard shard) {
+    this.context = context;
+    this.model = context.model();
+    this.shard = shard;
+  }
+
+  /** Summarizes the mention under the context's model, and lists its values. */
+  public Summary summarize(long handle, Mention mention) {
+    long holder = (handle >>> OMITTED_BITS) << VALUE_BITS;
+    return model.summarize(mention, value -> entries.add(holder | (value & VALUE)));
+  }
+
+  /** Stores what has been listed. */
+  public void flush() {
+    entries.unstableSort(null);
+    ByteWriter row = new ByteWriter();
+    for (int i = 0; i < entries.size(); i++) {
+      long entry = entries.getLong(i);
+      row.fixed(entry, ENTRY_BYTES);
+      if (i + 1 == entries.size() || rowKey(entries.getLong(i + 1)) != rowKey(entry)) {
+        append(rowKey(entry), row.toBytes());
+        row.clear();
+      }
+    }
+    entries.clear();
+  }
+
+  private long rowKey(long entry) {
+    long handle = (entry >>> VALUE_BITS) << OMITTED_BITS;
+    return Sharding.colocatedKey(handle, context.epoch() << Sharding.SHORT_KEY_ZEROS);
+  }
+
+  /** Several stages of a pass may list mentions, and the same ones again. */
+  private void append(long key, byte[] row) {
+    byte[] earlier = shard.get(context.tables().holders(), key);
+    if (earlier != null) {
+      ByteWriter both = new ByteWriter();
+      LongStream.concat(LongStream.of(entriesOf(earlier)), LongStream.of(entriesOf(row)))
+          .distinct()
+          .forEach(entry -> both.fixed(entry, ENTRY_BYTES));
+      row = both.toBytes();
+    }
+    shard.put(context.tables().holders(), key, row);
+  }
+
+  private static long[] entriesOf(byte[] row) {
+    long[] entries = new long[row.length / ENTRY_BYTES];
+    new ByteReader(row).fixeds(entries, ENTRY_BYTES);
+    return entries;
+  }
+
+  /** The handles of all assigned mentions that have one of the values, and of a few others. */
+  public static LongSortedSet find(long[] values, RowReader rows, InferenceTables tables) {
+    BitSet wanted = new BitSet();
+    LongStream.of(values).forEach(value -> wanted.set((int) (value & VALUE)));
+    LongSortedSet prefixes = new LongRBTreeSet();
+    rows.scan(
+        tables.holders(),
+        (key, row) -> {
+          for (long entry : entriesOf(row)) {
+            if (wanted.get((int) (entry & VALUE))) {
+              prefixes.add(Sharding.colocatedKey(key, (entry >>> VALUE_BITS) << OMITTED_BITS));
+            }
+          }
+          return true;
+        });
+    LongSortedSet handles = new LongRBTreeSet();
+    for (long first : prefixes) {
+      long last = first | ((1L << OMITTED_BITS) - 1);
+      rows.scan(tables.assignments(), first, last, (handle, row) -> handles.add(handle));
+    }
+    return handles;
+  }
+}
