@@ -11,14 +11,22 @@ Every node had its own processes, network and disk. Each run was confined to 8 o
 | 7102 | `dd790299` | `serve` | 3 | 14,875 | 12,238 | 179 | No violation |
 | 7103 | `e0ef401e` | 5 | 14 | 62,958 | 28,136 | 80 | No violation |
 | 7104 | `e0ef401e` | `serve` | 2 | 7,823 | 1,002,968 | 102 | No violation. It judged no speed |
+| 7105 | `f96a0b02` | 5 | 5 | 125,080 | 1,123,712 | 34 | **Failed: stopped before its end,** by a fault of the checker. `durable` could not be shown. No other violation |
 
     SMALL="--nodes 5 --mentions 20 --queries 20 --inspect-every 2 --set server-java-options=-XX:TieredStopAtLevel=1 --set executor-java-options=-XX:TieredStopAtLevel=1"
     checker/check local --seed 7101 $SMALL --old-coref OLD/coref --kinds upgrade-under-kills
     checker/check local --seed 7102 --nodes 1 --loads 4 --inspect-every 2 --erasures 3 --kinds kill-all,purge-and-power-loss,power-loss-on-all
     checker/check local --seed 7103 $SMALL --loads 2 --jobs 4 --kinds export-outlasts-retention,deposed-distributor-before-publishing,split,slow-node,old-disk,empty-disk,damaged-files,purge-and-kill-distributor,power-loss-on-all,sources-under-kills,restore-under-kills
     checker/check local --at-size --seed 7104 --nodes 1 --backlog 200000 --stall 0 --kinds kill-all,power-loss-on-all
+    checker/check local --at-size --seed 7105 --seconds 520 --kinds kill-node-of-distributor,split,empty-disk,pause-node-of-zookeeper-leader,export-outlasts-retention
 
-- No run was repeated, and no check was changed after a run. The machine's load was 45 to 80, so the times say little.
+- No run was repeated. The machine's load was 45 to 170, so the times say little.
+- **Seed 7105 got stuck in a wrong step of `export-outlasts-retention`.** The held epoch had outlasted the retention and its distributor, and its export of 1,036,683 mentions had verified.
+  The step then streamed the epoch once more, and got a 410. But the export and its two verifications had taken 172 s, the second alone 56 s, and verifying holds nothing. With a retention of 60 s the 410 was allowed.
+  The step now comes before the export, right after the hold. That order has not been run, and has had no second reader.
+- Before that run was stopped, a script read the streams of epoch 30 into its record, while the clients went on. That epoch holds every mention that was due by then, and the feed names the erasures.
+  The run has no settled last snapshot, and never lost all fetched segments. So at a million mentions, P3 is shown in full only on `serve`.
+- In seed 7105 the kill of the distributor's node made an epoch 69 s late, where the aim is 60 s. The base was loaded before the first fault, so none struck a first load.
 - In seed 7103, 989 requests of 201 loads were acknowledged, 481 of them after a request of a later load, and 118 more ended in doubt. The feed named 432 erased mentions.
   The old service had reached epoch 88, and the restore appeared as epoch 100,667.
 - The upgrade under kills left about 140 s between two epochs, which the checker does not count against P13.
@@ -56,7 +64,7 @@ The reading covers the tests, cases and checker files of `66293c16` that had bee
 | `SegmentCopiesTest` | Two expected failures now hold for salted segments, and are skipped for older ones, where the limit stays |
 | `EntitySearchTest` | A search with a typo may ask 9 shards, where it was 8 |
 | `SubEntityExpanderTest` | The test of an entity that is expanded again and again has another workload and bound, for the new rule that settles it in one epoch. It is no fault test |
-| `planted/decisions.patch` | It no longer applied, since the tickets had moved to a class of their own. It applies again; the planted bugs were not run |
+| `planted/decisions.patch`, `fresh.patch` | They no longer applied, since their code had moved. They apply again; the planted bugs were not run |
 | `new-secret-with-upgrade` | It left `cases/ci.txt`. `UsersTest` covers the suspended tokens |
 
 The other deleted tests went with their mechanisms: the emulation of old readings, the guess at an earlier secret, going back from a converted folder, and bulk loads.

@@ -31,9 +31,10 @@ def export_outlasts_retention(injector: Injector) -> None:
             injector.await_progress_without(node)
         injector.expect("the epoch after the held one is retired", lambda: is_retired(epoch + 1), "retention")
     probe("retention", 200 in statuses and 410 not in statuses, f"the held epoch {epoch} is kept: {statuses}")
+    # Before the export, whose verification can take longer than the retention, and holds nothing.
+    injector.expect("it is streamed again", lambda: readers.stream(rng, "assignments", epoch), "retention")
     injector.expect(
         "the held epoch is exported",
         lambda: export_and_verify(api, workload.coref, urls, epoch, workload.erasers.ids),
         "retention",
     )
-    injector.expect("it is streamed again", lambda: readers.stream(rng, "assignments", epoch), "retention")
