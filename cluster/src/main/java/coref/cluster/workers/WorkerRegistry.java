@@ -119,6 +119,11 @@ final class WorkerRegistry {
     return reply != null && reply.version().equals(version);
   }
 
+  synchronized boolean isCold(PeerAddress node) {
+    Heartbeat.Reply reply = entry(node).reply;
+    return reply != null && reply.cold();
+  }
+
   synchronized boolean wasProbed(PeerAddress node) {
     return entry(node).probed;
   }

@@ -112,6 +112,7 @@ final class SimulatedCluster {
 
     long mostUnacknowledgedBytes;
     int tasksBegun;
+    boolean cold;
     int tasksRun;
     int exits;
     SimulatedNetwork.Process process;
@@ -226,6 +227,11 @@ final class SimulatedCluster {
     @Override
     public long threadCpuNanos() {
       return cpuNanos;
+    }
+
+    @Override
+    public boolean isCold() {
+      return cold;
     }
 
     @Override

@@ -29,4 +29,9 @@ public interface Machine {
 
   /** A figure that changes whenever a task or the mail thread gets anywhere. */
   long progress();
+
+  /** Whether it is still warming up, and would rather get no shards. */
+  default boolean isCold() {
+    return false;
+  }
 }

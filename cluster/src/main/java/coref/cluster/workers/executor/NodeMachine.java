@@ -1,5 +1,6 @@
 package coref.cluster.workers.executor;
 
+import coref.cluster.warmup.WorkerWarmup;
 import com.sun.management.OperatingSystemMXBean;
 import coref.cluster.process.TaskWatchdog;
 import coref.cluster.process.WorkerPriority;
@@ -23,6 +24,7 @@ final class NodeMachine implements Machine {
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
 
   private final TaskEnvironment environment;
+  private final WorkerWarmup warmup;
   private final Executor cores;
   private final Executor mail = Executors.newSingleThreadExecutor(ThreadPools.background("mail"));
   private final Thread mailThread =
@@ -30,7 +32,8 @@ final class NodeMachine implements Machine {
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, ThreadPools.background("stall-guard"));
 
-  NodeMachine(int cores, TaskEnvironment environment) {
+  NodeMachine(int cores, TaskEnvironment environment, WorkerWarmup warmup) {
+    this.warmup = warmup;
     this.environment = environment;
     this.cores = Executors.newFixedThreadPool(cores, ThreadPools.daemons("task"));
     timer.setRemoveOnCancelPolicy(true);
@@ -50,6 +53,7 @@ final class NodeMachine implements Machine {
 
   @Override
   public ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received) {
+    warmup.stop();
     WorkerPriority.applyToTaskThread();
     Future<?> guard = TaskWatchdog.watchThisThread(timer);
     try {
@@ -77,6 +81,11 @@ final class NodeMachine implements Machine {
   @Override
   public long threadCpuNanos() {
     return ManagementFactory.getThreadMXBean().getCurrentThreadCpuTime();
+  }
+
+  @Override
+  public boolean isCold() {
+    return !warmup.isOver();
   }
 
   @Override

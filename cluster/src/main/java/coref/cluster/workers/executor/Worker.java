@@ -108,7 +108,7 @@ public final class Worker implements RpcServer.RpcHandler {
           .filter(attempts::containsKey)
           .forEach(open -> attempts.get(open).renewLease());
     }
-    return new Heartbeat.Reply(version, term, attempts.isEmpty() ? 0 : machine.progress());
+    return new Heartbeat.Reply(version, term, attempts.isEmpty() ? 0 : machine.progress(), machine.isCold());
   }
 
   /** Whether to obey a distributor of this term. If it is a new one, the old one's work ends. */

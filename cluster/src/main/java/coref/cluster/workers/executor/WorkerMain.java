@@ -1,5 +1,9 @@
 package coref.cluster.workers.executor;
 
+import coref.cluster.rpc.RpcClient.PeerAddress;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.warmup.WorkerWarmup;
+import coref.cluster.process.WorkerPriority;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.Release;
 import coref.cluster.placement.PlacementCache;
@@ -50,19 +54,31 @@ public final class WorkerMain {
     CuratorFramework curator = ZooKeeperClients.connect(node);
     curator.blockUntilConnected();
     ClusterStorage storage = ClusterStorage.open(node, curator);
+    MembershipCache members = new MembershipCache(curator);
     storage.setPreferredNodes(
-        new PreferredBookies(new PlacementCache(curator), new MembershipCache(curator)));
+        new PreferredBookies(new PlacementCache(curator), members));
     TaskEnvironment environment =
         new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
     EventLoop loop = new EventLoop();
+    Transport transport = Transport.of(loop, node);
+    WorkerWarmup warmup = new WorkerWarmup();
+    Path warmupFolder = JvmOptions.scratch(node, NAME).resolve("warm-up");
+    warmup.start(storage.pointer(), warmupFolder, transport, () -> liveWorkers(members));
     Worker worker =
         new Worker(
             Transport.workerAt(node.address()),
             Release.VERSION,
             Scheduler.of(loop),
-            Transport.of(loop, node),
-            new NodeMachine(node.cores(), environment));
+            transport,
+            new NodeMachine(node.cores(), environment, warmup));
     new RpcServer(loop, node, worker).listen(node.address().socket(Transport.WORKER_PORT));
     Thread.currentThread().join();
+  }
+
+  private static List<PeerAddress> liveWorkers(MembershipCache members) {
+    return members.get().all().stream()
+        .filter(ClusterMember::live)
+        .map(member -> Transport.workerAt(member.address()))
+        .toList();
   }
 }

@@ -22,15 +22,16 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
    * @param version of the worker's coref
    * @param term the greatest that the worker has heard of lately
    * @param progress changes whenever its tasks get anywhere
+   * @param cold whether it is still warming up
    */
-  public record Reply(String version, long term, long progress) {
+  public record Reply(String version, long term, long progress, boolean cold) {
     public byte[] toBytes() {
-      return new ByteWriter().string(version).varint(term).fixed64(progress).toBytes();
+      return new ByteWriter().string(version).varint(term).fixed64(progress).varint(cold ? 1 : 0).toBytes();
     }
 
     public static Reply of(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
-      return new Reply(in.internedString(), in.varint(), in.fixed64());
+      return new Reply(in.internedString(), in.varint(), in.fixed64(), in.count() == 1);
     }
   }
 
