@@ -113,6 +113,7 @@ final class ResidentAttempt implements EpochWorkers {
     past.add(new PastStage(code, outcome.digest, report(stage, outcome, began)));
     IntFunction<String> runnerOf = shard -> registry.nameOf(runners.runner(shard));
     outcome.times.log(stage.name(), scheduler.since(began).toMillis(), runnerOf);
+    registry.speeds.record(outcome.times, runnerOf);
     stragglers.afterStage(view, outcome).ifPresent(this::removeAsSlow);
     return outcome.counters();
   }

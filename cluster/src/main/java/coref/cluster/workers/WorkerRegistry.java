@@ -1,5 +1,6 @@
 package coref.cluster.workers;
 
+import coref.cluster.stragglers.NodeSpeeds;
 import coref.cluster.rpc.RpcClient.PeerAddress;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.workers.protocol.Heartbeat;
@@ -49,6 +50,7 @@ final class WorkerRegistry {
   final Scheduler scheduler;
   final Transport transport;
   final DropHistory drops;
+  final NodeSpeeds speeds = new NodeSpeeds();
   private final Supplier<Map<PeerAddress, String>> liveNodes;
   private final Map<PeerAddress, Entry> workers = new HashMap<>();
 

@@ -47,6 +47,16 @@ class StragglersTest {
   }
 
   @Test
+  void aSlowerNodeGetsFewerShardsUntilItHasRecovered() {
+    cluster.nodes.get(0).slowness = 2;
+    tasksOfAStage(20);
+    assertThat(tasksOfAStage(1)).startsWith(2).allMatch(tasks -> tasks <= 5);
+    cluster.nodes.get(0).slowness = 1;
+    tasksOfAStage(40);
+    assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  @Test
   void whereMostWorkersAreColdAllTakeTheirShareAtOnce() {
     cluster.nodes.stream().skip(1).forEach(node -> node.cold = true);
     assertThat(tasksOfAStage(1)).containsOnly(4);
