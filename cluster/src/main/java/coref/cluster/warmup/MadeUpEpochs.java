@@ -1,11 +1,11 @@
 package coref.cluster.warmup;
 
 import coref.distributor.EpochLoop;
-import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.local.LocalStorage;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.lsm.SegmentCache;
+import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.TaskEnvironment;
 import coref.store.worker.ThreadPoolWorkers;

@@ -1,14 +1,12 @@
 package coref.cluster.warmup;
 
-import coref.cluster.workers.protocol.Transport;
 import static java.util.concurrent.TimeUnit.MINUTES;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
-import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.process.WorkerPriority;
-import coref.cluster.rpc.RpcClient;
 import coref.cluster.rpc.RpcClient.PeerAddress;
 import coref.cluster.rpc.RpcMethod;
+import coref.cluster.workers.protocol.Transport;
 import coref.store.DurableFiles;
 import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
@@ -16,9 +14,7 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
-import java.util.concurrent.CountDownLatch;
 import java.util.function.Supplier;
-import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -38,7 +34,9 @@ public final class WorkerWarmup {
   /** On a core so busy that it takes longer, the node's partners have covered for it enough. */
   private static final long TIMEOUT_NANOS = MINUTES.toNanos(3);
 
-  /** In a larger cluster a worker talks only to its row and its column, which it cannot know yet. */
+  /**
+   * In a larger cluster a worker talks only to its row and its column, which it cannot know yet.
+   */
   private static final int MAX_PEERS = 64;
 
   private final long began = System.nanoTime();
@@ -92,7 +90,10 @@ public final class WorkerWarmup {
     List<PeerAddress> shuffled = new ArrayList<>(peers);
     Collections.shuffle(shuffled);
     for (int i = 0; i < Math.min(MAX_PEERS, shuffled.size()) && !isOver(); i++) {
-      transport.call(shuffled.get(i), RpcMethod.PING, new byte[0]).exceptionally(down -> null).join();
+      transport
+          .call(shuffled.get(i), RpcMethod.PING, new byte[0])
+          .exceptionally(down -> null)
+          .join();
     }
   }
 }

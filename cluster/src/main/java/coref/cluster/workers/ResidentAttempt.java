@@ -163,8 +163,11 @@ final class ResidentAttempt implements EpochWorkers {
     nodes.forEach(node -> places.put(node, places.size()));
     int[] byShard = new int[runners.shards()];
     Arrays.setAll(byShard, shard -> places.get(runners.runner(shard)));
+    int[] secondHolders = new int[runners.shards()];
+    Arrays.setAll(secondHolders, shard -> places.get(runners.secondHolder(shard)));
     int version = view == null ? 1 : view.id.version() + 1;
-    view = new View(new View.Id(registry.term, id, version), nodes, byShard, settings);
+    view =
+        new View(new View.Id(registry.term, id, version), nodes, byShard, secondHolders, settings);
     byte[] encoded = view.toBytes();
     ByteWriter[] orders = new ByteWriter[view.rows()];
     Arrays.setAll(orders, row -> new ByteWriter().string(registry.version).bytes(encoded));

@@ -56,6 +56,14 @@ final class ShardRunners {
     return runners[shard];
   }
 
+  /** Another node that is left and has the shard's files; or else its runner. */
+  PeerAddress secondHolder(int shard) {
+    return holders.get(shard).stream()
+        .filter(node -> !node.equals(runners[shard]) && loads.containsKey(node))
+        .findFirst()
+        .orElse(runners[shard]);
+  }
+
   IntStream shardsOf(PeerAddress node) {
     return IntStream.range(0, runners.length).filter(shard -> runners[shard].equals(node));
   }

@@ -1,8 +1,8 @@
 package coref.cluster.workers;
 
-import coref.cluster.stragglers.NodeSpeeds;
 import coref.cluster.rpc.RpcClient.PeerAddress;
 import coref.cluster.rpc.RpcMethod;
+import coref.cluster.stragglers.NodeSpeeds;
 import coref.cluster.workers.protocol.Heartbeat;
 import coref.cluster.workers.protocol.Scheduler;
 import coref.cluster.workers.protocol.Transport;

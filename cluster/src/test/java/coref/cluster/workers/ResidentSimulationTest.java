@@ -3,6 +3,7 @@ package coref.cluster.workers;
 import static coref.cluster.workers.SimulatedCluster.DISTRIBUTOR;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.cluster.rpc.RpcMethod;
 import coref.cluster.workers.SimulatedCluster.Node;
 import coref.cluster.workers.protocol.ExchangeSettings;
 import coref.cluster.workers.protocol.Heartbeat;
@@ -30,7 +31,7 @@ class ResidentSimulationTest {
 
   @TempDir Path folder;
 
-  private record History(int faults, int failedAttempts, int nodesLost, Duration time) {}
+  private record History(int faults, int failedAttempts, int nodesLost, int loans, Duration time) {}
 
   @Test
   void faultsAtAnyPointChangeNoRowAndNoCounter() {
@@ -44,12 +45,15 @@ class ResidentSimulationTest {
       }
     }
     int lost = histories.stream().mapToInt(History::nodesLost).sum();
+    int loans = histories.stream().mapToInt(History::loans).sum();
     System.out.printf(
-        "%d histories, %d faults, %d nodes left an attempt, %d attempts failed%n",
+        "%d histories, %d faults, %d nodes left an attempt, %d attempts failed, %d loans%n",
         histories.size(),
         histories.stream().mapToInt(History::faults).sum(),
         lost,
-        histories.stream().mapToInt(History::failedAttempts).sum());
+        histories.stream().mapToInt(History::failedAttempts).sum(),
+        loans);
+    assertThat(loans).isGreaterThan(histories.size() / 4);
     assertThat(lost).isGreaterThan(histories.size() / 2);
   }
 
@@ -106,7 +110,9 @@ class ResidentSimulationTest {
           assertThat(resultOf(attempt, stages.get(number))).isEqualTo(expected.get(number));
         }
         int lost = nodes - attempt.reports().get(stages.size() - 1).cores();
-        History history = new History(injected[0], failedAttempts, lost, cluster.network.now());
+        int loans = cluster.network.callsByMethod.getOrDefault(RpcMethod.RETURN, 0);
+        History history =
+            new History(injected[0], failedAttempts, lost, loans, cluster.network.now());
         attempt.close();
         assertNothingIsKept(cluster);
         return history;

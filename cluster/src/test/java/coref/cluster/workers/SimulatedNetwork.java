@@ -12,6 +12,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayDeque;
 import java.util.Comparator;
+import java.util.EnumMap;
 import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
@@ -37,6 +38,7 @@ final class SimulatedNetwork {
   private record Event(long time, long number, Process process, Runnable action) {}
 
   final Random random;
+  final Map<RpcMethod, Integer> callsByMethod = new EnumMap<>(RpcMethod.class);
   private final Queue<Event> events =
       new PriorityQueue<>(Comparator.comparingLong(Event::time).thenComparingLong(Event::number));
   private final Map<PeerAddress, Process> listening = new HashMap<>();
@@ -174,6 +176,7 @@ final class SimulatedNetwork {
     @Override
     public CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload) {
       CompletableFuture<byte[]> reply = new CompletableFuture<>();
+      callsByMethod.merge(method, 1, Integer::sum);
       Runnable fault = afterCalls.remove(++calls);
       if (fault != null) {
         world.execute(fault);

@@ -1,11 +1,16 @@
 package coref.cluster.workers;
 
+import static coref.cluster.workers.ResidentSimulationTest.resultOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.cluster.workers.SimulatedCluster.Node;
+import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.dataflow.Stage;
 import coref.store.worker.EpochWorkers;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
+import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -48,12 +53,63 @@ class StragglersTest {
 
   @Test
   void aSlowerNodeGetsFewerShardsUntilItHasRecovered() {
-    cluster.nodes.get(0).slowness = 2;
+    cluster.nodes.get(0).taskNanos *= 2;
     tasksOfAStage(20);
     assertThat(tasksOfAStage(1)).startsWith(2).allMatch(tasks -> tasks <= 5);
-    cluster.nodes.get(0).slowness = 1;
+    cluster.nodes.get(0).taskNanos /= 2;
     tasksOfAStage(40);
     assertThat(tasksOfAStage(1)).containsOnly(4);
+  }
+
+  /**
+   * Runs stages of which the second finds the first node slow, and returns that one's time.
+   *
+   * @param onLoan is called on a borrower, before it runs the task
+   */
+  private Duration stageWithASlowNode(Consumer<Node> onLoan) {
+    Node slow = cluster.nodes.get(0);
+    cluster.beforeTask =
+        (node, task) -> {
+          if (task.shard() % NODES == 0 && !node.equals(slow)) {
+            onLoan.accept(node);
+          }
+        };
+    try (EpochWorkers attempt = cluster.begin(engine);
+        InMemoryWorkers oneProcess = new InMemoryWorkers(SHARDS, 1)) {
+      for (int number = 0; number < 4; number++) {
+        slow.slowness = number == 1 ? 2 : 1;
+        Stage stage = number < 3 ? new Scatter(number, 5, 16, true, false) : new Scatter.ListRows();
+        assertThat(resultOf(attempt, stage)).isEqualTo(resultOf(oneProcess, stage));
+      }
+      return Duration.ofMillis(attempt.reports().get(1).millis());
+    }
+  }
+
+  @Test
+  void idleHoldersRunTheTasksThatASlowNodeHasNotBegun() {
+    assertThat(stageWithASlowNode(borrower -> {})).isLessThan(Duration.ofMillis(7 * 200));
+  }
+
+  @Test
+  void aTaskThatFailsOnItsBorrowerRunsOnItsRunner() {
+    int[] loans = {0};
+    stageWithASlowNode(
+        borrower -> {
+          loans[0]++;
+          throw new IllegalStateException("this disk is bad");
+        });
+    assertThat(loans[0]).isPositive();
+    assertThat(engine.slow()).isEmpty();
+  }
+
+  @Test
+  void aBorrowerThatDiesCostsOnlyTime() {
+    stageWithASlowNode(
+        borrower -> {
+          cluster.beforeTask = (node, task) -> {};
+          borrower.exit(SimulatedCluster.KILLED);
+        });
+    assertThat(cluster.nodes).anyMatch(node -> node.exits == 1);
   }
 
   @Test

@@ -12,6 +12,10 @@ public interface Machine {
   /** Runs the tasks, as many at once as the node has cores. */
   Executor cores();
 
+  default int coreCount() {
+    return 1;
+  }
+
   /** One thread, which moves mail into and out of buffers that may be on the disk. */
   Executor mailThread();
 

@@ -1,9 +1,9 @@
 package coref.cluster.workers.executor;
 
-import coref.cluster.warmup.WorkerWarmup;
 import com.sun.management.OperatingSystemMXBean;
 import coref.cluster.process.TaskWatchdog;
 import coref.cluster.process.WorkerPriority;
+import coref.cluster.warmup.WorkerWarmup;
 import coref.inference.dataflow.Packet;
 import coref.store.ThreadPools;
 import coref.store.worker.ShardTask;
@@ -26,6 +26,7 @@ final class NodeMachine implements Machine {
   private final TaskEnvironment environment;
   private final WorkerWarmup warmup;
   private final Executor cores;
+  private final int coreCount;
   private final Executor mail = Executors.newSingleThreadExecutor(ThreadPools.background("mail"));
   private final Thread mailThread =
       CompletableFuture.supplyAsync(Thread::currentThread, mail).join();
@@ -35,6 +36,7 @@ final class NodeMachine implements Machine {
   NodeMachine(int cores, TaskEnvironment environment, WorkerWarmup warmup) {
     this.warmup = warmup;
     this.environment = environment;
+    coreCount = cores;
     this.cores = Executors.newFixedThreadPool(cores, ThreadPools.daemons("task"));
     timer.setRemoveOnCancelPolicy(true);
     // Now, so that it does not inherit the priority of a task.
@@ -44,6 +46,11 @@ final class NodeMachine implements Machine {
   @Override
   public Executor cores() {
     return cores;
+  }
+
+  @Override
+  public int coreCount() {
+    return coreCount;
   }
 
   @Override

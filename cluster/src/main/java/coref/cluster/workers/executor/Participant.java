@@ -1,6 +1,7 @@
 package coref.cluster.workers.executor;
 
 import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.runAsync;
 import static java.util.concurrent.CompletableFuture.supplyAsync;
 
 import com.google.common.base.Suppliers;
@@ -19,7 +20,6 @@ import java.io.IOException;
 import java.util.BitSet;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Supplier;
@@ -37,13 +37,22 @@ final class Participant {
   private final Map<Integer, ResidentShard> shards;
   private final Scheduler loop;
   private final Machine machine;
+  private final Borrower.ShardOpener opener;
   private final Relay relay;
   private volatile boolean superseded;
   private volatile long renewedAt;
   private Outbox outbox;
+  private Lender lender;
+  private Borrower borrower;
   private long cpuAtStart;
 
-  Participant(Peers peers, Map<Integer, ResidentShard> shards, Scheduler loop, Machine machine) {
+  Participant(
+      Peers peers,
+      Map<Integer, ResidentShard> shards,
+      Scheduler loop,
+      Machine machine,
+      Borrower.ShardOpener opener) {
+    this.opener = opener;
     this.peers = peers;
     this.shards = shards;
     this.loop = loop;
@@ -72,6 +81,8 @@ final class Participant {
       case ROW_RUN -> runRow(in);
       case RUN -> run(in);
       case MAIL, RELAY -> receive(method, in, payload);
+      case BORROW -> lend(in);
+      case RETURN -> takeBack(in.bytes());
       case FLUSH -> relay.flush();
       case PROGRESS -> {
         Outcome soFar = new Outcome();
@@ -120,32 +131,76 @@ final class Participant {
     outbox = out;
     cpuAtStart = machine.processCpuNanos();
     AtomicLong cpu = new AtomicLong();
-    OutcomeCollector ran = new OutcomeCollector();
-    for (ResidentShard shard : shards.values()) {
-      ran.expect(
-          supplyAsync(() -> run(shard, number, stage, out, cpu), machine.cores())
-              .exceptionally(this::failed));
+    lender =
+        new Lender(
+            peers.view(),
+            number,
+            () -> stage.get().needsMail(),
+            loop,
+            machine,
+            shard -> run(shard, number, stage, out, cpu));
+    CompletableFuture<Outcome> ran = lender.run(shards.values());
+    stopBorrowing();
+    if (recipients.isEmpty()) {
+      borrower = new Borrower(peers, machine, opener, number, stage);
+      var unused = ran.thenAccept(borrower::start);
     }
     OutcomeCollector all = new OutcomeCollector();
     all.expect(out.delivered());
-    all.expect(ran.close().thenApply(own -> finish(own, out, cpu.get())));
+    all.expect(ran.thenApply(own -> finish(own, out, cpu.get())));
     return all.close();
   }
 
   private Outcome run(
       ResidentShard shard, int number, Supplier<Stage> stage, Outbox out, AtomicLong cpu) {
     if (superseded || hasExpired()) {
-      throw new CancellationException();
+      return Outcome.of(ended());
     }
     long began = loop.nanoTime();
     long cpuBefore = machine.threadCpuNanos();
     Outcome outcome = new Outcome();
-    outcome.add(shard.run(number, stage.get(), out::send));
+    try {
+      outcome.add(shard.run(number, stage.get(), out::send));
+    } catch (RuntimeException | Error e) {
+      return failed(e);
+    }
+    if (outcome.times.hasLent()) {
+      // Or else this node would seem to have been starved for that time.
+      cpu.addAndGet(outcome.taskNanos);
+      return outcome;
+    }
     outcome.exchangeNanos = Math.max(0, loop.nanoTime() - began - outcome.taskNanos);
     long cpuNanos = machine.threadCpuNanos() - cpuBefore;
     cpu.addAndGet(cpuNanos);
     outcome.times.add(shard.index, outcome.taskNanos + outcome.exchangeNanos, cpuNanos);
     return outcome;
+  }
+
+  private CompletableFuture<Outcome> lend(ByteReader in) {
+    Lender current = lender;
+    Supplier<Outcome> lend =
+        () -> {
+          Outcome answer = new Outcome();
+          if (current != null) {
+            current
+                .lend(in.count(), in.count(), in.varint())
+                .ifPresent(task -> answer.loan = task.toBytes());
+          }
+          return answer;
+        };
+    return supplyAsync(lend, machine.mailThread());
+  }
+
+  private CompletableFuture<Outcome> takeBack(byte[] result) {
+    Lender current = lender;
+    return runAsync(() -> current.takeBack(Loan.of(result)), machine.mailThread())
+        .thenApply(stored -> new Outcome());
+  }
+
+  private void stopBorrowing() {
+    if (borrower != null) {
+      borrower.stop();
+    }
   }
 
   private Outcome failed(Throwable thrown) {
@@ -199,6 +254,7 @@ final class Participant {
    */
   Map<Integer, ResidentShard> supersede() {
     superseded = true;
+    stopBorrowing();
     if (outbox != null) {
       outbox.abandon(ended());
     }

@@ -1,5 +1,6 @@
 package coref.cluster.workers.executor;
 
+import com.google.common.collect.Lists;
 import coref.cluster.workers.protocol.Mail;
 import coref.cluster.workers.protocol.Outcome;
 import coref.inference.dataflow.Packet;
@@ -12,6 +13,7 @@ import java.util.HashMap;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
 
@@ -31,6 +33,7 @@ final class ResidentShard {
   private record Done(Outcome outcome, int firstChunk, int endChunk) {}
 
   final int index;
+  private final byte[] segments;
   private final Rows rows;
   private final int chunkBytes;
   private final SpillBuffer.Budget liveBudget;
@@ -50,11 +53,13 @@ final class ResidentShard {
 
   ResidentShard(
       int index,
+      byte[] segments,
       Rows rows,
       int chunkBytes,
       SpillBuffer.Budget liveBudget,
       SpillBuffer.Budget sentBudget) {
     this.index = index;
+    this.segments = segments;
     this.rows = rows;
     this.chunkBytes = chunkBytes;
     this.liveBudget = liveBudget;
@@ -119,12 +124,14 @@ final class ResidentShard {
     running = thread;
   }
 
+  /** Returns its inbox, or null. Later mail for it is dropped. */
+  private synchronized Inbox beginStage(int stage) {
+    nextStage = Math.max(nextStage, stage + 1);
+    return inboxes.remove(stage);
+  }
+
   private List<Packet> takeMail(int stage) {
-    Inbox inbox;
-    synchronized (this) {
-      inbox = inboxes.remove(stage);
-      nextStage = Math.max(nextStage, stage + 1);
-    }
+    Inbox inbox = beginStage(stage);
     List<Packet> packets = new ArrayList<>();
     if (inbox == null) {
       return packets;
@@ -180,6 +187,64 @@ final class ResidentShard {
         chunk.clear();
         outcome.digest += Mail.checksum(bytes, 0);
         sent.add(bytes);
+      }
+    }
+  }
+
+  /** What waits for a stage that has not begun. */
+  synchronized long mailBytes(int stage) {
+    Inbox inbox = inboxes.get(stage);
+    return inbox == null ? 0 : inbox.chunks.bytes() + inbox.last.size();
+  }
+
+  /** All that another holder needs to run a stage; nothing if it has begun, or if that is more. */
+  synchronized Optional<Loan> copyTask(int stage, long maxBytes) {
+    if (stage < nextStage || writes.bytes() + mailBytes(stage) > maxBytes) {
+      return Optional.empty();
+    }
+    List<byte[]> mail = new ArrayList<>();
+    Inbox inbox = inboxes.get(stage);
+    if (inbox != null) {
+      inbox.chunks.readAll().forEachRemaining(mail::add);
+      mail.add(inbox.last.toBytes());
+    }
+    return Optional.of(
+        new Loan(stage, index, segments, Lists.newArrayList(writes.readAll()), mail));
+  }
+
+  /** Runs another node's task on a shard that was opened for it alone, and returns the result. */
+  Loan runBorrowed(Loan task, Stage stage, long maxBytes) {
+    task.writes().forEach(writes::add);
+    task.mail().forEach(chunk -> receive(task.stage(), chunk, 0, chunk.length));
+    long bytesBefore = writes.bytes();
+    Outcome outcome = run(task.stage(), stage, chunks -> {});
+    if (writes.bytes() - bytesBefore + sent.bytes() > maxBytes) {
+      return task.refusal();
+    }
+    List<byte[]> written = Lists.newArrayList(writes.read(task.writes().size(), writes.size()));
+    return new Loan(
+        task.stage(), index, outcome.toBytes(), written, Lists.newArrayList(sent.readAll()));
+  }
+
+  /** Stores a borrower's result as its own. If that fails, so does {@link #run}. */
+  void storeResult(Loan result) {
+    synchronized (oneTaskAtATime) {
+      if (done.containsKey(result.stage()) || failure != null) {
+        return;
+      }
+      try {
+        Inbox inbox = beginStage(result.stage());
+        if (inbox != null) {
+          inbox.chunks.close();
+        }
+        result.writes().forEach(writes::add);
+        int firstChunk = sent.size();
+        result.mail().forEach(sent::add);
+        Outcome outcome = Outcome.of(result.head());
+        outcome.times.addLent();
+        done.put(result.stage(), new Done(outcome, firstChunk, sent.size()));
+      } catch (RuntimeException e) {
+        failure = e;
       }
     }
   }

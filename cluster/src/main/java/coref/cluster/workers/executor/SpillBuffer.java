@@ -50,6 +50,10 @@ final class SpillBuffer {
     return chunks.size();
   }
 
+  synchronized long bytes() {
+    return chunks.stream().mapToLong(Chunk::length).sum();
+  }
+
   synchronized void add(byte[] bytes) {
     requireOpen();
     if (budget.left.addAndGet(-bytes.length) >= 0) {

@@ -108,7 +108,8 @@ public final class Worker implements RpcServer.RpcHandler {
           .filter(attempts::containsKey)
           .forEach(open -> attempts.get(open).renewLease());
     }
-    return new Heartbeat.Reply(version, term, attempts.isEmpty() ? 0 : machine.progress(), machine.isCold());
+    return new Heartbeat.Reply(
+        version, term, attempts.isEmpty() ? 0 : machine.progress(), machine.isCold());
   }
 
   /** Whether to obey a distributor of this term. If it is a new one, the old one's work ends. */
@@ -186,9 +187,10 @@ public final class Worker implements RpcServer.RpcHandler {
     Map<Integer, ResidentShard> shards = before == null ? new TreeMap<>() : before.supersede();
     while (segments.hasMore()) {
       int shard = segments.count();
-      shards.putIfAbsent(shard, open(view, shard, Segment.read(new ByteReader(segments.bytes()))));
+      shards.putIfAbsent(shard, open(view, shard, segments.bytes()));
     }
-    Participant attempt = new Participant(peers, shards, loop, machine);
+    Participant attempt =
+        new Participant(peers, shards, loop, machine, (shard, files) -> open(view, shard, files));
     attempts.put(view.id.attempt(), attempt);
     if (!view.shardsOf(peers.self()).allMatch(shards::containsKey)) {
       end(attempt::equals);
@@ -197,12 +199,14 @@ public final class Worker implements RpcServer.RpcHandler {
     return completedFuture(new Outcome());
   }
 
-  private ResidentShard open(View view, int shard, List<Segment> base) {
+  private ResidentShard open(View view, int shard, byte[] segments) {
+    List<Segment> base = Segment.read(new ByteReader(segments));
     Sharding sharding = new Sharding(view.shards());
     ResidentShard.Rows rows =
         (stage, earlier, mail) ->
             machine.run(new ShardTask(stage, sharding, shard, base), earlier, mail);
-    return new ResidentShard(shard, rows, view.settings.batchBytes(), liveBudget, sentBudget);
+    return new ResidentShard(
+        shard, segments, rows, view.settings.batchBytes(), liveBudget, sentBudget);
   }
 
   private CompletableFuture<Outcome> deposed() {

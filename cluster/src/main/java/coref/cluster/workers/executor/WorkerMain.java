@@ -1,9 +1,5 @@
 package coref.cluster.workers.executor;
 
-import coref.cluster.rpc.RpcClient.PeerAddress;
-import coref.cluster.zookeeper.ClusterMember;
-import coref.cluster.warmup.WorkerWarmup;
-import coref.cluster.process.WorkerPriority;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.Release;
 import coref.cluster.placement.PlacementCache;
@@ -12,10 +8,13 @@ import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.process.WorkerPriority;
 import coref.cluster.rpc.EventLoop;
+import coref.cluster.rpc.RpcClient.PeerAddress;
 import coref.cluster.rpc.RpcServer;
 import coref.cluster.storage.ClusterStorage;
+import coref.cluster.warmup.WorkerWarmup;
 import coref.cluster.workers.protocol.Scheduler;
 import coref.cluster.workers.protocol.Transport;
+import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.lsm.SegmentCache;
@@ -55,8 +54,7 @@ public final class WorkerMain {
     curator.blockUntilConnected();
     ClusterStorage storage = ClusterStorage.open(node, curator);
     MembershipCache members = new MembershipCache(curator);
-    storage.setPreferredNodes(
-        new PreferredBookies(new PlacementCache(curator), members));
+    storage.setPreferredNodes(new PreferredBookies(new PlacementCache(curator), members));
     TaskEnvironment environment =
         new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
     EventLoop loop = new EventLoop();

@@ -26,7 +26,12 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
    */
   public record Reply(String version, long term, long progress, boolean cold) {
     public byte[] toBytes() {
-      return new ByteWriter().string(version).varint(term).fixed64(progress).varint(cold ? 1 : 0).toBytes();
+      return new ByteWriter()
+          .string(version)
+          .varint(term)
+          .fixed64(progress)
+          .varint(cold ? 1 : 0)
+          .toBytes();
     }
 
     public static Reply of(byte[] bytes) {

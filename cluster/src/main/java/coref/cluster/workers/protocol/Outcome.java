@@ -28,6 +28,9 @@ public final class Outcome {
   /** Of all writes and mail. A stage that is run again must give the same. */
   public long digest;
 
+  /** In the answer to a borrower, the task that it is lent, if any. */
+  public byte[] loan = new byte[0];
+
   public long bytesSent;
   public long bytesReceived;
   public long taskNanos;
@@ -119,6 +122,7 @@ public final class Outcome {
     out.varint(lastNodeNanos).varint(lastNodeCpuNanos).varint(lastNode).varint(sums.size());
     sums.forEach((name, sum) -> out.string(name).signed(sum));
     times.writeTo(out);
+    out.bytes(loan);
     payloads.forEach(payload -> out.varint(payload.shard).bytes(payload.bytes));
     return out.toBytes();
   }
@@ -152,6 +156,7 @@ public final class Outcome {
       outcome.sums.put(in.internedString(), in.signed());
     }
     outcome.times.readFrom(in);
+    outcome.loan = in.bytes();
     while (in.hasMore()) {
       outcome.payloads.add(new Payload(in.count(), in.bytes()));
     }

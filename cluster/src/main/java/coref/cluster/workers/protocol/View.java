@@ -29,9 +29,16 @@ public final class View {
   public final List<PeerAddress> nodes;
   public final ExchangeSettings settings;
   private final int[] runners;
+  private final int[] secondHolders;
   private final int columns;
 
-  public View(Id id, List<PeerAddress> nodes, int[] runners, ExchangeSettings settings) {
+  public View(
+      Id id,
+      List<PeerAddress> nodes,
+      int[] runners,
+      int[] secondHolders,
+      ExchangeSettings settings) {
+    this.secondHolders = secondHolders;
     this.id = id;
     this.nodes = nodes;
     this.runners = runners;
@@ -45,6 +52,11 @@ public final class View {
 
   public int runner(int shard) {
     return runners[shard];
+  }
+
+  /** Another node that has the shard's files; or else its runner. */
+  public int secondHolder(int shard) {
+    return secondHolders[shard];
   }
 
   public IntStream shardsOf(int node) {
@@ -85,6 +97,7 @@ public final class View {
     nodes.forEach(node -> out.string(node.host()).varint(node.port()));
     out.varint(runners.length);
     IntStream.of(runners).forEach(out::varint);
+    IntStream.of(secondHolders).forEach(out::varint);
     return out.toBytes();
   }
 
@@ -97,6 +110,7 @@ public final class View {
       nodes.add(new PeerAddress(in.internedString(), in.count()));
     }
     int[] runners = IntStream.range(0, in.items()).map(shard -> in.count()).toArray();
-    return new View(id, nodes, runners, settings);
+    int[] secondHolders = IntStream.of(runners).map(runner -> in.count()).toArray();
+    return new View(id, nodes, runners, secondHolders, settings);
   }
 }

@@ -23,7 +23,7 @@ class ResidentShardTest {
 
   private ResidentShard shard(ResidentShard.Rows rows) {
     SpillBuffer.Budget none = new SpillBuffer.Budget(new AtomicLong(), folder);
-    return new ResidentShard(0, rows, 1, none, none);
+    return new ResidentShard(0, new byte[0], rows, 1, none, none);
   }
 
   @Test
