@@ -25,8 +25,11 @@ import org.apache.curator.framework.recipes.leader.LeaderLatchListener;
  * has ended, and the {@link SilentLeaderCheck} once the whole node is silent.
  */
 final class DistributorElection {
-  /** A candidate moves up when the leader is lost, and its core is then needed for catching up. */
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(30);
+  /**
+   * A candidate moves up when the leader is lost, and its core is then needed for catching up. But
+   * in a rolling restart it has to be ready before the next node stops.
+   */
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(3);
 
   private final CuratorFramework curator;
   private final LeaderLatch latch;
