@@ -7,6 +7,8 @@ import coref.cluster.process.DiskProbe;
 import coref.cluster.workers.Engine;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.cluster.zookeeper.ClusterMembers;
+import java.util.function.UnaryOperator;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -51,16 +53,17 @@ public final class DistributorCandidate {
                 exit(curator);
               });
       // On Spark a successor starts cold, which costs far more than a short pause of the leader.
-      if (Engine.isResident(node)) {
-        SilentLeaderCheck.start(node, election);
-      }
+      UnaryOperator<ClusterMembers> workers =
+          Engine.isResident(node)
+              ? SilentLeaderCheck.start(node, election)::withoutSilentNode
+              : UnaryOperator.identity();
       election.awaitNextInLine();
       StandbyDistributor standby = StandbyDistributor.prepare(node, curator, servers);
       standby.warmUpInBackground();
       LOG.info("Ready to lead");
       String leaderZnode = election.awaitLeadership();
       LOG.info("Elected as {}", leaderZnode);
-      new DistributorTerm(node, curator, leaderZnode, standby).run();
+      new DistributorTerm(node, curator, leaderZnode, standby, workers).run();
     } catch (Exception | Error e) {
       LOG.error("Resigning", e);
     }

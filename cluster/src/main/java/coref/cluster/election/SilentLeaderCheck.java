@@ -9,6 +9,9 @@ import coref.cluster.process.Watchdog;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
@@ -38,19 +41,26 @@ final class SilentLeaderCheck {
     CompletableFuture<Boolean> ping(NodeAddress node, NodePort port);
   }
 
+  private record Verdict(NodeAddress silentNode, long nanos) {}
+
   private final NodeAddress self;
+  private final Duration session;
+  private final LongSupplier nanoTime;
   private final Pings pings;
   private final int maxSilentRounds;
   private String suspect = "";
   private int silentRounds;
+  private volatile Verdict verdict;
 
-  SilentLeaderCheck(NodeAddress self, Pings pings, int maxSilentRounds) {
+  SilentLeaderCheck(NodeAddress self, Pings pings, int maxSilentRounds, Duration session, LongSupplier nanoTime) {
+    this.session = session;
+    this.nanoTime = nanoTime;
     this.self = self;
     this.pings = pings;
     this.maxSilentRounds = maxSilentRounds;
   }
 
-  static void start(NodeConfig node, DistributorElection election) throws IOException {
+  static SilentLeaderCheck start(NodeConfig node, DistributorElection election) throws IOException {
     StatusClient client = StatusClient.of(node);
     Pings pings =
         (peer, port) ->
@@ -60,11 +70,12 @@ final class SilentLeaderCheck {
                 .exceptionallyCompose(failure -> new CompletableFuture<>())
                 .completeOnTimeout(false, ROUND.toMillis(), MILLISECONDS);
     SilentLeaderCheck check =
-        new SilentLeaderCheck(node.address(), pings, 2 + node.timeoutFactor());
+        new SilentLeaderCheck(node.address(), pings, 2 + node.timeoutFactor(), Duration.ofMillis(ZooKeeperClients.sessionMillis(node)), System::nanoTime);
     Watchdog.repeat(
         "leader-check",
         PAUSE,
         () -> election.leaderToSucceed().ifPresent(leader -> check.watch(node, election, leader)));
+    return check;
   }
 
   private void watch(NodeConfig node, DistributorElection election, ChildData leader) {
@@ -95,6 +106,24 @@ final class SilentLeaderCheck {
     int before = leaderZnode.equals(suspect) ? silentRounds : 0;
     suspect = leaderZnode;
     silentRounds = silent ? before + 1 : 0;
-    return silentRounds >= maxSilentRounds;
+    if (silentRounds < maxSilentRounds) {
+      return false;
+    }
+    verdict = new Verdict(leader, nanoTime.getAsLong());
+    return true;
+  }
+
+  /**
+   * The members without a node that was just found silent. It counts as live until its session
+   * ends, and the first epoch would wait for its worker to time out as well.
+   */
+  ClusterMembers withoutSilentNode(ClusterMembers members) {
+    Verdict last = verdict;
+    if (last == null || nanoTime.getAsLong() - last.nanos > session.toNanos()) {
+      return members;
+    }
+    return new ClusterMembers(
+        members.all().stream().filter(it -> !it.address().equals(last.silentNode)).toList(),
+        members.voters());
   }
 }

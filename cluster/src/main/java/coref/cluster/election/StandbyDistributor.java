@@ -30,7 +30,7 @@ record StandbyDistributor(
 
   /**
    * Makes the reads with which a term begins, so that their classes are loaded, their connections
-   * are open and the model is in memory. It writes nothing, and an election does not wait for it.
+   * are open and the model is in memory. An election does not wait for it.
    */
   void warmUpInBackground() {
     ThreadPools.background("warm-up").newThread(this::warmUp).start();

@@ -43,7 +43,7 @@ final class DistributorTermTest {
             new StandbyDistributor(
                 storage, members, (node, shards, manifest) -> new CompletableFuture<>());
 
-        var unused = new DistributorTerm(fixture.node(0), unreliable(curator), LEADER, standby);
+        var unused = new DistributorTerm(fixture.node(0), unreliable(curator), LEADER, standby, all -> all);
       }
     }
     assertThat(failingOnce).isEmpty();

@@ -5,6 +5,9 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodePort;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.ClusterMembers;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Random;
@@ -14,6 +17,7 @@ final class SilentLeaderCheckTest {
   private static final NodeAddress SELF = new NodeAddress("self", 7000);
   private static final NodeAddress LEADER = new NodeAddress("leader", 7000);
   private static final int ROUNDS = 3;
+  private static final Duration SESSION = Duration.ofSeconds(10);
 
   private enum Fault {
     NONE,
@@ -34,15 +38,14 @@ final class SilentLeaderCheckTest {
   }
 
   private Fault fault;
+  private long nanos;
 
   @Test
   void aLeaderIsDeposedExactlyWhenItsWholeNodeHasBeenSilentForTheLastRoundsOfItsTerm() {
     int verdicts = 0;
     for (int seed = 0; seed < 200; seed++) {
       Random random = new Random(seed);
-      SilentLeaderCheck check =
-          new SilentLeaderCheck(
-              SELF, (node, port) -> completedFuture(fault.answers(node, port)), ROUNDS);
+      SilentLeaderCheck check = newCheck();
       for (int term = 0; term < 10; term++) {
         List<Fault> history = new ArrayList<>();
         for (int round = random.nextInt(20); round >= 0; round--) {
@@ -61,5 +64,27 @@ final class SilentLeaderCheckTest {
       fault = null;
     }
     assertThat(verdicts).isPositive();
+  }
+
+  @Test
+  void aSilentNodeGetsNoWorkUntilItsSessionWouldHaveEnded() {
+    ClusterMember self = new ClusterMember("self", SELF, "", true, false);
+    ClusterMember leader = new ClusterMember("leader", LEADER, "", true, false);
+    ClusterMembers members = new ClusterMembers(List.of(leader, self), List.of(LEADER, SELF));
+    SilentLeaderCheck check = newCheck();
+    fault = Fault.NODE_IS_SILENT;
+
+    while (!check.staysSilent("term", LEADER)) {
+      assertThat(check.withoutSilentNode(members)).isEqualTo(members);
+    }
+
+    assertThat(check.withoutSilentNode(members).all()).containsExactly(self);
+    nanos += SESSION.plusMillis(1).toNanos();
+    assertThat(check.withoutSilentNode(members)).isEqualTo(members);
+  }
+
+  private SilentLeaderCheck newCheck() {
+    return new SilentLeaderCheck(
+        SELF, (node, port) -> completedFuture(fault.answers(node, port)), ROUNDS, SESSION, () -> nanos);
   }
 }
