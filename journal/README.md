@@ -113,6 +113,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Zones](zones.md)
 - [Voters that are new, or wrong](voters-that-are-new-or-wrong.md)
 - [Where the seconds went when a node was lost](losing-a-leader-quickly.md)
+- [Passing the distributor's post on](handing-over.md)
 - [Reading from nodes that may be stale, paused or gone](reading-shards-that-may-be-wrong.md)
 - [Saying no to a feed, and knowing when it is in](backpressure-and-waiting.md)
 

@@ -53,6 +53,7 @@ public final class DistributorCandidate {
                 exit(curator);
               });
       // On Spark a successor starts cold, which costs far more than a short pause of the leader.
+      // See journal/handing-over.md.
       UnaryOperator<ClusterMembers> workers =
           Engine.isResident(node)
               ? SilentLeaderCheck.start(node, election)::withoutSilentNode

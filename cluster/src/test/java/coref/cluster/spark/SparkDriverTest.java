@@ -373,23 +373,24 @@ class SparkDriverTest {
     }
   }
 
-  /** Spark skips an executor that it has asked a master to kill, even if that request was lost. */
+  /** Spark itself would wait for the master to agree, and asks it only once. */
   @Test
   @Order(15)
   void aSilentExecutorIsRemovedWithoutTheMasterAndTheDriverGoesOn() throws Exception {
     ProcessHandle victim = fixture.executor("node_1");
-    markForRemoval(victim);
+    SparkTestCluster.signal(fixture.master, "STOP");
     SparkTestCluster.signal(victim, "STOP");
     try {
       while (fixture.driver.executors().contains("node_1")) {
         assertThat(fixture.driver.isStopped()).isFalse();
         Thread.sleep(100);
       }
-      assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
     } finally {
+      SparkTestCluster.signal(fixture.master, "CONT");
       SparkTestCluster.signal(victim, "CONT");
     }
     awaitExecutors();
+    assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
     assertThat(fixture.driver.isStopped()).isFalse();
   }
 

@@ -33,6 +33,7 @@ import java.util.TreeMap;
 final class SparkTestCluster implements AutoCloseable {
   final ShardPlacement placement;
   SparkDriver driver;
+  ProcessHandle master;
 
   private final Path dir;
   private final List<NodeAddress> addresses = new ArrayList<>();
@@ -69,7 +70,7 @@ final class SparkTestCluster implements AutoCloseable {
         if (child.main() == SparkWorkerMain.class) {
           workers.put(name(i), start(nodes.get(i), child));
         } else if (i == 0) {
-          start(nodes.get(i), child);
+          master = start(nodes.get(i), child).toHandle();
         }
       }
     }
