@@ -8,15 +8,15 @@ import coref.cluster.config.NodePort;
 import coref.cluster.process.Watchdog;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.rpc.StatusClient;
-import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.ClusterMembers;
+import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.ZooKeeperClients;
-import java.util.function.LongSupplier;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.LongSupplier;
 import org.apache.curator.framework.recipes.cache.ChildData;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -52,7 +52,8 @@ final class SilentLeaderCheck {
   private int silentRounds;
   private volatile Verdict verdict;
 
-  SilentLeaderCheck(NodeAddress self, Pings pings, int maxSilentRounds, Duration session, LongSupplier nanoTime) {
+  SilentLeaderCheck(
+      NodeAddress self, Pings pings, int maxSilentRounds, Duration session, LongSupplier nanoTime) {
     this.session = session;
     this.nanoTime = nanoTime;
     this.self = self;
@@ -70,7 +71,12 @@ final class SilentLeaderCheck {
                 .exceptionallyCompose(failure -> new CompletableFuture<>())
                 .completeOnTimeout(false, ROUND.toMillis(), MILLISECONDS);
     SilentLeaderCheck check =
-        new SilentLeaderCheck(node.address(), pings, 2 + node.timeoutFactor(), Duration.ofMillis(ZooKeeperClients.sessionMillis(node)), System::nanoTime);
+        new SilentLeaderCheck(
+            node.address(),
+            pings,
+            2 + node.timeoutFactor(),
+            Duration.ofMillis(ZooKeeperClients.sessionMillis(node)),
+            System::nanoTime);
     Watchdog.repeat(
         "leader-check",
         PAUSE,

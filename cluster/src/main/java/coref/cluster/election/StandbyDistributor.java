@@ -7,10 +7,10 @@ import coref.cluster.zookeeper.MembershipCache;
 import coref.store.ThreadPools;
 import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
-import org.slf4j.Logger;
-import org.slf4j.LoggerFactory;
 import java.io.IOException;
 import org.apache.curator.framework.CuratorFramework;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * All of a term that can be made ready before the election. Spark's driver cannot: the master might
@@ -42,7 +42,8 @@ record StandbyDistributor(
       var unusedAttempts = storage.pointer().progress().attempts();
       var unusedCut = storage.log().cut(latest.cut());
       if (latest.resolution().model() != null) {
-        var unusedModel = BlobModelStore.load(storage.blobs(), latest.resolution().model().address());
+        var unusedModel =
+            BlobModelStore.load(storage.blobs(), latest.resolution().model().address());
       }
     } catch (IOException | RuntimeException e) {
       // A model of an earlier format cannot be read, for one. The term reports what matters.

@@ -22,7 +22,7 @@ import org.junit.jupiter.api.io.TempDir;
 
 @Tag("slow")
 final class DistributorTermTest {
-  private static final String LEADER = "/test/leader";
+  private static final String LEADER = "/test/leader-0000000001";
 
   /** The stored placement is read by the first, and the servers that are down by the second. */
   private final Set<String> failingOnce = new HashSet<>(Set.of("getData", "getChildren"));
@@ -43,7 +43,8 @@ final class DistributorTermTest {
             new StandbyDistributor(
                 storage, members, (node, shards, manifest) -> new CompletableFuture<>());
 
-        var unused = new DistributorTerm(fixture.node(0), unreliable(curator), LEADER, standby, all -> all);
+        var unused =
+            new DistributorTerm(fixture.node(0), unreliable(curator), LEADER, standby, all -> all);
       }
     }
     assertThat(failingOnce).isEmpty();

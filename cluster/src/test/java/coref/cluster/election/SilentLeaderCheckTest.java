@@ -85,6 +85,10 @@ final class SilentLeaderCheckTest {
 
   private SilentLeaderCheck newCheck() {
     return new SilentLeaderCheck(
-        SELF, (node, port) -> completedFuture(fault.answers(node, port)), ROUNDS, SESSION, () -> nanos);
+        SELF,
+        (node, port) -> completedFuture(fault.answers(node, port)),
+        ROUNDS,
+        SESSION,
+        () -> nanos);
   }
 }
