@@ -93,6 +93,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private final long refitRequests;
   private final long expectedCorpus;
   private final long mentions;
+  private final Optional<BaseLoad> baseLoad;
   private final PassPlan plan;
   private final MentionInput input;
   private Counters totals = new Counters();
@@ -124,9 +125,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     this.refitRequests = refitRequests;
     this.expectedCorpus = expectedCorpus;
     this.mentions = cut.mentionsSince(base.cut());
-    long held = base.resolution().mentions();
     LogMentionInput log = LogMentionInput.between(base.cut(), cut);
-    this.plan = PassPlan.of(log, held, expectedCorpus > 0, search, base.sharding().shards());
+    this.baseLoad = BaseLoad.of(base, log, environment.storage(), attempts.current().failures());
+    this.plan = PassPlan.of(log, baseLoad.isPresent(), search, base.sharding().shards());
     this.input = log;
     ResolutionState start =
         base.resolution()
@@ -275,16 +276,13 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     if (action != null) {
       return PassSpec.of(mentionsOf(scope), new RecoveryPass(action, scope.keys(), error));
     }
-    PassSpec spec = PassSpec.of(mentionsOf(scope), kindOf(scope, last));
+    PassSpec spec = PassSpec.of(mentionsOf(scope), kindOfNextPass());
     return isolated && last ? spec.endingRecovery() : spec;
   }
 
-  private PassKind kindOf(PassScope scope, boolean last) {
-    long before = base.resolution().mentions();
-    boolean cheapToRescore = search.passes(before, base.sharding().shards()) == 1;
-    MentionInput unread = first && cheapToRescore ? plan.unreadAfter(scope) : null;
-    if (plan.isByName(scope) || unread != null) {
-      return new PassKind.ByName(before, before + mentions, last, unread);
+  private PassKind kindOfNextPass() {
+    if (baseLoad.isPresent()) {
+      return baseLoad.get().kindAfter(built.resolution());
     }
     return expectedCorpus > 0 && first ? new PassKind.LoadStart(expectedCorpus) : PassKind.ORDINARY;
   }

@@ -1,25 +1,19 @@
 package coref.distributor;
 
-import static coref.store.log.NamePartitioner.PARTITIONS;
-import static coref.store.log.NamePartitioner.partitionOf;
-
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.Mention;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
-import coref.store.log.LogEntry;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
 import java.util.ArrayList;
-import java.util.Arrays;
+import java.util.Comparator;
 import java.util.List;
-import java.util.PrimitiveIterator;
-import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
+import java.util.stream.IntStream;
 
 /** The mentions between two cuts of the ingest log, divided by entries. */
 record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDecisions {
@@ -36,20 +30,6 @@ record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDec
     /** With an estimate of its mentions, which is at least one so that it is read. */
     StreamRange between(long from, long to) {
       return new StreamRange(stream, from, to, Math.max(1, mentions * (to - from) / (end - first)));
-    }
-
-    StreamRange head(int oneIn) {
-      return between(first, endOfHead(oneIn));
-    }
-
-    StreamRange tail(int oneIn) {
-      return between(endOfHead(oneIn), end);
-    }
-
-    /** In whole sets of partitions if it has any, so that it favours no names. */
-    private long endOfHead(int oneIn) {
-      long entries = (end - first + oneIn - 1) / oneIn;
-      return first + (entries < PARTITIONS ? entries : entries / PARTITIONS * PARTITIONS);
     }
   }
 
@@ -80,67 +60,26 @@ record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDec
     return ranges.stream().mapToLong(range -> range.end - range.first).sum();
   }
 
-  /** The first entries of each stream, which are about one in so many. */
-  LogMentionInput head(int oneIn) {
-    return new LogMentionInput(ranges.stream().map(range -> range.head(oneIn)).toList());
-  }
-
-  /** What {@link #head} leaves. */
-  LogMentionInput tail(int oneIn) {
-    return new LogMentionInput(ranges.stream().map(range -> range.tail(oneIn)).toList());
-  }
-
-  /**
-   * One of several inputs that together hold what this one does, divided by name. The partitions
-   * are concatenated, and each input takes an equal range. It reads only the entries that overlap
-   * its range.
-   */
-  MentionInput byName(int index, int of) {
-    return byName(index, index + 1, of);
-  }
-
-  /** All such sources from one index up to another, which is left out. */
-  MentionInput byName(int from, int to, int of) {
-    int lowest = PARTITIONS * from / of;
-    int highest = (PARTITIONS * to - 1) / of;
-    return (WithDecisions)
-        (part, parts, mentions, decisions) -> {
-          for (StreamRange range : rangesOf(part, parts)) {
-            long[] entries =
-                LongStream.range(range.first, range.end)
-                    .filter(
-                        entry -> {
-                          int partition = partitionOf(range.stream, entry);
-                          return lowest <= partition && partition <= highest;
-                        })
-                    .toArray();
-            PrimitiveIterator.OfLong read = Arrays.stream(entries).iterator();
-            Consumer<LogEntry> reader =
-                batch -> {
-                  long size = batch.mentions();
-                  long[] place = {size * partitionOf(range.stream, read.nextLong())};
-                  BooleanSupplier ours =
-                      () -> {
-                        long index = place[0]++ * of / (size * PARTITIONS);
-                        return from <= index && index < to;
-                      };
-                  batch.forEach(onlyIf(ours, mentions), onlyIf(ours, decisions));
-                };
-            try {
-              TaskEnvironment.current().storage().log().read(range.stream, entries, reader);
-            } catch (IOException e) {
-              throw new UncheckedIOException(e);
-            }
-          }
-        };
-  }
-
-  private static <T> Consumer<T> onlyIf(BooleanSupplier wanted, Consumer<T> consumer) {
-    return item -> {
-      if (wanted.getAsBoolean()) {
-        consumer.accept(item);
+  /** One of several inputs that together hold what this one does: a stretch of each stream. */
+  LogMentionInput stretch(int index, int of) {
+    List<StreamRange> stretches = new ArrayList<>();
+    for (StreamRange range : ranges) {
+      long entries = range.end - range.first;
+      long first = range.first + entries * index / of;
+      long end = range.first + entries * (index + 1) / of;
+      if (first < end) {
+        stretches.add(range.between(first, end));
       }
-    };
+    }
+    return new LogMentionInput(stretches);
+  }
+
+  /** Up to so many ranges, which begin at even distances. */
+  List<StreamRange> rangesAcross(int count) {
+    return IntStream.range(0, count)
+        .mapToObj(part -> rangesOf(part, count))
+        .flatMap(own -> own.stream().max(Comparator.comparingLong(StreamRange::mentions)).stream())
+        .toList();
   }
 
   @Override

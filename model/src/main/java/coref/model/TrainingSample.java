@@ -26,6 +26,7 @@ import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.function.Function;
+import java.util.function.Predicate;
 import java.util.function.Supplier;
 import java.util.stream.Stream;
 
@@ -43,6 +44,7 @@ public final class TrainingSample {
   private static final int BY_SURNAME_BLOCK = 15_000;
   private static final int PER_SURNAME_BLOCK = 400;
   private static final int BY_PERSON = 80_000;
+  private static final int UNEVEN_PARTS = 4;
 
   /**
    * If only one mention in this many is drawn, a word that the sample lacks may have a hundred
@@ -80,10 +82,13 @@ public final class TrainingSample {
    * take about as many bytes as a sample of the whole.
    */
   public TrainingSample(int parts) {
+    this(parts, share(PER_SURNAME_BLOCK, parts), 0);
+  }
+
+  private TrainingSample(int parts, int perGroup, int spareRoom) {
     uniform = new GroupReservoir(share(UNIFORM, parts), 1);
-    surnameBlocks =
-        new GroupReservoir(share(BY_SURNAME_BLOCK, parts), share(PER_SURNAME_BLOCK, parts));
-    variants = new NameVariantSample(share(BY_PERSON, parts), share(PER_SURNAME_BLOCK, parts));
+    surnameBlocks = new GroupReservoir(share(BY_SURNAME_BLOCK, parts) + spareRoom, perGroup);
+    variants = new NameVariantSample(share(BY_PERSON, parts) + spareRoom, perGroup);
   }
 
   /** With a margin for chance, so that the parts nearly always hold all that the whole would. */
@@ -93,20 +98,24 @@ public final class TrainingSample {
   }
 
   public void offer(Mention mention) {
-    offer(mention, () -> mention);
+    offer(mention, ParsedName.of(mention));
+  }
+
+  /** The same, for a caller that has read the name already. */
+  public void offer(Mention mention, ParsedName name) {
+    offer(mention, name, () -> mention);
   }
 
   /** Offers a mention in its binary form, of which no more is decoded than the sample needs. */
   public void offer(byte[] mention) {
-    offer(
-        Mention.readHead(new ByteReader(mention)), () -> Mention.readFrom(new ByteReader(mention)));
+    Mention head = Mention.readHead(new ByteReader(mention));
+    offer(head, ParsedName.of(head), () -> Mention.readFrom(new ByteReader(mention)));
   }
 
-  private void offer(Mention mention, Supplier<Mention> whole) {
+  private void offer(Mention mention, ParsedName name, Supplier<Mention> whole) {
     offered[mention.type().ordinal()]++;
     // Shards are ranges of the id's hash, and must not be ranges of this one.
     long id = Hashes.of(Hashes.of(mention.id()), UNIFORM);
-    ParsedName name = ParsedName.of(mention);
     long surnameBlock = surnameBlockOf(mention.type(), name);
     if (mention.type() == Mention.Type.PERSON) {
       variants.offer(whole.get(), name.words());
@@ -128,16 +137,6 @@ public final class TrainingSample {
   private static long surnameBlockOf(Mention.Type type, ParsedName name) {
     return Hashes.of(
         type.ordinal(), WordNormalizer.phoneticCode(name.surname(type == Mention.Type.PERSON)));
-  }
-
-  /** Whether a sample with this {@link #surnameBlockLimit} wants the mention's surname. */
-  public static boolean isBelow(long surnameBlockLimit, Mention mention) {
-    return surnameBlockOf(mention.type(), ParsedName.of(mention)) < surnameBlockLimit;
-  }
-
-  /** It takes no surname with this hash or a higher one, whatever more is offered. */
-  public long surnameBlockLimit() {
-    return surnameBlocks.limit();
   }
 
   /** Only what the features are read from, so that its size is bounded. */
@@ -175,6 +174,41 @@ public final class TrainingSample {
     surnameBlocks.writeTo(out);
     variants.writeTo(out);
     return out.toBytes();
+  }
+
+  /**
+   * As much of it as {@link #merge} needs of one of so many parts of a corpus. They need not be
+   * random shares: one may be {@value #UNEVEN_PARTS} times the mean, and hold whole surname blocks.
+   */
+  public byte[] toBytesAsPart(int parts) {
+    TrainingSample part =
+        new TrainingSample(
+            Math.max(1, parts / UNEVEN_PARTS), PER_SURNAME_BLOCK, 2 * PER_SURNAME_BLOCK);
+    part.merge(toBytes());
+    return part.toBytes();
+  }
+
+  /**
+   * Adds those of another sample's mentions of one type that are wanted, and estimates how many of
+   * them were offered.
+   */
+  public void mergeOnly(TrainingSample other, Mention.Type type, Predicate<Mention> wanted) {
+    List<Mention> drawn = other.uniformMentions(type);
+    double share =
+        drawn.isEmpty() ? 1 : (double) drawn.stream().filter(wanted).count() / drawn.size();
+    long count = Math.round(share * other.offered(type));
+    if (count == 0) {
+      return;
+    }
+    offered[type.ordinal()] += count;
+    Predicate<byte[]> kept = bytes -> decode(bytes).type() == type && wanted.test(decode(bytes));
+    uniform.mergeOnly(other.uniform, kept);
+    surnameBlocks.mergeOnly(other.surnameBlocks, kept);
+    if (type == Mention.Type.PERSON) {
+      ByteWriter names = new ByteWriter();
+      other.variants.writeTo(names);
+      variants.merge(new ByteReader(names.toBytes()));
+    }
   }
 
   /** Of its mentions. */
@@ -253,6 +287,10 @@ public final class TrainingSample {
   /** The mentions that were drawn uniformly. */
   public List<Mention> uniformMentions() {
     return uniform.items().stream().map(TrainingSample::decode).toList();
+  }
+
+  public List<Mention> uniformMentions(Mention.Type type) {
+    return uniformMentions().stream().filter(mention -> mention.type() == type).toList();
   }
 
   /** The sources that it shows. */

@@ -14,9 +14,9 @@ import java.util.stream.Stream;
 public interface BlobStore {
   /** A blob, and the epoch that it was written for. */
   record ListedBlob(long id, long epoch) {
-    /** Whether it was uploaded for a restore, and so belongs to no epoch. */
+    /** Whether it was uploaded for a restore or a base, and so belongs to no epoch. */
     public boolean isStaged() {
-      return epoch >= STAGED || epoch == STAGED_CLAIM;
+      return epoch >= STAGED || epoch == STAGED_CLAIM || epoch == STAGED_SURVEY;
     }
   }
 
@@ -49,6 +49,9 @@ public interface BlobStore {
 
   /** The same for a blob that says, by being there, that a restore is about to be published. */
   long STAGED_CLAIM = AUDIT - 1;
+
+  /** The same for the survey of one part of a base. It is the lowest of these numbers. */
+  long STAGED_SURVEY = STAGED_CLAIM - 1;
 
   /**
    * Stores a copy of the file and returns its id, once it is as durable as an acknowledged mention.
@@ -143,8 +146,8 @@ public interface BlobStore {
   List<ListedBlob> list() throws IOException;
 
   /**
-   * Those of {@link #STAGED_NOTE} or {@link #STAGED_CLAIM}, cheaply. It has each one that was
-   * stored before the call.
+   * Those of one kind other than {@link #STAGED}, cheaply. It has each one that was stored before
+   * the call.
    */
   default List<ListedBlob> listStaged(long kind) throws IOException {
     return list().stream().filter(blob -> blob.epoch() == kind).toList();

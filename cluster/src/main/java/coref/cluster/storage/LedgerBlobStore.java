@@ -84,7 +84,7 @@ final class LedgerBlobStore implements BlobStore {
     boolean many = epoch == STAGED || epoch == AUDIT;
     int folder = many ? ThreadLocalRandom.current().nextInt(LedgerIds.STREAMS) : 0;
     long id = put(file, epoch, folder, Map.of());
-    if (epoch >= STAGED_CLAIM) { // For the others, the publish of their epoch does this.
+    if (epoch >= STAGED_SURVEY) { // For the others, the publish of their epoch does this.
       LedgerClient client = ledgers.get();
       client.confirmDurable(() -> LedgerZnodes.areClosed(client.zooKeeper(), List.of(id)));
     }

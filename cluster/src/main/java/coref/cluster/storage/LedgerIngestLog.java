@@ -20,7 +20,6 @@ import java.util.Set;
 import java.util.SortedMap;
 import java.util.TreeMap;
 import java.util.function.Consumer;
-import java.util.stream.LongStream;
 import org.apache.bookkeeper.client.api.ReadHandle;
 
 /**
@@ -75,15 +74,10 @@ final class LedgerIngestLog implements IngestLog {
   @Override
   public void read(long stream, long first, long end, Consumer<LogEntry> consumer)
       throws IOException {
-    read(stream, LongStream.range(first, end).toArray(), consumer);
-  }
-
-  @Override
-  public void read(long stream, long[] entries, Consumer<LogEntry> consumer) throws IOException {
-    if (entries.length > 0) {
+    if (first < end) {
       ReadHandle ledger = ledgers.get().open(stream);
       try {
-        ledgers.get().read(ledger, entries, entry -> consumer.accept(decode(entry)));
+        ledgers.get().read(ledger, first, end, entry -> consumer.accept(decode(entry)));
       } finally {
         var unused = ledger.closeAsync();
       }

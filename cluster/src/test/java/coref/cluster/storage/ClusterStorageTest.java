@@ -1,6 +1,5 @@
 package coref.cluster.storage;
 
-import static coref.store.log.NamePartitioner.PARTITIONS;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -31,7 +30,6 @@ import coref.store.StorageContract;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
-import coref.store.log.NamePartitioner;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.EpochReport;
@@ -62,8 +60,6 @@ import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
-import java.util.stream.IntStream;
-import java.util.stream.LongStream;
 import java.util.stream.Stream;
 import javax.net.ssl.SSLContext;
 import org.apache.bookkeeper.client.api.WriteAdvHandle;
@@ -429,29 +425,6 @@ class ClusterStorageTest extends StorageContract {
       some.forEach(it -> all.add(it.bytes()));
     }
     return all;
-  }
-
-  @Test
-  void eachPartitionGetsAnEntryOfItsOwnNumberWhateverCameBefore() throws Exception {
-    IngestLog log = fixture.storage(1).log();
-    Cut before = StorageTestCluster.retry(() -> log.cut(Cut.EMPTY));
-    try (IngestLog.Appender appender = log.appender()) {
-      for (int i = 0; i < 2; i++) {
-        appender.append(batch("alone")).get();
-        var batches = IntStream.range(0, PARTITIONS).mapToObj(number -> batch("p" + number));
-        appender.appendPartitions(batches.toList()).get();
-      }
-    }
-    List<String> ids = new ArrayList<>();
-    for (var stream : log.cut(before).streams().entrySet()) {
-      long[] entries =
-          LongStream.range(before.of(stream.getKey()).entries(), stream.getValue().entries())
-              .filter(entry -> NamePartitioner.partitionOf(stream.getKey(), entry) == 5)
-              .toArray();
-      log.read(stream.getKey(), entries, read -> read.forEach(one -> ids.add(one.id()), null));
-    }
-    ids.removeIf("alone"::equals);
-    assertThat(ids).containsExactly("p5", "p5");
   }
 
   @Test

@@ -242,7 +242,7 @@ public final class GarbageCollector implements AutoCloseable {
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
     return delete(
-        listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.STAGED_CLAIM);
+        listed, blob -> blob.epoch() > published && blob.epoch() < BlobStore.STAGED_SURVEY);
   }
 
   private List<Long> delete(

@@ -1,7 +1,7 @@
 package coref.inference.pass;
 
 import coref.inference.context.RecoveryPass;
-import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.fitting.BaseSurvey;
 
 /**
  * How a pass differs from the ordinary one, which takes any mentions and does all optional work.
@@ -20,15 +20,12 @@ public sealed interface PassKind {
   record LoadStart(long expectedCorpus) implements PassKind {}
 
   /**
-   * Takes an epoch's mentions of some names only.
+   * Takes a stretch of a base that is sent in the order of its names. So it has all mentions of its
+   * names, and the model is fitted to those that are still to come as well.
    *
-   * @param before the size of the corpus before the whole epoch
-   * @param after the most that it can be after it
-   * @param last whether the corpus has all names again after this pass
-   * @param unread what the later passes take, if this one is to begin with a fit to the whole load;
-   *     otherwise null
+   * @param survey what that model is to be fitted to, or null if it has been
    */
-  record ByName(long before, long after, boolean last, MentionInput unread) implements PassKind {}
+  record ByName(BaseSurvey survey) implements PassKind {}
 
   /** Does no optional work, since its epoch has kept failing or regroups decisions in steps. */
   record Recovery(RecoveryPass pass) implements PassKind {}

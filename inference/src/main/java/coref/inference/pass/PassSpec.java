@@ -3,6 +3,7 @@ package coref.inference.pass;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;
 import coref.inference.stages.admission.MentionInput;
+import coref.inference.stages.fitting.BaseSurvey;
 import coref.inference.stages.ids.SettleIds.PublishedSizes;
 
 /**
@@ -66,9 +67,9 @@ public record PassSpec(
     return kind instanceof PassKind.Recovery recovery ? recovery.pass() : null;
   }
 
-  /** Null unless it takes some names only. */
-  public PassKind.ByName byName() {
-    return kind instanceof PassKind.ByName byName ? byName : null;
+  /** Whether it is a {@link PassKind.ByName}. */
+  public boolean isByName() {
+    return kind instanceof PassKind.ByName;
   }
 
   public boolean isRecovery() {
@@ -98,20 +99,13 @@ public record PassSpec(
     return kind instanceof PassKind.LoadStart load ? load.expectedCorpus() : 0;
   }
 
-  /** What later passes take, if a fit is to see that too; otherwise null. */
-  public MentionInput unread() {
-    return byName() == null ? null : byName().unread();
+  /** The survey of the base that it begins, or null. */
+  public BaseSurvey survey() {
+    return kind instanceof PassKind.ByName byName ? byName.survey() : null;
   }
 
   /** Whether it begins with a fit, whatever the model in use. */
   public boolean beginsLoad() {
-    return expectedCorpus() > 0 || unread() != null;
-  }
-
-  /**
-   * Whether the corpus has more of some names than of others after it, which would mislead a fit.
-   */
-  public boolean leavesOutNames() {
-    return byName() != null && !byName().last();
+    return expectedCorpus() > 0;
   }
 }

@@ -8,6 +8,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.TreeMap;
 import java.util.TreeSet;
+import java.util.function.Predicate;
 
 /**
  * A bottom-k sample of groups: keeps the groups with the lowest hashes, as many as fit whole. Of a
@@ -68,11 +69,6 @@ public final class GroupReservoir {
     return group < limit;
   }
 
-  /** It wants the groups below this. More items can only lower it. */
-  public long limit() {
-    return limit;
-  }
-
   /** Whether no group was turned away. */
   public boolean isComplete() {
     return limit == Long.MAX_VALUE;
@@ -126,6 +122,16 @@ public final class GroupReservoir {
     groups.forEach(
         (group, kept) ->
             kept.items.forEach(item -> out.fixed64(group).signed(item.rank).bytes(item.bytes)));
+  }
+
+  /** As {@link #merge}, for some of another's items. */
+  public void mergeOnly(GroupReservoir other, Predicate<byte[]> wanted) {
+    lowerLimit(other.limit);
+    other.groups.forEach(
+        (group, kept) ->
+            kept.items.stream()
+                .filter(item -> wanted.test(item.bytes))
+                .forEach(item -> offer(group, item.rank, item.bytes)));
   }
 
   /** Adds what another wrote. A group that it turned away would be incomplete here, so it goes. */

@@ -63,16 +63,17 @@ public final class WordCounts {
 
     /** Only the mention's type and name are read. */
     public void offer(Mention mention) {
+      offer(mention, ParsedName.of(mention));
+    }
+
+    /** The same, for a caller that has read the name already. */
+    public void offer(Mention mention, ParsedName name) {
       int type = mention.type().ordinal();
       mentions[type]++;
-      ParsedName name = ParsedName.of(mention);
       long whole = IdfKeys.wholeName(name.words(), mention.type() == Mention.Type.PERSON);
       long count = 1L << NAME_BITS | 1L << Math.floorMod(Hashes.of(whole, 0), NAME_BITS);
       for (String word : name.words()) {
-        long key = (TokenizedField.token(IdfKeys.WORD, word) & ~1L) | type;
-        if (counts.size() < MAX_WORDS || counts.containsKey(key)) {
-          add(key, count);
-        }
+        addIfRoom((TokenizedField.token(IdfKeys.WORD, word) & ~1L) | type, count);
       }
     }
 
@@ -80,6 +81,29 @@ public final class WordCounts {
     public void add(long word, long count) {
       long before = counts.get(word);
       counts.put(word, ((before & ~NAMES) + (count & ~NAMES)) | ((before | count) & NAMES));
+    }
+
+    /** All that it has counted, for {@link #merge}. */
+    public byte[] toBytes() {
+      ByteWriter out = new ByteWriter().longs(mentions);
+      counts.forEach((word, count) -> out.fixed64(word).varint(count));
+      return out.toBytes();
+    }
+
+    /** Adds what a counter of other mentions has written. */
+    public void merge(byte[] other) {
+      ByteReader in = new ByteReader(other);
+      long[] more = in.longs();
+      Arrays.setAll(mentions, type -> mentions[type] + more[type]);
+      while (in.hasMore()) {
+        addIfRoom(in.fixed64(), in.varint());
+      }
+    }
+
+    private void addIfRoom(long word, long count) {
+      if (counts.size() < MAX_WORDS || counts.containsKey(word)) {
+        add(word, count);
+      }
     }
 
     public Long2LongMap counts() {

@@ -11,18 +11,17 @@ import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
-/** As many lines of a file as make one request, with their numbers in the file. */
+/** As many lines as make one request, with their places in the files. */
 final class IngestBatch {
-  private static final int BYTES = 1 << 20;
+  static final int BYTES = 1 << 20;
 
-  private final Path file;
+  private final List<Path> files = new ArrayList<>();
   private final List<byte[]> lines = new ArrayList<>();
   private final List<Long> numbers = new ArrayList<>();
   private final boolean replacing;
   private int bytes;
 
-  IngestBatch(Path file, boolean replacing) {
-    this.file = file;
+  IngestBatch(boolean replacing) {
     this.replacing = replacing;
   }
 
@@ -31,7 +30,8 @@ final class IngestBatch {
     return replacing;
   }
 
-  void add(byte[] line, long number) {
+  void add(Path file, long number, byte[] line) {
+    files.add(file);
     lines.add(line);
     numbers.add(number);
     bytes += line.length;
@@ -45,8 +45,17 @@ final class IngestBatch {
     return lines;
   }
 
-  /** Throws for the first bad line, as a gateway would. */
-  void check(CorefClient client) throws IOException, InterruptedException {
+  Path file(int index) {
+    return files.get(index);
+  }
+
+  long number(int index) {
+    return numbers.get(index);
+  }
+
+  /** Returns the lines' mentions. Throws for the first bad line, as a gateway would. */
+  List<Mention> check(CorefClient client) throws IOException, InterruptedException {
+    List<Mention> mentions = new ArrayList<>(lines.size());
     long max = Revisions.BASE_MAX;
     for (int i = 0; i < lines.size(); i++) {
       try {
@@ -58,14 +67,16 @@ final class IngestBatch {
                   latest.path("epoch").asLong(), latest.path("restored_revision").asLong());
           Revisions.check(mention, max);
         }
+        mentions.add(mention);
       } catch (BadInputException e) {
         throw badLine(i, e.getMessage());
       }
     }
+    return mentions;
   }
 
   BadInputException badLine(int index, String detail) {
-    return new BadInputException(file + ":" + numbers.get(index) + ": " + detail);
+    return new BadInputException(file(index) + ":" + number(index) + ": " + detail);
   }
 
   byte[] body() {

@@ -6,6 +6,7 @@ import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.LineReader;
+import coref.model.mentions.Mention;
 import coref.server.client.CorefClient.AcknowledgingGateway;
 import java.io.EOFException;
 import java.io.IOException;
@@ -17,7 +18,6 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
-import java.util.function.Function;
 import java.util.zip.ZipException;
 
 /** Sends files of mentions, and can then wait until a settled snapshot holds them. */
@@ -45,6 +45,20 @@ public final class IngestClient {
   /** Takes a line, with the number by which a message names its place in the file. */
   public interface LineConsumer {
     void accept(byte[] line, long number) throws IOException, InterruptedException;
+  }
+
+  interface BatchConsumer {
+    void accept(IngestBatch batch) throws IOException, InterruptedException;
+  }
+
+  /** Gives batches, one after another. */
+  interface BatchSource {
+    void forEach(BatchConsumer consumer) throws IOException, InterruptedException;
+  }
+
+  /** Takes a batch that is good, with the mentions of its lines. Several threads call it. */
+  interface CheckedBatchConsumer {
+    void accept(IngestBatch batch, List<Mention> mentions) throws IOException, InterruptedException;
   }
 
   private enum Coverage {
@@ -77,8 +91,14 @@ public final class IngestClient {
   /** Throws {@link BadInputException} for a bad line. */
   public void check(List<Path> files, LineFormat format) throws IOException, InterruptedException {
     requireReadable(files);
+    check(files, format, (batch, mentions) -> {});
+  }
+
+  void check(List<Path> files, LineFormat format, CheckedBatchConsumer consumer)
+      throws IOException, InterruptedException {
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
-    forEachBatch(files, format, threads, batch -> () -> batch.check(client));
+    forEachBatch(
+        batchesOf(files, format), threads, batch -> consumer.accept(batch, batch.check(client)));
   }
 
   /** Returns once every mention of these files of NDJSON is acknowledged. */
@@ -88,10 +108,14 @@ public final class IngestClient {
 
   public void send(List<Path> files, LineFormat format) throws IOException, InterruptedException {
     requireReadable(files);
+    send(batchesOf(files, format));
+  }
+
+  void send(BatchSource batches) throws IOException, InterruptedException {
     if (repeat == null) {
       salvagedBefore = lastSalvage();
     }
-    forEachBatch(files, format, parallel, batch -> () -> send(batch));
+    forEachBatch(batches, parallel, this::sendBatch);
   }
 
   /** How many mentions have been acknowledged so far. Any thread may ask. */
@@ -99,7 +123,7 @@ public final class IngestClient {
     return acknowledged.get();
   }
 
-  private static void requireReadable(List<Path> files) {
+  public static void requireReadable(List<Path> files) {
     for (Path file : files) {
       if (Files.isDirectory(file) || !Files.isReadable(file)) {
         throw new BadInputException(file + ": no such file, or not readable; check the path");
@@ -129,33 +153,36 @@ public final class IngestClient {
     }
   }
 
-  private static void forEachBatch(
-      List<Path> files,
-      LineFormat format,
-      int threads,
-      Function<IngestBatch, ParallelTasks.Task> task)
+  private static void forEachBatch(BatchSource batches, int threads, BatchConsumer task)
       throws IOException, InterruptedException {
     try (ParallelTasks tasks = new ParallelTasks(threads)) {
+      batches.forEach(batch -> tasks.start(() -> task.accept(batch)));
+      tasks.awaitAll();
+    }
+  }
+
+  /** Each batch has lines of one file. */
+  private static BatchSource batchesOf(List<Path> files, LineFormat format) {
+    return batches -> {
       for (Path file : files) {
         IngestBatch[] filling = {null};
         format.read(
             file,
             (line, number) -> {
               if (filling[0] == null) {
-                filling[0] = new IngestBatch(file, format.isReplacing(file));
+                filling[0] = new IngestBatch(format.isReplacing(file));
               }
-              filling[0].add(line, number);
+              filling[0].add(file, number, line);
               if (filling[0].isFull()) {
-                tasks.start(task.apply(filling[0]));
+                batches.accept(filling[0]);
                 filling[0] = null;
               }
             });
         if (filling[0] != null) {
-          tasks.start(task.apply(filling[0]));
+          batches.accept(filling[0]);
         }
       }
-      tasks.awaitAll();
-    }
+    };
   }
 
   private synchronized long load() throws IOException, InterruptedException {
@@ -165,7 +192,7 @@ public final class IngestClient {
     return load;
   }
 
-  private void send(IngestBatch batch) throws IOException, InterruptedException {
+  private void sendBatch(IngestBatch batch) throws IOException, InterruptedException {
     long number = batch.isReplacing() ? load() : 0;
     try {
       acknowledgers.add(client.ingest(batch.body(), number));

@@ -18,6 +18,7 @@ import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.HealthMetrics;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.base.BaseEndpoints;
 import coref.server.gateway.endpoints.AuditEndpoints;
 import coref.server.gateway.endpoints.ChangeFeedEndpoint;
 import coref.server.gateway.endpoints.DecisionEndpoints;
@@ -72,6 +73,7 @@ public final class Gateway implements AutoCloseable {
   private final ErasureEndpoints erasures;
   private final ScoringExecutor scoringExecutor;
   private final RestoreEndpoints restores;
+  private final BaseEndpoints base;
   private final List<Route> routes;
   private final GatewayLimits limits;
 
@@ -102,6 +104,7 @@ public final class Gateway implements AutoCloseable {
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest, audit);
     AuditEndpoints auditEndpoints = new AuditEndpoints(access, restores, audit, uploads, blocking);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, uploads, blocking);
+    base = new BaseEndpoints(deployment.storage(), epochs, uploads, audit);
     StaticPages pages = new StaticPages();
     routes =
         List.of(
@@ -148,6 +151,9 @@ public final class Gateway implements AutoCloseable {
                 ADMIN,
                 audited("retry_quarantine", operations::retryQuarantine)),
             Route.post("/v1/refit", ADMIN, audited("refit", operations::refit)),
+            Route.get("/v1/base", ADMIN, base::state),
+            Route.post("/v1/base/chunks", ADMIN, base::addChunk),
+            Route.post("/v1/base/surveys", ADMIN, base::addSurvey),
             Route.get("/v1/restore", ADMIN, restores::state),
             Route.post("/v1/restore", ADMIN, restores::submit),
             Route.delete("/v1/restore", ADMIN, restores::abort),
@@ -263,6 +269,7 @@ public final class Gateway implements AutoCloseable {
     erasures.close();
     scoringExecutor.close();
     restores.close();
+    base.close();
     ingest.close();
     epochs.close();
     users.close();

@@ -13,15 +13,6 @@ public interface IngestLog {
     /** Completes when the batch is durable. On failure it may or may not be in a later cut. */
     CompletableFuture<Void> append(LogEntry batch);
 
-    /**
-     * Appends one batch for each of the {@link NamePartitioner}'s partitions. A log whose epochs
-     * are taken in passes gives each an entry of its partition.
-     */
-    default CompletableFuture<Void> appendPartitions(List<LogEntry> batches) {
-      return CompletableFuture.allOf(
-          batches.stream().map(this::append).toArray(CompletableFuture[]::new));
-    }
-
     /** How many of the mentions appended here the cut does not hold. */
     long backlog(Cut published);
 
@@ -36,13 +27,6 @@ public interface IngestLog {
 
   /** Reads a stream's entries from {@code first} up to, but not including, {@code end}. */
   void read(long stream, long first, long end, Consumer<LogEntry> consumer) throws IOException;
-
-  /** Reads these entries of a stream, in order. */
-  default void read(long stream, long[] entries, Consumer<LogEntry> consumer) throws IOException {
-    for (long entry : entries) {
-      read(stream, entry, entry + 1, consumer);
-    }
-  }
 
   /**
    * Reads a range, but skips the entries that no running node has. It fails if a node that is down

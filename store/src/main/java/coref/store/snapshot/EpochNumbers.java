@@ -5,7 +5,7 @@ import coref.store.BlobStore;
 /** Where the epochs' numbers end. A blob's id has 28 bits for its epoch. */
 public final class EpochNumbers {
   /** The numbers after it mark blobs that belong to no epoch. */
-  public static final long LAST = BlobStore.STAGED_CLAIM - 1;
+  public static final long LAST = BlobStore.STAGED_SURVEY - 1;
 
   /** After this no decision or erasure is taken, so that all that was taken gets its epochs. */
   public static final long LAST_FOR_DECISIONS = LAST - (1 << 16);

@@ -2,6 +2,9 @@ package coref.tools.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import coref.server.client.BaseClient;
 import coref.server.client.CorefClient;
 import coref.server.client.ErrorResponseException;
 import coref.server.client.ExportClient;
@@ -149,11 +152,34 @@ public final class MainJobBenchmark {
     long from = firstDay == 1 ? 0 : mentionSequence.through(firstDay - 2);
     log.accept("loading %,d mentions".formatted(wanted - from));
     long size = wanted - from;
+    long first = from + settings.part.from(size);
+    long end = from + settings.part.to(size);
+    boolean asBase = from == 0 && BaseClient.isAdvisable(client);
     return time(
         "base",
         wanted - held,
         wanted,
-        () -> generateAndSend(from + settings.part.from(size), from + settings.part.to(size)));
+        asBase ? () -> sendAsBase(first, end) : () -> generateAndSend(first, end));
+  }
+
+  /** The mentions are made as they are read, so only their sort needs the disk. */
+  private void sendAsBase(long from, long to) throws IOException, InterruptedException {
+    IngestClient.LineFormat generated =
+        (file, lines) -> {
+          for (long next = from; next < to; next += REQUEST_MENTIONS) {
+            List<Mention> made = new ArrayList<>();
+            mentionSequence.forEach(next, Math.min(to, next + REQUEST_MENTIONS), made::add);
+            for (int i = 0; i < made.size(); i++) {
+              lines.accept(MentionJson.toBytes(made.get(i)), next + i + 1);
+            }
+          }
+        };
+    IngestClient ingest = new IngestClient(client, parallel);
+    try (BaseClient base =
+        new BaseClient(client, ingest, settings.part.index(), settings.part.count(), log)) {
+      base.read(List.of(Path.of("base")), generated);
+      base.send();
+    }
   }
 
   private void requireSameCorpus(long number) throws IOException, InterruptedException {

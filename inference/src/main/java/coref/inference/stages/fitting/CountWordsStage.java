@@ -18,10 +18,10 @@ import coref.model.mentions.Mention;
  * {@link SumWordCountsStage} adds them up, and only the commonest reach the distributor.
  */
 record CountWordsStage() implements Stage {
-  /** Runs both stages. */
-  static WordCounts runOn(Workers workers) {
+  /** Runs this stage, or another that {@linkplain #send sends} counts, and adds them up. */
+  static WordCounts sum(Workers workers, Stage counting) {
     WordCounts all = new WordCounts();
-    workers.run(new CountWordsStage()).payloads().forEach(all::merge);
+    workers.run(counting).payloads().forEach(all::merge);
     workers.run(new SumWordCountsStage()).payloads().forEach(all::merge);
     return all;
   }
@@ -31,7 +31,7 @@ record CountWordsStage() implements Stage {
     send(ofStored(shard), exchange, counters);
   }
 
-  static WordCounter ofStored(Shard shard) {
+  private static WordCounter ofStored(Shard shard) {
     WordCounter counter = new WordCounter();
     shard.scan(
         InferenceTables.MENTIONS,

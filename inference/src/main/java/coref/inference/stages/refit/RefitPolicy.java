@@ -55,9 +55,6 @@ public final class RefitPolicy {
   /** A model that is this many times too large loses about 0.002 of F1. */
   private static final int MAX_OVERSIZE = 3;
 
-  /** The share of repeats that a fit may have seen. */
-  private static final double MAX_REPEATS = 0.05;
-
   static final long TINY_CORPUS_MENTIONS = 10_000;
 
   /** An epoch that adds no more than this share of the corpus is no part of a load. */
@@ -162,10 +159,16 @@ public final class RefitPolicy {
     return size.hasGrown(REFIT_GROWTH_WHILE_BUSY, model);
   }
 
-  /** Whether the model was made for a corpus of quite another size. */
-  static boolean isOfAnotherSize(ModelRef model, ResolutionState previous, CorpusSize size) {
+  /**
+   * Whether the model was made for a corpus of quite another size. One that has seen a whole base
+   * is not too large while the rest of that may be on its way.
+   */
+  static boolean isOfAnotherSize(
+      ModelRef model, ResolutionState previous, CorpusSize size, boolean mayBeInBase) {
+    boolean awaitsBase = mayBeInBase && model.madeFor() <= model.corpusSize();
     boolean loaded = 4 * size.mentions() >= 5 * previous.mentionsWhenSettled();
-    return isOversized(model, size) || size.hasGrown(loaded ? GROWTH_BY_LOAD : REFIT_GROWTH, model);
+    return (isOversized(model, size) && !awaitsBase)
+        || size.hasGrown(loaded ? GROWTH_BY_LOAD : REFIT_GROWTH, model);
   }
 
   /**
@@ -180,11 +183,6 @@ public final class RefitPolicy {
 
   private static boolean isOversized(ModelRef model, CorpusSize size) {
     return model.madeFor() > MAX_OVERSIZE * size.mentions();
-  }
-
-  /** At the end of a load. A fit to mentions that are still in the log takes each repeat as new. */
-  static boolean hasSeenRepeats(ModelRef model, CorpusSize size) {
-    return model.corpusSize() > (1 + MAX_REPEATS) * size.mentions();
   }
 
   /** Whether rescoring all that there was costs little beside an epoch that ends with so many. */

@@ -38,7 +38,7 @@ import java.util.function.UnaryOperator;
  * tiny, or that this epoch has more than doubled, goes through all of it at once, unless its
  * mentions are too long for that.
  *
- * <p>A bulk load's model is fitted to all of its mentions while they are in the log. Any other load
+ * <p>A base's model is fitted to its survey, before most of its mentions have come. Any other load
  * ends in a refit, and until then has a model that is made for a larger corpus than it has seen.
  */
 public final class RefitRunner {
@@ -112,9 +112,7 @@ public final class RefitRunner {
   /** Takes a refit one step on, and begins one if it is due. */
   public ModelState afterSearch(
       ModelState state, CorpusSize size, boolean needed, Counters totals) {
-    boolean endsLoad = spec.byName() != null || spec.endsRecovery();
-    boolean requested = needed || (endsLoad && RefitPolicy.hasSeenRepeats(state.model(), size));
-    ModelState next = advance(state, size, requested);
+    ModelState next = advance(state, size, needed);
     // A rescoring takes its slices by the pages, which must stay.
     return needsProlificList(state, next, totals) && !next.is(RefitPhase.RESCORING)
         ? amender.listProlificEntities(next, totals)
@@ -169,7 +167,9 @@ public final class RefitRunner {
   }
 
   private boolean isOutgrown(ModelRef model, CorpusSize size) {
-    return RefitPolicy.isOfAnotherSize(model, previous, size)
+    // An epoch that adds nothing may be a pause in the load of a base.
+    boolean mayBeInBase = spec.isByName() || size.mentions() == previous.mentions();
+    return RefitPolicy.isOfAnotherSize(model, previous, size, mayBeInBase)
         || NewSourceDetector.needsRefit(model, models, size.mentions());
   }
 
@@ -307,12 +307,13 @@ public final class RefitRunner {
    * If a refit cannot help an entity that nears its limit, the model in use has to list the
    * prolific entities itself. So does a model that has just taken over, for an entity that has
    * outgrown its row since the fit: once at its limit, that would never call for another refit.
-   * Only an epoch's last pass ever has room for a refit.
+   * Only an epoch's last pass ever has room for a refit, and a base is to need none.
    */
   private boolean needsProlificList(ModelState before, ModelState after, Counters totals) {
     boolean givenUp = after.model().refitGivenUp() != null;
     boolean outgrown = totals.get(CounterNames.OUTGROWN) > 0;
     return (givenUp && (outgrown || (before.refit() != null && after.refit() == null)))
+        || (outgrown && spec.isByName())
         || (outgrown && spec.published() != null && room() != RefitDiskSpace.ENOUGH)
         || (after.generation() != before.generation()
             && InPlaceRescoring.anyOutgrown(
@@ -345,12 +346,14 @@ public final class RefitRunner {
     return state.withRefit(null);
   }
 
-  /** Fits to a whole bulk load, or else to the stored mentions, for the corpus that is expected. */
+  /**
+   * Fits to the survey of a base, or else to the stored mentions, for the corpus that is expected.
+   */
   private ModelRef fitNow(CorpusSize stored, CommonValues common, int generation) {
     TrainingSampleBySource sample;
     CorpusSize seen = stored;
-    if (spec.unread() != null) {
-      sample = ModelFitter.collectSample(workers, spec.unread(), settings.fitBytes());
+    if (spec.survey() != null) {
+      sample = spec.survey().collectSample(workers, settings.fitBytes());
       seen =
           new CorpusSize(
               sample.samples().stream().mapToLong(TrainingSample::offered).sum(),

@@ -41,7 +41,7 @@ final class WordCountsTest {
       try (InMemoryWorkers workers = new InMemoryWorkers(shards, 2)) {
         workers.run(new ReadMentionsStage(TestPopulation.source(corpus), Integer.MAX_VALUE, null));
         workers.run(new AdmitMentionsStage(0));
-        sample.setWords(CountWordsStage.runOn(workers));
+        sample.setWords(CountWordsStage.sum(workers, new CountWordsStage()));
       }
       Model counted = ModelFitter.fit(sample);
       assertThat(weight(counted, "Unique"))

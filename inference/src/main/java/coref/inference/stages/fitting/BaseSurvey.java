@@ -1,0 +1,112 @@
+package coref.inference.stages.fitting;
+
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.model.SourceClassifier;
+import coref.model.TrainingSample;
+import coref.model.TrainingSampleBySource;
+import coref.model.fitting.WordCounts.WordCounter;
+import coref.model.mentions.Mention;
+import java.io.Serializable;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/**
+ * The samples that clients have drawn from their parts of a base before they send it. Merged, they
+ * are the sample that a fit would draw once the whole base was stored.
+ *
+ * @param parts how many the base has. Those that have not arrived are taken to be like the others
+ */
+public record BaseSurvey(int parts, List<Part> arrived) implements Serializable {
+  /** Each method fetches its bytes anew, so that one part at a time is in memory. */
+  public interface Part extends Serializable {
+    /** As {@link TrainingSample#toBytesAsPart} writes it. */
+    byte[] sample();
+
+    /** The same for each of the sources that this part shows by itself. */
+    Stream<byte[]> samplesBySource();
+
+    /** As {@link WordCounter#toBytes} writes them. */
+    byte[] words();
+  }
+
+  /** The sample of the whole base, small enough to be fitted in so much memory. */
+  public TrainingSampleBySource collectSample(Workers workers, long fitBytes) {
+    int divisor = ModelFitter.divisorFor(TrainingSample.MAX_BYTES, fitBytes);
+    TrainingSampleBySource pooled = new TrainingSampleBySource(SourceClassifier.ONE, divisor);
+    TrainingSample all = pooled.samples().get(0);
+    arrived.forEach(part -> all.merge(part.sample()));
+    long wholeBytes = all.bytes() * divisor;
+    pooled.shrinkToFit(fitBytes);
+    SourceClassifier sources = all.sources();
+    TrainingSampleBySource sample =
+        sources.count() == 1
+            ? new TrainingSampleBySource(sources, pooled.samples())
+            : bySource(
+                sources, all, ModelFitter.divisorFor(sources.count() * wholeBytes, fitBytes));
+    sample.shrinkToFit(fitBytes);
+    sample.samples().forEach(own -> own.extrapolate((double) parts / arrived.size()));
+    return ModelFitter.withWords(sample, workers, new SendWordsStage(arrived));
+  }
+
+  /**
+   * Each of a part's samples goes, type by type, to the source that most of its mentions are of. A
+   * source that no part has told apart gets its mentions of the pooled sample.
+   */
+  private TrainingSampleBySource bySource(
+      SourceClassifier sources, TrainingSample pooled, int divisor) {
+    TrainingSampleBySource sample = new TrainingSampleBySource(sources, divisor);
+    for (Part part : arrived) {
+      part.samplesBySource().forEach(bytes -> add(bytes, sample));
+    }
+    for (int i = 0; i < sources.count(); i++) {
+      int source = i;
+      TrainingSample own = sample.samples().get(source);
+      for (Mention.Type type : Mention.Type.values()) {
+        if (own.offered(type) == 0 && !pooled.uniformMentions(type).isEmpty()) {
+          own.mergeOnly(pooled, type, mention -> sources.of(mention) == source);
+        }
+      }
+    }
+    return sample;
+  }
+
+  private static void add(byte[] bytes, TrainingSampleBySource sample) {
+    TrainingSample part = new TrainingSample(1);
+    part.merge(bytes);
+    for (Mention.Type type : Mention.Type.values()) {
+      int source = mainSourceOf(part.uniformMentions(type), sample.sources());
+      sample.samples().get(source).mergeOnly(part, type, mention -> true);
+    }
+  }
+
+  private static int mainSourceOf(List<Mention> mentions, SourceClassifier sources) {
+    return mentions.stream()
+        .collect(groupingBy(mention -> sources.of(mention), TreeMap::new, counting()))
+        .entrySet()
+        .stream()
+        .max(Map.Entry.comparingByValue())
+        .map(Map.Entry::getKey)
+        .orElse(0);
+  }
+
+  /** Takes the place of {@link CountWordsStage}. The shards share the parts among them. */
+  private record SendWordsStage(List<Part> parts) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      WordCounter counter = new WordCounter();
+      for (int i = shard.index(); i < parts.size(); i += shard.sharding().shards()) {
+        counter.merge(parts.get(i).words());
+      }
+      CountWordsStage.send(counter, exchange, counters);
+    }
+  }
+}

@@ -1,0 +1,219 @@
+package coref.server.client;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.server.client.IngestClient.LineFormat;
+import coref.server.client.LineSorter.Line;
+import java.io.Closeable;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.concurrent.atomic.AtomicBoolean;
+import java.util.function.Consumer;
+import java.util.stream.IntStream;
+
+/**
+ * Sends one part of a base. It surveys the files, sorts them by name on disk, uploads the survey,
+ * waits for those of the other parts, and sends the mentions in order as ordinary requests. The
+ * service fits its first model to the surveys, so the load needs no refit.
+ *
+ * <p>Any step may be repeated, so a load that has failed is resumed by running it again.
+ */
+public final class BaseClient implements Closeable {
+  private static final long RUN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 64 << 20);
+  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** The least time without a further survey after which the missing parts are not waited for. */
+  private static final Duration MIN_PART_TIMEOUT = Duration.ofSeconds(30);
+
+  private final CorefClient client;
+  private final IngestClient ingest;
+  private final int parts;
+  private final PartSurvey survey;
+  private final Consumer<String> progress;
+  private final long startedNanos = System.nanoTime();
+  private final LineSorter byName;
+  private List<Path> files;
+  private LineFormat format;
+
+  /**
+   * @param progress is told of each step
+   */
+  public BaseClient(
+      CorefClient client, IngestClient ingest, int part, int parts, Consumer<String> progress)
+      throws IOException {
+    this.byName = new LineSorter(RUN_BYTES);
+    this.client = client;
+    this.ingest = ingest;
+    this.parts = parts;
+    this.survey = new PartSurvey(part, parts);
+    this.progress = progress;
+  }
+
+  /**
+   * Whether a large input is best sent as a base: the token may, and the service is empty or has
+   * less than half of a base.
+   */
+  public static boolean isAdvisable(CorefClient client) throws IOException, InterruptedException {
+    try {
+      JsonNode state = stateOf(client);
+      return isEmpty(state)
+          || 2 * state.path("mentions").asLong() < state.path("fitted_to").asLong();
+    } catch (ErrorResponseException e) {
+      if (e.is(403) || e.is(404)) {
+        return false;
+      }
+      throw e;
+    }
+  }
+
+  private static JsonNode stateOf(CorefClient client) throws IOException, InterruptedException {
+    return client.get("/v1/base", "empty");
+  }
+
+  private static boolean isEmpty(JsonNode state) {
+    return state.path("empty").asBoolean();
+  }
+
+  /**
+   * Reads the files, once, and checks every line as {@link IngestClient#check} does. It refuses a
+   * service that neither is empty, nor awaits more of a base, nor has this one already.
+   */
+  public void read(List<Path> files, LineFormat format) throws IOException, InterruptedException {
+    this.files = files;
+    this.format = format;
+    JsonNode state = stateOf(client);
+    AtomicBoolean accepted =
+        new AtomicBoolean(
+            isEmpty(state) || state.path("mentions").asLong() < state.path("fitted_to").asLong());
+    ingest.check(
+        files,
+        format,
+        (batch, mentions) -> {
+          if (!accepted.getAndSet(true) && !isHeld(mentions.get(0))) {
+            throw new BadInputException(
+                "The service is not empty, and --base is for its first load; leave it out");
+          }
+          byName.addAll(linesOf(batch, survey.count(mentions)));
+        });
+  }
+
+  private boolean isHeld(Mention mention) throws IOException, InterruptedException {
+    return client
+        .find("/v1/mentions/" + CorefClient.encode(mention.id()), "mention")
+        .filter(held -> held.at("/mention/name").asText().equals(mention.name()))
+        .isPresent();
+  }
+
+  private List<Line> linesOf(IngestBatch batch, long[] keys) {
+    int file = files.indexOf(batch.file(0));
+    return IntStream.range(0, keys.length)
+        .mapToObj(i -> new Line(keys[i], keys[i], file, batch.number(i), batch.lines().get(i)))
+        .toList();
+  }
+
+  /** Returns once every mention that was {@linkplain #read read} is acknowledged. */
+  public void send() throws IOException, InterruptedException {
+    if (!survey.endCounting()) {
+      send(byName);
+      return;
+    }
+    progress.accept("sampling the sources, and spreading the hot names");
+    try (LineSorter spread = new LineSorter(RUN_BYTES)) {
+      byName.drainTo(line -> spread.addAll(List.of(survey.revisit(line))));
+      byName.close();
+      send(spread);
+    }
+  }
+
+  private void send(LineSorter sorted) throws IOException, InterruptedException {
+    if (isEmpty(stateOf(client))) {
+      announce();
+    }
+    progress.accept("sending the mentions");
+    ingest.send(batches -> sendInOrder(sorted, batches));
+  }
+
+  /** Uploads the survey, and returns when the first mention may be sent. */
+  private void announce() throws IOException, InterruptedException {
+    progress.accept("sending the sample for the model");
+    try {
+      survey.upload(client);
+    } catch (ErrorResponseException e) {
+      if (e.is(409)) {
+        return; // The other parts have begun without this one.
+      }
+      throw e;
+    }
+    // Another client may take twice as long as this one has.
+    long timeout = Math.max(MIN_PART_TIMEOUT.toNanos(), System.nanoTime() - startedNanos);
+    long deadline = 0;
+    for (int seen = -1; ; Thread.sleep(POLL_INTERVAL.toMillis())) {
+      JsonNode state = stateOf(client);
+      int surveys = state.path("surveys").asInt();
+      if (surveys > seen) {
+        progress.accept("the samples of %d of %d parts are there".formatted(surveys, parts));
+        seen = surveys;
+        deadline = System.nanoTime() + timeout;
+      }
+      if (!isEmpty(state) || seen >= parts || System.nanoTime() - deadline > 0) {
+        return;
+      }
+    }
+  }
+
+  /** Rows that replace those of earlier loads go in requests of their own. */
+  private void sendInOrder(LineSorter sorter, IngestClient.BatchConsumer batches)
+      throws IOException, InterruptedException {
+    Request plain = new Request(files, false, batches);
+    Request replacing = new Request(files, true, batches);
+    sorter.drainTo(
+        line -> (format.isReplacing(files.get(line.file())) ? replacing : plain).add(line));
+    plain.flush();
+    replacing.flush();
+  }
+
+  @Override
+  public void close() throws IOException {
+    byName.close();
+  }
+
+  /** The request that is being filled. */
+  private static final class Request {
+    private final List<Path> files;
+    private final boolean replacing;
+    private final IngestClient.BatchConsumer batches;
+    private final List<Line> lines = new ArrayList<>();
+    private int bytes;
+
+    Request(List<Path> files, boolean replacing, IngestClient.BatchConsumer batches) {
+      this.files = files;
+      this.replacing = replacing;
+      this.batches = batches;
+    }
+
+    void add(Line line) throws IOException, InterruptedException {
+      lines.add(line);
+      bytes += line.bytes().length;
+      if (bytes >= IngestBatch.BYTES) {
+        flush();
+      }
+    }
+
+    /** The service knows a base by its order, so hot names take their places within a request. */
+    void flush() throws IOException, InterruptedException {
+      if (!lines.isEmpty()) {
+        lines.sort(Comparator.comparingLong(Line::nameKey));
+        IngestBatch batch = new IngestBatch(replacing);
+        lines.forEach(line -> batch.add(files.get(line.file()), line.number(), line.bytes()));
+        batches.accept(batch);
+        lines.clear();
+        bytes = 0;
+      }
+    }
+  }
+}

@@ -1,0 +1,100 @@
+package coref.server.gateway.base;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.inference.schema.ResolutionState;
+import coref.server.BoundedThreadPool;
+import coref.server.gateway.access.AuditTrail;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.ProblemException;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.BlobStore;
+import coref.store.Storage;
+import coref.store.base.StagedSurvey;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * Takes the surveys of a base's parts while the service is empty. The first model is fitted to
+ * them, and nothing shows that they are true, so all of this needs the admin right.
+ */
+public final class BaseEndpoints implements AutoCloseable {
+  public static final int MAX_CHUNK_BYTES = 1 << 20;
+
+  private final Storage storage;
+  private final SnapshotSelector epochs;
+  private final RequestBodyReceiver uploads;
+  private final AuditTrail audit;
+  private final BoundedThreadPool pool = BoundedThreadPool.lowPriority("base", 4);
+
+  public BaseEndpoints(
+      Storage storage, SnapshotSelector epochs, RequestBodyReceiver uploads, AuditTrail audit) {
+    this.storage = storage;
+    this.epochs = epochs;
+    this.uploads = uploads;
+    this.audit = audit;
+  }
+
+  public CompletableFuture<ApiResponse> state(ApiRequest request) {
+    return epochs.readLatest(
+        snapshot ->
+            snapshot.isEmpty()
+                ? pool.call(() -> describe(snapshot, StagedSurvey.count(storage.blobs())))
+                : completedFuture(describe(snapshot, 0)));
+  }
+
+  private static ApiResponse describe(Manifest snapshot, int surveys) {
+    ResolutionState held = snapshot.resolution();
+    return ApiResponse.object(
+        json -> {
+          json.writeBooleanField("empty", snapshot.isEmpty());
+          json.writeNumberField("surveys", surveys);
+          json.writeNumberField("mentions", held.mentions());
+          json.writeNumberField("fitted_to", held.model() == null ? 0 : held.model().corpusSize());
+        });
+  }
+
+  public CompletableFuture<ApiResponse> addChunk(ApiRequest request) {
+    return bodyWhileEmpty(request)
+        .thenCompose(body -> pool.call(() -> storage.blobs().write(body, BlobStore.STAGED)))
+        .thenApply(
+            blob -> ApiResponse.object(json -> json.writeStringField("blob", blob.toString())));
+  }
+
+  public CompletableFuture<ApiResponse> addSurvey(ApiRequest request) {
+    return bodyWhileEmpty(request)
+        .thenApply(StagedSurvey::parse)
+        .thenCompose(survey -> pool.call(() -> store(request, survey)));
+  }
+
+  private ApiResponse store(ApiRequest request, StagedSurvey survey) throws IOException {
+    audit
+        .record(request, "survey_base", Map.of("part", survey.part(), "parts", survey.parts()))
+        .join();
+    survey.store(storage.blobs(), storage.pointer().tickets().nextConfirmedTicket());
+    return ApiResponse.object(json -> json.writeStringField("status", "stored"));
+  }
+
+  private CompletableFuture<byte[]> bodyWhileEmpty(ApiRequest request) {
+    return uploads
+        .receiveSmall(request, MAX_CHUNK_BYTES)
+        .thenCombine(
+            epochs.latest(),
+            (body, snapshot) -> {
+              if (!snapshot.isEmpty()) {
+                throw new ProblemException(
+                    409, "The service is not empty, so it has its model. Just send the mentions.");
+              }
+              return body;
+            });
+  }
+
+  @Override
+  public void close() {
+    pool.close();
+  }
+}

@@ -1,0 +1,62 @@
+package coref.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.model.mentions.Mention;
+import coref.model.mentions.MentionJson;
+import coref.server.client.LineSorter.Line;
+import coref.store.base.NameOrder;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.SplittableRandom;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
+
+final class BaseOrderTest {
+  @Test
+  void linesOfManyRunsComeBackOnceAndInOrder() throws Exception {
+    SplittableRandom random = new SplittableRandom(1);
+    List<Line> sorted = new ArrayList<>();
+    try (LineSorter sorter = new LineSorter(300_000)) {
+      for (int number = 0; number < 20_000; number++) {
+        byte[] bytes = new byte[number % 5000 == 0 ? 200_000 : 40];
+        bytes[0] = (byte) number;
+        sorter.addAll(List.of(new Line(random.nextLong(3000), 7, 1, number, bytes)));
+      }
+      sorter.drainTo(sorted::add);
+    }
+
+    assertThat(sorted.stream().map(Line::position).toList()).isSorted();
+    assertThat(sorted.stream().map(Line::number).distinct()).hasSize(20_000).hasSameSizeAs(sorted);
+    assertThat(sorted).allMatch(line -> line.bytes()[0] == (byte) line.number());
+  }
+
+  @Test
+  void aHotNameIsSpreadOverTheLoadAndAnyOtherStaysTogether() {
+    List<Mention> hot = named("Wei Zhang", 3000);
+    List<Mention> usual = named("Ann Lee", 1000);
+    PartSurvey survey = new PartSurvey(0, 10);
+    survey.count(hot);
+    survey.count(usual);
+    assertThat(survey.endCounting()).isTrue();
+
+    assertThat(sixteenthsOf(hot, survey)).isEqualTo(16);
+    assertThat(sixteenthsOf(usual, survey)).isOne();
+  }
+
+  private static long sixteenthsOf(List<Mention> mentions, PartSurvey survey) {
+    return mentions.stream()
+        .map(
+            it -> new Line(NameOrder.keyOf(it), NameOrder.keyOf(it), 0, 0, MentionJson.toBytes(it)))
+        .map(line -> survey.revisit(line).position() >>> 59)
+        .distinct()
+        .count();
+  }
+
+  private static List<Mention> named(String name, int count) {
+    return IntStream.range(0, count)
+        .mapToObj(i -> new Mention(name + i, null, Mention.Type.PERSON, name, Map.of(), null))
+        .toList();
+  }
+}
