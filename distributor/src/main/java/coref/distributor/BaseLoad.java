@@ -5,7 +5,7 @@ import coref.inference.schema.ResolutionState;
 import coref.inference.stages.fitting.BaseSurvey;
 import coref.store.Storage;
 import coref.store.base.NameOrder;
-import coref.store.base.StagedSurvey;
+import coref.store.base.StagedSurveys;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.snapshot.Manifest;
@@ -31,8 +31,8 @@ record BaseLoad(BaseSurvey survey) {
 
   private static final int ENTRIES_READ = 9;
 
-  /** Fewer mentions than this may be in order by chance. */
-  private static final int MIN_MENTIONS = 12;
+  /** Fewer names than this may be in order by chance. */
+  private static final int MIN_NAMES = 12;
 
   /**
    * @param failures how many attempts at this epoch have failed
@@ -45,9 +45,9 @@ record BaseLoad(BaseSurvey survey) {
           : Optional.empty();
     }
     return failures < MAX_FAILURES
-            && StagedSurvey.count(storage.blobs()) > 0
+            && StagedSurveys.countStored(storage.blobs()) > 0
             && isSorted(cut, storage.log())
-        ? StagedSurvey.readAll(storage.blobs()).map(BaseLoad::new)
+        ? StagedSurveys.newest(storage.blobs()).map(BaseLoad::new)
         : Optional.empty();
   }
 
@@ -72,6 +72,7 @@ record BaseLoad(BaseSurvey survey) {
   private static boolean isSorted(LogEntry entry) {
     List<Long> keys = new ArrayList<>();
     entry.forEach(mention -> keys.add(NameOrder.keyOf(mention)), decision -> {});
-    return keys.size() >= MIN_MENTIONS && keys.equals(keys.stream().sorted().toList());
+    return keys.stream().distinct().count() >= MIN_NAMES
+        && keys.equals(keys.stream().sorted().toList());
   }
 }

@@ -25,7 +25,9 @@ import java.util.stream.IntStream;
  */
 public final class BaseClient implements Closeable {
   private static final long RUN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 64 << 20);
-  private static final Duration POLL_INTERVAL = Duration.ofSeconds(1);
+
+  /** All clients together ask for the number of surveys at most so often in a second. */
+  private static final int POLLS_PER_SECOND = 200;
 
   /** The least time without a further survey after which the missing parts are not waited for. */
   private static final Duration MIN_PART_TIMEOUT = Duration.ofSeconds(30);
@@ -152,7 +154,7 @@ public final class BaseClient implements Closeable {
     // Another client may take twice as long as this one has.
     long timeout = Math.max(MIN_PART_TIMEOUT.toNanos(), System.nanoTime() - startedNanos);
     long deadline = 0;
-    for (int seen = -1; ; Thread.sleep(POLL_INTERVAL.toMillis())) {
+    for (int seen = -1; ; Thread.sleep(1000L * (1 + parts / POLLS_PER_SECOND))) {
       JsonNode state = stateOf(client);
       int surveys = state.path("surveys").asInt();
       if (surveys > seen) {

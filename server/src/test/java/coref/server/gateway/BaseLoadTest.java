@@ -105,11 +105,12 @@ final class BaseLoadTest {
   @Test
   void aPartThatIsNeverSurveyedIsTakenToBeLikeTheOthers() throws Exception {
     List<Mention> part = register(0, 2);
-    dieAfterSurvey(part, 0, 2);
+    // So large a base has its words counted too.
+    dieAfterSurvey(part, 0, 2000);
 
     fixture.resolve(lines(part.stream().sorted(Comparator.comparing(NameOrder::keyOf)).toList()));
 
-    assertThat(held().model().corpusSize()).isEqualTo(2L * part.size());
+    assertThat(held().model().corpusSize()).isEqualTo(2000L * part.size());
   }
 
   @Test

@@ -17,7 +17,7 @@ import java.io.Serializable;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import java.util.stream.Stream;
+import java.util.function.Consumer;
 
 /**
  * The samples that clients have drawn from their parts of a base before they send it. Merged, they
@@ -25,17 +25,19 @@ import java.util.stream.Stream;
  *
  * @param parts how many the base has. Those that have not arrived are taken to be like the others
  */
-public record BaseSurvey(int parts, List<Part> arrived) implements Serializable {
-  /** Each method fetches its bytes anew, so that one part at a time is in memory. */
-  public interface Part extends Serializable {
-    /** As {@link TrainingSample#toBytesAsPart} writes it. */
-    byte[] sample();
+public record BaseSurvey(int parts, Parts arrived) {
+  /** Each method fetches its bytes anew, so that few parts at a time are in memory. */
+  public interface Parts extends Serializable {
+    int count();
 
-    /** The same for each of the sources that this part shows by itself. */
-    Stream<byte[]> samplesBySource();
+    /** Gives each part's sample, as {@link TrainingSample#toBytesAsPart} writes it. */
+    void forEachSample(Consumer<byte[]> consumer);
 
-    /** As {@link WordCounter#toBytes} writes them. */
-    byte[] words();
+    /** The same for each of the sources that a part shows by itself. */
+    void forEachSampleOfSource(Consumer<byte[]> consumer);
+
+    /** Of one part, as {@link WordCounter#toBytes} writes them. */
+    byte[] words(int index);
   }
 
   /** The sample of the whole base, small enough to be fitted in so much memory. */
@@ -43,7 +45,7 @@ public record BaseSurvey(int parts, List<Part> arrived) implements Serializable 
     int divisor = ModelFitter.divisorFor(TrainingSample.MAX_BYTES, fitBytes);
     TrainingSampleBySource pooled = new TrainingSampleBySource(SourceClassifier.ONE, divisor);
     TrainingSample all = pooled.samples().get(0);
-    arrived.forEach(part -> all.merge(part.sample()));
+    arrived.forEachSample(all::merge);
     long wholeBytes = all.bytes() * divisor;
     pooled.shrinkToFit(fitBytes);
     SourceClassifier sources = all.sources();
@@ -53,7 +55,7 @@ public record BaseSurvey(int parts, List<Part> arrived) implements Serializable 
             : bySource(
                 sources, all, ModelFitter.divisorFor(sources.count() * wholeBytes, fitBytes));
     sample.shrinkToFit(fitBytes);
-    sample.samples().forEach(own -> own.extrapolate((double) parts / arrived.size()));
+    sample.samples().forEach(own -> own.extrapolate((double) parts / arrived.count()));
     return ModelFitter.withWords(sample, workers, new SendWordsStage(arrived));
   }
 
@@ -64,9 +66,7 @@ public record BaseSurvey(int parts, List<Part> arrived) implements Serializable 
   private TrainingSampleBySource bySource(
       SourceClassifier sources, TrainingSample pooled, int divisor) {
     TrainingSampleBySource sample = new TrainingSampleBySource(sources, divisor);
-    for (Part part : arrived) {
-      part.samplesBySource().forEach(bytes -> add(bytes, sample));
-    }
+    arrived.forEachSampleOfSource(bytes -> add(bytes, sample));
     for (int i = 0; i < sources.count(); i++) {
       int source = i;
       TrainingSample own = sample.samples().get(source);
@@ -99,12 +99,12 @@ public record BaseSurvey(int parts, List<Part> arrived) implements Serializable 
   }
 
   /** Takes the place of {@link CountWordsStage}. The shards share the parts among them. */
-  private record SendWordsStage(List<Part> parts) implements Stage {
+  private record SendWordsStage(Parts parts) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
       WordCounter counter = new WordCounter();
-      for (int i = shard.index(); i < parts.size(); i += shard.sharding().shards()) {
-        counter.merge(parts.get(i).words());
+      for (int i = shard.index(); i < parts.count(); i += shard.sharding().shards()) {
+        counter.merge(parts.words(i));
       }
       CountWordsStage.send(counter, exchange, counters);
     }

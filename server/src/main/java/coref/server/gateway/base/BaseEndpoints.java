@@ -13,6 +13,7 @@ import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.base.StagedSurvey;
+import coref.store.base.StagedSurveys;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.Map;
@@ -43,7 +44,7 @@ public final class BaseEndpoints implements AutoCloseable {
     return epochs.readLatest(
         snapshot ->
             snapshot.isEmpty()
-                ? pool.call(() -> describe(snapshot, StagedSurvey.count(storage.blobs())))
+                ? pool.call(() -> describe(snapshot, StagedSurveys.countStored(storage.blobs())))
                 : completedFuture(describe(snapshot, 0)));
   }
 
