@@ -46,7 +46,7 @@ final class MadeUpEpochs {
           long total =
               storage.newest().resolution().mentions()
                   + entries.stream().mapToLong(LogEntry::mentions).sum();
-          log.appendPartitions(entries).join();
+          entries.forEach(entry -> log.append(entry).join());
           epochs.wake();
           while (storage.newest().resolution().mentions() < total && !stop.getAsBoolean()) {
             if (epochs.status().failuresInARow() > 0) {
