@@ -62,6 +62,20 @@ class CutDebouncerTest {
   }
 
   @Test
+  void whereEpochsAreCheapOnlyADayThatFindsTheServiceIdleWaits() throws Exception {
+    CutDebouncer debouncer =
+        new CutDebouncer(
+            new GrowingLog(LongStream.of(20_000, 6_000, 10).iterator()),
+            Duration.ZERO,
+            InferenceSettings.STANDARD);
+    assertThat(taken(debouncer, 300)).isEqualTo(300);
+    assertThat(taken(debouncer, 500_000)).isEqualTo(500_000);
+    assertThat(taken(debouncer, 2_000)).isEqualTo(28_010);
+    debouncer.published(Duration.ofSeconds(1));
+    assertThat(taken(debouncer, 2_000)).isEqualTo(2_000);
+  }
+
+  @Test
   void aSteadyFeedWaitsOnlyBeforeItsFirstEpoch() throws Exception {
     CutDebouncer debouncer = over(LongStream.generate(() -> 300));
     assertThat(taken(debouncer, 300)).isEqualTo(900);
