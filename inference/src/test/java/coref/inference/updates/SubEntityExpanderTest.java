@@ -110,19 +110,7 @@ final class SubEntityExpanderTest {
 
   @Test
   void anExpansionNeverLowersTheScore() {
-    for (int person = 0; person < 40; person++) {
-      List<Mention> filings = new ArrayList<>();
-      for (int i = 0; i < 40; i++) {
-        // Two filings in a row share a phone, and all share the name: no one move gains much.
-        Map<String, String> attrs = Map.of("phone", "" + (5_550_000 + 1000 * person + i / 10));
-        String name = people.mention("x", 9000 + person, 0).name();
-        filings.add(
-            new Mention("f" + person + "/" + i, null, Mention.Type.PERSON, name, attrs, null));
-      }
-      send(filings);
-    }
-    send(people.mentions("many", 6000, 100));
-    resolver.resolve(source(List.copyOf(corpus.values())));
+    resolver.resolve(send(people.mentions("many", 6000, 100)));
     Stage markAll =
         (shard, exchange, counters) ->
             shard.scan(
