@@ -110,7 +110,18 @@ final class SubEntityExpanderTest {
 
   @Test
   void anExpansionNeverLowersTheScore() {
-    resolver.resolve(send(people.mentions("many", 6000, 100)));
+    // Mentions that say little gain by joining many others, but not by joining one.
+    for (int person = 0; person < 12; person++) {
+      List<Mention> filings = new ArrayList<>();
+      for (int i = 0; i < 60; i++) {
+        Mention full = people.mention("p" + person + "/" + i, 9000 + person, 0);
+        String name = full.name().charAt(0) + ". " + full.name().split(" ", -1)[1];
+        Map<String, String> attrs =
+            person % 2 == 0 || i % 3 > 0 ? Map.of("city", "town" + i % (1 + person)) : full.attrs();
+        filings.add(new Mention(full.id(), null, Mention.Type.PERSON, name, attrs, null));
+      }
+      fuse(filings, null);
+    }
     Stage markAll =
         (shard, exchange, counters) ->
             shard.scan(
@@ -128,10 +139,10 @@ final class SubEntityExpanderTest {
           }
           return stage.name().contains("AdmitMentionsStage") ? markAll.then(stage) : stage;
         });
-    for (int time = 0; time < 3; time++) {
+    for (int time = 0; time < 5; time++) {
       resolver.advance();
     }
-    assertThat(gains).hasSize(3).allMatch(gain -> gain >= 0);
+    assertThat(gains).hasSize(5).allMatch(gain -> gain >= 0);
     InvariantChecker.of(resolver, corpus);
   }
 
