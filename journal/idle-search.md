@@ -123,3 +123,25 @@ The idle search anneals from 3 nats all the same: it cannot lower the score, and
 
 **What we got wrong.** The thresholds were first shares of the score. Each decision of an analyst adds ten million nats to that, so a few
 dozen in effect switched the search off. The outside check found it; they count mentions now.
+
+## Under a feed
+
+**The problem.** Each epoch began the wait of 30 seconds again, so one mention every 15 seconds kept the idle search out for good.
+
+| option | |
+| --- | --- |
+| try in each gap of the feed | a dense feed has none, and each attempt would be cancelled |
+| a slice that is not cancelled, as an epoch of its own | our first plan. It breaks promise 5: what was acknowledged while epoch E was being built has to be in E+1 |
+| **a slice as the first pass of an epoch that takes the waiting mentions** | built |
+| a slice beside the epochs, on an older snapshot, whose findings a later epoch checks | not built. It would delay no mention, but the workers would have to run two passes at once |
+
+The slice gets a twentieth of the time, and is cut to an eighth of the usual size. Each slice reads all entities, so smaller ones would be hardly shorter. A burst of over 1% of the corpus cancels it, so a day does not wait.
+
+**The price is the feed's tail.** `coref bench --pace 200 --pace-seconds 240` against `serve` with a million mentions, one run each, side by side on an overloaded VM (a load of about 150 on 32 cores):
+
+| from acknowledged to found, s | p50 | p99 |
+| --- | --- | --- |
+| `--idle-search off` | 1.0 | 11.8 |
+| the default, which ran one slice and gained 3,500 nats | 1.2 | 35.8 |
+
+Those times are mostly the machine's, and we have none from an idle one. But a twentieth of a feed's mentions do wait for up to a slice, which grows with the mentions on a core.
