@@ -39,9 +39,17 @@ That work is put off and not saved, as the offers show, and the loss does not ad
 
 `coref bench --quality` with 500,000 mentions and four days:
 
-QUALITY
+| F1 less that from scratch | overall | the days' mentions | joined or split | |
+| --- | --- | --- | --- | --- |
+| allowed | -.005 | -.005 | -.02 | |
+| ordinary, seed 8111 | -.0002 | -.0006 | -.0032 | passes |
+| skewed, seed 8112, before | -.0024 | **-.0114** | -.0085 | fails |
+| the same, after | -.0027 | **-.0118** | -.0074 | fails |
+| skewed, seed 8113 | -.0041 | **-.0147** | -.0128 | fails |
 
-Seed 8112 fails with and without this work. Its giant company is in two pieces, also from scratch, and three in ten of a day's mentions of it join the smaller. We have not found out why.
+Only the last run had the wait in `serve`, and so one epoch a day; the others had two or more.
+
+**The skewed corpora fail the gate,** seed 8112 with and without this work. Its giant company is in two pieces, also from scratch, and three in ten of a day's mentions of it join the smaller. We have not found out why.
 
 ## Why an epoch without mentions lost score
 
