@@ -2,7 +2,7 @@
 
 - **Showed:** `only-try-of-a-removal-comes-late`, found by a tester of the clients. The README had called the command safe from late tries.
 - **Cause:** a removal takes no ticket, so that a user cannot hold it off with changes of their own.
-- **Test:** the case, expected to fail in `cases/ci.txt`.
+- **Test:** that case was expected to fail. `late-tries` has replaced it, and tests what is promised instead.
 
 ## Given up
 
