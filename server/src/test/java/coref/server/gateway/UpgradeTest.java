@@ -124,7 +124,7 @@ class UpgradeTest {
 
     JsonNode restored = restore(old);
 
-    assertThat(restored.path("epoch").asLong()).isGreaterThan(old.epoch());
+    assertThat(restored.path("epoch").asLong()).isGreaterThan(old.epoch() + 100_000);
     assertHolds(old, ExportContents.from(gateway.client(), folder));
     assertGoesOn();
   }
