@@ -394,9 +394,29 @@ class SparkDriverTest {
     assertThat(fixture.driver.isStopped()).isFalse();
   }
 
-  /** The executors of that second application could fetch no stage from this driver. */
+  /** Spark skips an executor that it has asked a master to kill, even if that request was lost. */
   @Test
   @Order(16)
+  void anEpochRunsWhileAnExecutorThatWasMarkedForRemovalStaysSilent() throws Exception {
+    ProcessHandle victim = fixture.executor("node_1");
+    markForRemoval(victim);
+    SparkTestCluster.signal(victim, "STOP");
+    try {
+      while (fixture.driver.executors().contains("node_1")) {
+        assertThat(fixture.driver.isStopped()).isFalse();
+        Thread.sleep(100);
+      }
+      assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
+    } finally {
+      SparkTestCluster.signal(victim, "CONT");
+    }
+    awaitExecutors();
+    assertThat(fixture.driver.isStopped()).isFalse();
+  }
+
+  /** The executors of that second application could fetch no stage from this driver. */
+  @Test
+  @Order(17)
   void aDriverThatWasRegisteredTwiceIsGivenUp() throws Exception {
     assertThat(fixture.driver.isStopped()).isFalse();
     new NodePlugin()
