@@ -1,0 +1,81 @@
+package coref.cli;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.cluster.node.LocalCluster.NodeEntry;
+import coref.server.client.CorefClient;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.concurrent.FutureTask;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.condition.EnabledOnOs;
+import org.junit.jupiter.api.condition.OS;
+import org.junit.jupiter.api.io.CleanupMode;
+import org.junit.jupiter.api.io.TempDir;
+
+/** Three nodes with {@code engine=resident} and real processes. */
+@Timeout(600)
+@Tag("slow")
+@EnabledOnOs(OS.LINUX)
+class ResidentClusterTest {
+  @TempDir(cleanup = CleanupMode.ON_SUCCESS)
+  Path dir;
+
+  private RunningCluster cluster;
+
+  @Test
+  void daysAreResolvedWithoutSparkWhileWorkersDieAndHang() throws Throwable {
+    cluster = new RunningCluster(dir.resolve("cluster"));
+    cluster.coref(
+        "generate", "--mentions", 4000, "--days", 2, "--day-mentions", 1000, "--out", dir.resolve("corpus"));
+    try {
+      cluster.up("--nodes", 3, "--shards", 6, "--set", "engine=resident");
+      ingest("base");
+      assertThat(cluster.processes())
+          .noneMatch(it -> it.info().commandLine().orElse("").matches(".*role=(master|worker) .*"));
+      cluster.attackEveryPort(UnauthenticatedClient::speakItsProtocol);
+
+      ProcessHandle paused = signalDuring("day1", "STOP", cluster.nodes().get(1));
+      signalDuring("day2", "KILL", cluster.nodes().get(2));
+
+      cluster.coref("ingest", Files.writeString(dir.resolve("in.ndjson"), PurgeTest.BODIES), "--wait");
+      cluster.coref("erase", PurgeTest.ID);
+      cluster.coref("purge", "--wait");
+      for (NodeEntry node : cluster.nodes()) {
+        assertThat(DecodedFiles.search(Path.of(node.data()), PurgeTest.WORD)).isEmpty();
+      }
+      cluster.coref("export", "--out", dir.resolve("export"));
+      assertThat(cluster.coref("verify", dir.resolve("export"))).contains("6000 mentions");
+
+      // Its supervisor replaces the worker that hangs.
+      paused.onExit().get();
+      PurgeTest.await(() -> client().get("/v1/status").findPath("executors").size() == 3);
+    } finally {
+      cluster.down();
+    }
+  }
+
+  private CorefClient client() {
+    return cluster.client(cluster.nodes().get(0));
+  }
+
+  private String ingest(String file) throws Exception {
+    return cluster.coref("ingest", dir.resolve("corpus/" + file + ".ndjson"), "--wait");
+  }
+
+  /** Signals the node's worker once a stage is seen to run, and waits for the file's epoch. */
+  private ProcessHandle signalDuring(String file, String signal, NodeEntry node) throws Exception {
+    FutureTask<String> ingest = new FutureTask<>(() -> ingest(file));
+    new Thread(ingest).start();
+    CorefClient client = client();
+    while (!ingest.isDone()
+        && !client.get("/v1/status").findPath("distributor").hasNonNull("stage")) {
+      Thread.sleep(20);
+    }
+    ProcessHandle worker = cluster.signal(signal, node, "executor");
+    ingest.get();
+    return worker;
+  }
+}
