@@ -72,6 +72,10 @@ public record NodeConfig(
           "engine is \"%s\"; expected \"spark\" or \"resident\"."
               .formatted(settings.get("engine")));
     }
+    if ("resident".equals(settings.get("engine")) && settings.containsKey("spark.master")) {
+      throw new BadInputException(
+          "With engine=resident the service uses no Spark. Remove that setting, or spark.master.");
+    }
     if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw new BadInputException(
           "The zone is \"%s\"; use letters, digits, dots, dashes and underscores."

@@ -135,6 +135,7 @@ public final class RpcClient {
           () -> {
             silence = 0;
             trusted = rpcConnection;
+            rpcConnection.onBytes(() -> silence = 0);
             rpcConnection.receive(this::received);
             unsent.forEach(rpcConnection::send);
             unsent.clear();
@@ -153,7 +154,6 @@ public final class RpcClient {
     }
 
     private void received(Frame frame) {
-      silence = 0;
       CompletableFuture<byte[]> reply = unanswered.remove(frame.id());
       if (reply == null) {
         return;

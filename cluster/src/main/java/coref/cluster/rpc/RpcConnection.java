@@ -41,6 +41,8 @@ final class RpcConnection {
 
   private static final int CHALLENGE_CHARS = 32;
   private static final int ID_AND_CODE_BYTES = 5;
+  private static final int NO_CALL = 0;
+  private static final long KEEP_ALIVE_NANOS = 500_000_000;
   private static final SecureRandom RANDOM = new SecureRandom();
 
   record Frame(int id, int code, byte[] payload) {}
@@ -50,6 +52,8 @@ final class RpcConnection {
   private final ClusterSecret secret;
   private final RecordParser parser = RecordParser.newFixed(1);
   private Buffer unwritten;
+  private boolean frameUnderWay;
+  private long signalledAt;
 
   RpcConnection(EventLoop loop, NetSocket socket, ClusterSecret secret) {
     this.loop = loop;
@@ -108,17 +112,44 @@ final class RpcConnection {
     return secret.derive("peer/" + side + "/" + challenges);
   }
 
+  /** Tells of each piece that arrives from now on, also in the middle of a long frame. */
+  void onBytes(Runnable listener) {
+    socket.handler(
+        bytes -> {
+          parser.handle(bytes);
+          listener.run();
+        });
+  }
+
+  /**
+   * The caller's ping waits behind a long frame, and would seem unanswered on a slow link. So while
+   * such a frame arrives, this end sends a reply to no call now and then.
+   */
+  void keepCallerWaiting() {
+    onBytes(
+        () -> {
+          if (frameUnderWay && System.nanoTime() - signalledAt > KEEP_ALIVE_NANOS) {
+            signalledAt = System.nanoTime();
+            send(new Frame(NO_CALL, DONE, new byte[0]));
+          }
+        });
+  }
+
   void receive(Consumer<Frame> frames) {
+    frameUnderWay = false;
     expect(
         Integer.BYTES,
-        length ->
+        length -> {
+            frameUnderWay = true;
+            signalledAt = System.nanoTime();
             expect(
                 length.getInt(0),
                 frame -> {
                   receive(frames);
                   byte[] payload = frame.getBytes(ID_AND_CODE_BYTES, frame.length());
                   frames.accept(new Frame(frame.getInt(0), frame.getByte(Integer.BYTES), payload));
-                }));
+                });
+        });
   }
 
   /** Frames that are sent before the event loop gets to them leave in one write. Thread-safe. */

@@ -67,6 +67,7 @@ public final class RpcServer {
         host + ":" + socket.localAddress().port(),
         () -> {
           loop.vertx().cancelTimer(timer);
+          rpcConnection.keepCallerWaiting();
           rpcConnection.receive(call -> answer(call, rpcConnection));
         });
   }

@@ -20,7 +20,9 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.FutureTask;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
@@ -98,6 +100,36 @@ class RpcClientTest {
     }
     slowLoad.complete(HELLO);
     assertThat(load.get(1, MINUTES)).isEqualTo(HELLO);
+  }
+
+  @Test
+  void aPeerIsNotSilentWhileALongFrameCrossesASlowLink() throws Exception {
+    call(peer, RpcMethod.READ, HELLO);
+    rpcClient = new RpcClient(loop, node, Duration.ofSeconds(3), Duration.ZERO);
+    try (ServerSocket link = new ServerSocket(0, 1, LOOPBACK)) {
+      byte[] large = new byte[1 << 20];
+      CompletableFuture<byte[]> reply =
+          rpcClient.call(new PeerAddress(HOST, link.getLocalPort()), RpcMethod.READ, large);
+      try (Socket caller = link.accept();
+          Socket server = new Socket(LOOPBACK, peer.port())) {
+        copySlowly(caller, server);
+        copySlowly(server, caller);
+        assertThat(reply.get(1, MINUTES)).isEqualTo(large);
+      }
+    }
+  }
+
+  /** A megabyte takes over five seconds. */
+  private static void copySlowly(Socket from, Socket to) {
+    Callable<Void> copy =
+        () -> {
+          byte[] piece = new byte[4096];
+          for (int length; (length = from.getInputStream().read(piece)) > 0; Thread.sleep(20)) {
+            to.getOutputStream().write(piece, 0, length);
+          }
+          return null;
+        };
+    new Thread(new FutureTask<>(copy)).start();
   }
 
   @Test

@@ -22,12 +22,18 @@ public interface Transport {
   /** A false alarm costs the replay of a few shards, and kills nothing. */
   Duration MAX_SILENCE = Duration.ofSeconds(3);
 
+  /** A worker is silent while it collects its whole heap, which takes longer on a large node. */
+  int MEMORY_MB_PER_FURTHER_SECOND = 6 << 10;
+
+  int MAX_FURTHER_SECONDS = 10;
+
   /** Completes on the caller's event loop. Thread-safe. */
   CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload);
 
   /** The real one. It keeps idle connections, since making many at once takes seconds. */
   static Transport of(EventLoop loop, NodeConfig node) throws IOException {
-    return new RpcClient(loop, node, MAX_SILENCE, Duration.ofSeconds(500))::call;
+    Duration silence = MAX_SILENCE.plusSeconds(Math.min(MAX_FURTHER_SECONDS, node.memoryMb() / MEMORY_MB_PER_FURTHER_SECOND));
+    return new RpcClient(loop, node, silence, Duration.ofSeconds(500))::call;
   }
 
   static PeerAddress workerAt(NodeAddress node) {
