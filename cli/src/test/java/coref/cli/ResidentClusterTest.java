@@ -1,10 +1,10 @@
 package coref.cli;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.node.LocalCluster.NodeEntry;
 import coref.server.client.CorefClient;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
@@ -37,10 +37,10 @@ class ResidentClusterTest {
           .noneMatch(it -> it.info().commandLine().orElse("").matches(".*role=(master|worker) .*"));
       cluster.attackEveryPort(UnauthenticatedClient::speakItsProtocol);
 
+      client().ingest(PurgeTest.BODIES.getBytes(UTF_8));
       ProcessHandle paused = signalDuring("day1", "STOP", cluster.nodes().get(1));
       signalDuring("day2", "KILL", cluster.nodes().get(2));
 
-      cluster.coref("ingest", Files.writeString(dir.resolve("in.ndjson"), PurgeTest.BODIES), "--wait");
       cluster.coref("erase", PurgeTest.ID);
       cluster.coref("purge", "--wait");
       for (NodeEntry node : cluster.nodes()) {

@@ -1,0 +1,65 @@
+# The distributor runs its own resident workers
+
+**The problem.** With [a Spark job for each stage](stock-spark.md), 24 nodes waited at barriers for 73% of a day. Spark's driver takes 1.6 ms of CPU for a task, which at 4,000 shards
+extrapolates to five minutes a day. And each new distributor starts all executors cold. [docs/resident-workers.md](../docs/resident-workers.md) describes the result.
+It is behind `--set engine=resident` for one release, so that both can be compared on real machines. The two share only the interface `Engine`.
+
+## What it gains
+
+These figures are of the prototype, on the code of the last release. "Run epochs on resident workers, behind engine=resident" is that prototype. They were not taken again after the changes below.
+
+24 one-core nodes on an idle 32-core VM, 2.4 million mentions and days of 480,000 under 240 queries a second. Both engines in turn, three times each; medians and ranges.
+
+| | Spark | resident |
+| --- | --- | --- |
+| the load, s | 115 (97-117) | 76 (73-78) |
+| the first day, s | 60.0 (59.5-64.4) | 42.4 (39.1-43.5) |
+| the second day, s | 33.9 (31.5-34.3) | 21.0 (18.4-21.8) |
+| the cores' time at barriers | 73% | 54% |
+| acknowledged to found, p99, s | 12.8 (12.4-13.4) | 3.1 (2.5-3.1) |
+| queries during the days, p99, ms | 40 (36-42) | **54** (52-55) |
+
+Large epochs on few nodes gain little: one run on five nodes took 26.7 s against 27.0. **Nothing has run on a real network yet.**
+
+## Options that lost
+
+| | why not |
+| --- | --- |
+| Spark with one task for each node (on paper) | With relays that is still 30,000 tasks a day at 1,000 nodes, and a lost node's shards cannot spread |
+| Spark's barrier mode, Flink, Jet (on paper) | Any loss restarts everything, and they need channels from all to all |
+| No barriers (on paper) | Results would not repeat, and replay rests on that |
+| Restarting the epoch after a loss | Replay took 1.2 s where the epoch had run for 2.7 s, and is about 30 lines |
+| Connecting all workers with all | A cold handshake costs 8 ms of CPU. With 128 workers on seven cores, healthy ones timed out. Hence the grid, and seats that seldom change |
+| Fusing more stages | The eleven least useful ones took 74 ms of a tiny epoch's 599. Skipping shards that have no mail saves 41 to 53% of the tasks at 1,024 shards |
+
+## From a prototype to a product
+
+Times in this table are simulated, and each row has a test in `ResidentFaultsTest`.
+
+| the prototype | now | considered |
+| --- | --- | --- |
+| dropped one node for each view, so a silent rack cost up to 3 s a node | Each failure has all workers asked, in the background, and the next drops all that were silent. 40 of 200 nodes cost under 8 s | Waiting for those answers at the first failure would double the cost of one paused node. Asking through the rows fails when a row's first node is among the silent |
+| believed every accuser | An accuser leaves once it has blamed a second node that answers the distributor | Counting two accusations of the same node would punish the sound end of a one-way cut |
+| took a flapping node back at once | It is left out for 10 s, doubling to 160. Drops are forgiven when the work turns out to be at fault, or a bisection for the quarantine would ban one node after another | |
+| let a shard kill every worker in turn | The attempt fails at the second. Its supervisor tells whether a worker ran out of memory | Catching the error in the worker: it may strike any thread, and leave a broken JVM. Two losses count only after the view was joined, or a rack would fail the attempt |
+| kept a dropped worker's mail until its next view | Heartbeats renew a lease of 60 s. Its end interrupts the task. Spilled files have names, so that a purge waits for them | Files without a name need no cleaning, but a paused worker would keep erased text on the disk unseen |
+| blocked the task's thread while the window was full, and spilled on the event loop | A mail thread takes batches from the shard's buffer as the window allows. Nothing blocks, which also lets the protocol run on one simulated thread | |
+
+Reading the prototype for the simulation showed two more faults. A task that had thrown was run again without its mail, if two nodes failed at once and only one was blamed.
+And a worker that was restarted unnoticed joined the next view without its shards. The check of bytes received would have caught most such cases, but not in a stage without mail.
+
+A ping waits behind a long frame on the same connection, so on a slow link a sound worker would have counted as silent. Arriving bytes now count as life, in both directions.
+The allowance for a full collection of a large heap, 1 s for each 6 GB of a node's memory, is a guess.
+
+## The simulation
+
+The protocol takes its clock (`Scheduler`), its network (`Transport`) and its threads (`Machine`) as arguments. `ResidentSimulationTest` draws 2 to 35 nodes, the limits of the exchange, stages, and up to eight faults
+at random calls: kills, restarts, pauses, cuts of a node or of one direction of a link, refused connections and starvation. Every stage must give the counters of one process, the last its rows,
+one fault must never fail an attempt, and nothing may be kept afterwards. SIMRESULT
+
+`ResidentEpochsTest` runs the service's real stages in the same way, with a worker killed in most passes, and compares every table of every snapshot with that of one process.
+A simulated task is atomic, so races between a worker's threads are left to the tests on real clusters.
+
+## Coordination alone
+
+GRIDRESULT
