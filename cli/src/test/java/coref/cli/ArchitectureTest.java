@@ -15,7 +15,9 @@ import coref.inference.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import java.io.IOException;
+import java.io.Serializable;
 import java.lang.reflect.Field;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -110,6 +112,26 @@ final class ArchitectureTest {
       }
     }
     return values;
+  }
+
+  /** A resident worker refuses a stage that holds anything else, however seldom that stage runs. */
+  @Test
+  void stagesHoldOnlyOurClassesAndPlainValues() {
+    assertThat(
+            CLASSES.stream()
+                .filter(type -> type.isAssignableTo(Serializable.class))
+                .filter(type -> !type.isAssignableTo(Throwable.class) && !type.isEnum())
+                .filter(type -> type.getName().matches("coref.(model|inference|store|query|distributor).*"))
+                .flatMap(type -> type.getFields().stream())
+                .filter(field -> !field.getModifiers().contains(JavaModifier.STATIC))
+                .filter(field -> !field.getModifiers().contains(JavaModifier.TRANSIENT))
+                .flatMap(field -> field.getAllInvolvedRawTypes().stream())
+                .map(JavaClass::getBaseComponentType)
+                .filter(type -> !type.isPrimitive())
+                .map(JavaClass::getName)
+                .distinct())
+        .isNotEmpty()
+        .allMatch(name -> name.matches("(coref|it.unimi.dsi.fastutil)\\..*|java.(lang|util|time).[^.]*"));
   }
 
   /** Nested types may share a name, since they are read with their outer type. */

@@ -9,6 +9,8 @@ import coref.cluster.workers.protocol.Scheduler;
 import coref.cluster.workers.protocol.Transport;
 import coref.cluster.workers.protocol.View;
 import coref.cluster.workers.protocol.WorkerExit;
+import com.google.common.base.Throwables;
+import coref.store.BlobStore;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.HashMap;
@@ -187,7 +189,11 @@ final class StageFailures {
    * The nodes were not at fault if the work was. Bad disks stay blamed, so that others get a try.
    */
   private AttemptFailedException fail(Reason reason, String message, Throwable cause) {
-    if (reason == Reason.BUG || reason == Reason.OUT_OF_MEMORY) {
+    boolean blobIsLost =
+        cause != null
+            && Throwables.getCausalChain(cause).stream()
+                .anyMatch(BlobStore.UnreadableBlobException.class::isInstance);
+    if (reason == Reason.BUG || reason == Reason.OUT_OF_MEMORY || blobIsLost) {
       blamed.forEach(registry.drops::forgive);
     }
     return new AttemptFailedException(stage, reason, message, cause);

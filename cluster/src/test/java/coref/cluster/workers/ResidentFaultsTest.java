@@ -14,6 +14,7 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.store.BlobStore;
 import coref.store.DiskReserve;
 import coref.store.worker.EpochWorkers;
 import java.io.IOException;
@@ -226,6 +227,23 @@ class ResidentFaultsTest {
     assertThat(failure.isBug()).isFalse();
     assertThat(DiskReserve.isLackOfSpace(failure)).isTrue();
     assertThat(engine.hasSharedFault()).isTrue();
+  }
+
+  @Test
+  void aLostBlobIsReportedAsSuchAndHeldAgainstNoNode() {
+    start(6);
+    IOException lost = new BlobStore.UnreadableBlobException(1, new IOException("gone"));
+    cluster.beforeTask =
+        (node, task) -> {
+          throw new UncheckedIOException(lost);
+        };
+    for (int i = 0; i < 3; i++) {
+      try (EpochWorkers attempt = cluster.begin(engine)) {
+        assertThat(failureOf(attempt, SCATTER))
+            .cause().hasCauseInstanceOf(BlobStore.UnreadableBlobException.class);
+      }
+    }
+    assertThat(engine.slow()).isEmpty();
   }
 
   private record ForeignStage(URI field) implements Stage {
