@@ -19,6 +19,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -94,8 +95,8 @@ final class StageFailures {
     Set<PeerAddress> leaving = new LinkedHashSet<>(List.of(node));
     runners.nodes().stream().filter(other -> !registry.isUsable(other)).forEach(leaving::add);
     if (leaving.size() == runners.nodes().size()) {
-      if (died) {
-        failIfOutOfMemory(List.of(node));
+      if (failure.kind() == Kind.UNREACHABLE) {
+        failIfOutOfMemory(Stream.concat(blamed.stream(), leaving.stream()).toList());
       }
       failIf(true, failure);
     }

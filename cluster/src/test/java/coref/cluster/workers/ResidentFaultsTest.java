@@ -177,6 +177,16 @@ class ResidentFaultsTest {
   }
 
   @Test
+  void memoryIsBlamedAlsoWhenNoWorkerIsLeft() {
+    start(4);
+    EpochWorkers attempt = underWay();
+    cluster.beforeTask =
+        (node, task) -> cluster.nodes.forEach(each -> each.exit(WorkerExit.OUT_OF_MEMORY_CODE));
+
+    assertThat(failureOf(attempt, SCATTER).isOutOfMemory()).isTrue();
+  }
+
+  @Test
   void theHoldersOfAShardThatRanOutOfMemoryAreAwaitedAndTakeTheNextAttempt() {
     start(5);
     for (int bisection = 0; bisection < 6; bisection++) {
