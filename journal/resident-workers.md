@@ -55,11 +55,33 @@ The allowance for a full collection of a large heap, 1 s for each 6 GB of a node
 
 The protocol takes its clock (`Scheduler`), its network (`Transport`) and its threads (`Machine`) as arguments. `ResidentSimulationTest` draws 2 to 35 nodes, the limits of the exchange, stages, and up to eight faults
 at random calls: kills, restarts, pauses, cuts of a node or of one direction of a link, refused connections and starvation. Every stage must give the counters of one process, the last its rows,
-one fault must never fail an attempt, and nothing may be kept afterwards. SIMRESULT
+one fault must never fail an attempt, and nothing may be kept afterwards. CI runs 400 histories. 10,000 others, before tasks could be lent, had 24,301 faults: 14,492 nodes left an attempt, 242 attempts failed and were repeated, and no result differed.
+Eleven rules were taken out in turn, and a test failed each time.
 
 `ResidentEpochsTest` runs the service's real stages in the same way, with a worker killed in most passes, and compares every table of every snapshot with that of one process.
 A simulated task is atomic, so races between a worker's threads are left to the tests on real clusters.
 
 ## Coordination alone
 
-GRIDRESULT
+`bench/grid 1000 8 11000`: real TLS sockets, four shards a worker, one run. The machine's load average was 175 on 32 cores, so only CPU times and counts mean much. For each stage; the prototype's figures, from another day, are in brackets.
+
+| mail | calls of a worker | its CPU, ms | the distributor's CPU, ms |
+| --- | --- | --- | --- |
+| none | 1 | 0.23 (0.18) | 4.6 (2.8) |
+| 16 messages in all | 0.06 | 0.02 (0.02) | 2.6 (1.7) |
+| 1 a shard | 9 | 1.1 (0.9) | 10 (4.3) |
+| 100 a shard | 63 | 7.5 (6.4) | **31** (13) |
+| 2,000 a shard | 63 | 23 (18) | **110** (27) |
+
+The aim of 30 ms for the distributor is missed for heavy mail. Its cost grew with the wall time, at about 17 ms a second in stages that took 1.8 and 6.4 s here, so the heartbeats are the likely cause. That was not profiled.
+While 125 workers in each JVM made their first connections, handshakes timed out and a few sound workers had to leave an attempt. Connecting ahead of time is not built.
+
+## On real processes
+
+The checker ran on five nodes with seed 6101, and found no violation: workers killed, paused, blocked and hung, one-way cuts, a broken link, a flapping node, deposed and killed distributors, a refit, a purge among erasures,
+the idle search, a salvage and a restore. A killed, paused or blocked worker made an epoch 1.2, 2.6 and 3.3 s late.
+Its logs showed that a lost blob was held against the workers that failed on it, which were then left out of the salvage. That is mended.
+
+**One run failed** (seed 6102, four nodes). Its two planted mentions exhausted the worker's heap, where the checker's own only throw. The errors named the lack of memory, and in the end exactly those two were in quarantine.
+But that took longer than the checker's 300 s: each step of the bisection kills two JVMs, and took about 13 s on the loaded machine. Failing the attempt at the first lack of memory might halve that, and was not tried.
+The same run showed that memory was not blamed if the last worker was lost between two orders. That is mended.

@@ -8,6 +8,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import com.tngtech.archunit.core.domain.JavaClass;
 import com.tngtech.archunit.core.domain.JavaClasses;
+import com.tngtech.archunit.core.domain.JavaModifier;
 import com.tngtech.archunit.core.importer.ClassFileImporter;
 import com.tngtech.archunit.core.importer.ImportOption;
 import coref.inference.dataflow.Exchange;
@@ -15,7 +16,6 @@ import coref.inference.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
-import com.tngtech.archunit.core.domain.JavaModifier;
 import java.io.IOException;
 import java.io.Serializable;
 import java.lang.reflect.Field;
@@ -121,7 +121,9 @@ final class ArchitectureTest {
             CLASSES.stream()
                 .filter(type -> type.isAssignableTo(Serializable.class))
                 .filter(type -> !type.isAssignableTo(Throwable.class) && !type.isEnum())
-                .filter(type -> type.getName().matches("coref.(model|inference|store|query|distributor).*"))
+                .filter(
+                    type ->
+                        type.getName().matches("coref.(model|inference|store|query|distributor).*"))
                 .flatMap(type -> type.getFields().stream())
                 .filter(field -> !field.getModifiers().contains(JavaModifier.STATIC))
                 .filter(field -> !field.getModifiers().contains(JavaModifier.TRANSIENT))
@@ -131,7 +133,8 @@ final class ArchitectureTest {
                 .map(JavaClass::getName)
                 .distinct())
         .isNotEmpty()
-        .allMatch(name -> name.matches("(coref|it.unimi.dsi.fastutil)\\..*|java.(lang|util|time).[^.]*"));
+        .allMatch(
+            name -> name.matches("(coref|it.unimi.dsi.fastutil)\\..*|java.(lang|util|time).[^.]*"));
   }
 
   /** Nested types may share a name, since they are read with their outer type. */

@@ -342,7 +342,7 @@ class MainJobTest {
     CorefClient client = cluster.client(running.get(0));
     Map<String, String> entityOf = exportAndVerify("before-purge");
     cluster.coref(
-        "ingest", Files.writeString(dir.resolve("late.ndjson"), PurgeTest.BODIES), "--wait");
+        "ingest", Files.writeString(dir.resolve("late.ndjson"), PurgeTest.REVISIONS), "--wait");
 
     cluster.coref("erase", PurgeTest.ID);
     cluster.coref("purge");

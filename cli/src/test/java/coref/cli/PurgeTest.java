@@ -57,6 +57,9 @@ final class PurgeTest {
       """
           .formatted(ID, WORD);
 
+  /** Without the last line, whose conflict makes {@code ingest --wait} exit with 1. */
+  static final String REVISIONS = String.join("\n", BODIES.lines().limit(2).toList());
+
   private static final String TOKEN = "token";
 
   @TempDir Path folder;

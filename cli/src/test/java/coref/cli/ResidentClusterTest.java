@@ -29,7 +29,15 @@ class ResidentClusterTest {
   void daysAreResolvedWithoutSparkWhileWorkersDieAndHang() throws Throwable {
     cluster = new RunningCluster(dir.resolve("cluster"));
     cluster.coref(
-        "generate", "--mentions", 4000, "--days", 2, "--day-mentions", 1000, "--out", dir.resolve("corpus"));
+        "generate",
+        "--mentions",
+        4000,
+        "--days",
+        2,
+        "--day-mentions",
+        1000,
+        "--out",
+        dir.resolve("corpus"));
     try {
       cluster.up("--nodes", 3, "--shards", 6, "--set", "engine=resident");
       ingest("base");

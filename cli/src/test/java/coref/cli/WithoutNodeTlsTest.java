@@ -25,7 +25,7 @@ class WithoutNodeTlsTest {
           "--nodes", 3, "--shards", 3, "--set", "node-tls=off", "--set", "spark.ui.enabled=true");
       // After an epoch, the driver and the executors listen too.
       cluster.coref(
-          "ingest", Files.writeString(dir.resolve("in.ndjson"), PurgeTest.BODIES), "--wait");
+          "ingest", Files.writeString(dir.resolve("in.ndjson"), PurgeTest.REVISIONS), "--wait");
 
       cluster.attackEveryPort(UnauthenticatedClient::speakItsProtocol);
     } finally {

@@ -140,15 +140,15 @@ final class RpcConnection {
     expect(
         Integer.BYTES,
         length -> {
-            frameUnderWay = true;
-            signalledAt = System.nanoTime();
-            expect(
-                length.getInt(0),
-                frame -> {
-                  receive(frames);
-                  byte[] payload = frame.getBytes(ID_AND_CODE_BYTES, frame.length());
-                  frames.accept(new Frame(frame.getInt(0), frame.getByte(Integer.BYTES), payload));
-                });
+          frameUnderWay = true;
+          signalledAt = System.nanoTime();
+          expect(
+              length.getInt(0),
+              frame -> {
+                receive(frames);
+                byte[] payload = frame.getBytes(ID_AND_CODE_BYTES, frame.length());
+                frames.accept(new Frame(frame.getInt(0), frame.getByte(Integer.BYTES), payload));
+              });
         });
   }
 

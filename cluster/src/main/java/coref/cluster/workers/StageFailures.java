@@ -1,5 +1,6 @@
 package coref.cluster.workers;
 
+import com.google.common.base.Throwables;
 import coref.cluster.rpc.RpcClient.PeerAddress;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.workers.AttemptFailedException.Reason;
@@ -9,7 +10,6 @@ import coref.cluster.workers.protocol.Scheduler;
 import coref.cluster.workers.protocol.Transport;
 import coref.cluster.workers.protocol.View;
 import coref.cluster.workers.protocol.WorkerExit;
-import com.google.common.base.Throwables;
 import coref.store.BlobStore;
 import java.time.Duration;
 import java.util.ArrayList;

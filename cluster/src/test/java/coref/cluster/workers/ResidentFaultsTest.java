@@ -250,7 +250,8 @@ class ResidentFaultsTest {
     for (int i = 0; i < 3; i++) {
       try (EpochWorkers attempt = cluster.begin(engine)) {
         assertThat(failureOf(attempt, SCATTER))
-            .cause().hasCauseInstanceOf(BlobStore.UnreadableBlobException.class);
+            .cause()
+            .hasCauseInstanceOf(BlobStore.UnreadableBlobException.class);
       }
     }
     assertThat(engine.slow()).isEmpty();

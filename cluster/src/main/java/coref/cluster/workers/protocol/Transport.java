@@ -32,7 +32,9 @@ public interface Transport {
 
   /** The real one. It keeps idle connections, since making many at once takes seconds. */
   static Transport of(EventLoop loop, NodeConfig node) throws IOException {
-    Duration silence = MAX_SILENCE.plusSeconds(Math.min(MAX_FURTHER_SECONDS, node.memoryMb() / MEMORY_MB_PER_FURTHER_SECOND));
+    Duration silence =
+        MAX_SILENCE.plusSeconds(
+            Math.min(MAX_FURTHER_SECONDS, node.memoryMb() / MEMORY_MB_PER_FURTHER_SECOND));
     return new RpcClient(loop, node, silence, Duration.ofSeconds(500))::call;
   }
 
