@@ -28,7 +28,7 @@ Each fault meets one of the changes alone. Seconds, with the feed and resident w
 On Spark before, SIGTERM took 11.5, 0.2 and 11.8 s, and a crash 10.4 and 10.0 s.
 
 **A planned stop** was a race. The supervisor stopped all children together, and the candidate had a second to close a session whose voter was dying. Now the candidate stops first.
-Whether or not it has closed its session, the supervisor then deletes its znode, as after a crash. A drain stopped the voter first, and only once it was replaced. Now a draining node does not stand while another voter's node can. The drain was not timed.
+Whether or not it has closed its session, the supervisor then deletes its znode, as after a crash. A drain stopped the voter first, and only once it was replaced. Now a draining node does not stand while another voter's node can. The successor was elected 5 s after the drain command was launched, which includes that command's own start.
 
 **A crash.** A candidate's znode names its node and its pid, and the supervisor deletes only that of a process which it has seen end. "All of this node's znodes" would be simpler, but a retry after an outage of ZooKeeper could then hit the next process.
 Paths are never used again, so a request that arrives late is harmless too. A new candidate clears its own node's znodes before it stands, for the case that the supervisor died as well.
@@ -59,15 +59,16 @@ After a pause the successor spent 3.2 s more to find that the same node's worker
 | --- | --- | --- | --- | --- | --- |
 | the election's changes alone, load 100 to 120 | 8.3, 14.1, 8.7, 9.6, 7.0 | 25.2 | 14.7 | 25.6 | 22.4 |
 | with these two, load 170 to 200 | 20.8, 10.4, 7.1 | 15.1 | 19.6 | 49.7 | |
+| the same, load 95 to 120 | 6.6, 8.8, 7.7 | | | 17.8, 17.9 | |
 
-The first day after the load is left out (26 and 32 s). **The aim of at most 15 s late is not shown for a paused node.** In the worst run the handover took 5 s and the epoch 40 s, while a test suite shared its cores.
-Workers also wait for the paused node's bookie. We did not separate the two. And a successor does the epoch again from its start, so the work that was done always adds to the delay.
+The first day after the load is left out (26, 32 and 9 s). At the lower load a paused node made a day about 10 s late, within the aim of 15 s. **One run missed it by far:** the handover took 5 s and the epoch 40 s, while a test suite shared its cores.
+Workers also wait for the paused node's bookie, and we did not separate the two. A successor does the epoch again from its start, so the work that was done always adds to the delay.
 
 ## A pause of ZooKeeper's leader
 
 The active Spark master exits when its connection breaks. Spark asks the master once to kill the paused node's executor, and removes it only after the answer. The request was lost, and our remedy for that was to resign.
 Asking again does not help, since Spark skips an executor that it has asked for before. The driver now sends its scheduler the removal itself, 4 s after Spark should have. That message is not public API.
-With the leader's node paused for 35 s the distributor kept its post, and the longest wait was 13 s. Before, it lost the post in three runs of three.
+With the leader's node paused for 35 s the distributor kept its post, and the longest wait was 13 s (4 s with resident workers). Before, it lost the post in three runs of three.
 
 Our first test only marked the executor as asked for, and passed without the fix: Spark then skips the request and removes it anyway. The test now pauses the master.
 
@@ -75,7 +76,8 @@ Our first test only marked the executor as asked for, and passed without the fix
 
 Four nodes of one core under the feed, in the worst order: each time the distributor's node, unless it has been done.
 With resident workers there were 59 epochs in 216 s, and the longest wait was 31 s. Each of the four elections came as the old distributor ended.
-On Spark each successor still starts all executors cold.
+**On Spark it still fails:** no epoch in 208 s, and a wait of 242 s. The post moved as promptly, but each successor starts all executors cold, and was stopped before its first epoch.
+We did not try passing the post to the node that was restarted last. It would save two or three of those starts, on an engine that is about to go.
 
 ## Tests
 
