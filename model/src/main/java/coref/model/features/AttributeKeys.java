@@ -41,6 +41,13 @@ public final class AttributeKeys {
         .forEach((key, whom) -> IDENTIFYING.put(key.replace("_", ""), whom));
   }
 
+  private record KnownKey(String key, String identity) {}
+
+  /** By the keys' hashes. Threads share it without a lock, which is safe for immutable entries. */
+  private static final KnownKey[] RECENT = new KnownKey[1024];
+
+  private static final int MAX_RECENT_LENGTH = 64;
+
   private AttributeKeys() {}
 
   /**
@@ -89,6 +96,16 @@ public final class AttributeKeys {
 
   /** Equal for keys that mean the same: "ShareClass" and "share_class" both give shareclass. */
   public static String identity(String key) {
+    int slot = key.hashCode() & (RECENT.length - 1);
+    KnownKey known = RECENT[slot];
+    if (known == null || !known.key.equals(key)) {
+      known = new KnownKey(key, computeIdentity(key));
+      RECENT[slot] = key.length() <= MAX_RECENT_LENGTH ? known : null;
+    }
+    return known.identity;
+  }
+
+  private static String computeIdentity(String key) {
     String canonical = canonical(key);
     if (WELL_KNOWN.containsKey(canonical)
         || canonical.indexOf('_') < 0
