@@ -25,6 +25,7 @@ public final class Exchange {
   private static final int INDEX_BYTES = 32;
 
   private static final int PREFETCHED = 32;
+  private static final int CACHE_LINE_BYTES = 64;
 
   private final int shard;
   private final Sharding sharding;
@@ -136,7 +137,7 @@ public final class Exchange {
   }
 
   /**
-   * Sorted messages lie all over their packets, so each is a cache miss. Touching a batch of them
+   * Sorted messages lie all over their packets, so each is a cache miss. Touching the first two lines of a batch of them
    * in one loop lets the misses overlap. Returns where the batch ends.
    */
   private int prefetch(List<ByteReader> readers, MessageSorter places, int from) {
@@ -144,7 +145,9 @@ public final class Exchange {
     for (int i = from; i < to; i++) {
       long place = places.offset(i);
       // The byte before a message is its length, so there is one even if the message is empty.
-      touched += readers.get((int) (place >>> Integer.SIZE)).byteAt((int) place - 1);
+      ByteReader in = readers.get((int) (place >>> Integer.SIZE));
+      touched += in.byteAt((int) place - 1);
+      touched += in.byteAt(Math.min((int) place + CACHE_LINE_BYTES, in.length()) - 1);
     }
     return to;
   }

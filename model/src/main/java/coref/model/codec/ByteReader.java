@@ -40,6 +40,11 @@ public final class ByteReader {
     return buffer[position];
   }
 
+  /** Of all that it can read. */
+  public int length() {
+    return buffer.length;
+  }
+
   public boolean hasMore() {
     return position < buffer.length;
   }

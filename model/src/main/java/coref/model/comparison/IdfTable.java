@@ -44,8 +44,20 @@ public final class IdfTable {
     return cells[cellOf(token)] != 0;
   }
 
+  /**
+   * Brings the token's cell into the processor's cache. It has no branch, so the misses of several
+   * calls overlap. Store the result somewhere, or the compiler drops the read.
+   */
+  public long prefetch(long token) {
+    return cells[firstCellOf(token)];
+  }
+
+  private int firstCellOf(long token) {
+    return (int) (token >>> UNIT_BITS) & (cells.length - 1);
+  }
+
   private int cellOf(long token) {
-    int cell = (int) (token >>> UNIT_BITS) & (cells.length - 1);
+    int cell = firstCellOf(token);
     while (cells[cell] != 0 && (cells[cell] ^ token) >>> UNIT_BITS != 0) {
       cell = (cell + 1) & (cells.length - 1);
     }
