@@ -7,6 +7,7 @@ import coref.model.factors.ValueWeighting;
 import coref.model.factors.Weights;
 import coref.model.features.Features;
 import coref.model.features.IdentifierParser;
+import coref.model.features.ReadingRules;
 import coref.model.mentions.Mention;
 import coref.model.text.WordNormalizer;
 import java.util.ArrayList;
@@ -25,7 +26,11 @@ import java.util.List;
 public record ValueOccurrence(long value, long entityHint, long expectedEntities) {
   /** The use of its identifier, if it has one, whether or not a model lists that as common. */
   public static List<ValueOccurrence> ofIdentifier(Mention mention, FeatureReader reader) {
-    return ofIdentifier(reader.withoutFields(mention), mention.type() == Mention.Type.PERSON);
+    ReadingRules rules = reader.rules(mention.type(), reader.sources().of(mention));
+    return Features.mayHaveIdentifier(mention, rules)
+        ? ofIdentifier(
+            Features.withoutFields(mention, rules), mention.type() == Mention.Type.PERSON)
+        : List.of();
   }
 
   /** Strangers share a masked identifier by chance, and its weight allows for that already. */

@@ -137,8 +137,8 @@ public final class Exchange {
   }
 
   /**
-   * Sorted messages lie all over their packets, so each is a cache miss. Touching the first two lines of a batch of them
-   * in one loop lets the misses overlap. Returns where the batch ends.
+   * Sorted messages lie all over their packets, so each is a cache miss. Touching the first two
+   * lines of a batch of them in one loop lets the misses overlap. Returns where the batch ends.
    */
   private int prefetch(List<ByteReader> readers, MessageSorter places, int from) {
     int to = Math.min(places.size(), from + PREFETCHED);

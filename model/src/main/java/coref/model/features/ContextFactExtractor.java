@@ -72,6 +72,11 @@ final class ContextFactExtractor {
     return null;
   }
 
+  /** False if {@link #identifier} finds none, whatever the name. */
+  static boolean mayStateIdentifier(String text) {
+    return after(IDENTIFIER_CUES, CODE, text).iterator().hasNext();
+  }
+
   private static String before(Matcher fact, String text) {
     return text.substring(Math.max(0, fact.start(1) - NEARBY), fact.start(1));
   }

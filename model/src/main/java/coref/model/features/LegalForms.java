@@ -36,7 +36,7 @@ final class LegalForms {
 
   /** Between two letters that are not of one abbreviation: "A, L.P." and "A L.P.". */
   private static final Pattern BREAK =
-      Pattern.compile(", |[()]|(?<![.\\s])\\s+(?=[^\\s./][./] ?[^\\s./])");
+      Pattern.compile("(?=[,()\\s])(?:, |[()]|(?<![.\\s])\\s+(?=[^\\s./][./] ?[^\\s./]))");
 
   /** Japan's and Korea's short forms, such as (株) and (주). */
   private static final Pattern BRACKETED = Pattern.compile("\\(([株有同주유])\\)");

@@ -10,6 +10,7 @@ import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.concurrent.ConcurrentHashMap;
+import java.util.regex.Pattern;
 
 /** Reads names in Chinese characters or in Hangul, where each character is a syllable. */
 public final class SyllabicNames {
@@ -17,6 +18,7 @@ public final class SyllabicNames {
   public static final int CODES = 28 * 28 * 28;
 
   private static final int MAX_PERSON_LENGTH = 12;
+  private static final Pattern SEPARATORS = Pattern.compile("[ ,、]+");
   private static final Map<String, String> FAMILY_NAMES = WordList.labelled("family-names.txt");
   private static final Map<String, String> VARIANTS = WordList.synonyms("character-variants.txt");
   private static final Map<Integer, Integer> SIMPLIFIED = new ConcurrentHashMap<>();
@@ -41,7 +43,7 @@ public final class SyllabicNames {
     if (text.length() > 3 * MAX_PERSON_LENGTH || !hasSyllables(text)) {
       return null;
     }
-    String[] parts = Transliteration.normalize(text).strip().split("[ ,、]+", 0);
+    String[] parts = SEPARATORS.split(Transliteration.normalize(text).strip(), 0);
     String all = String.join("", parts);
     int length = all.codePointCount(0, all.length());
     if (length < 2 || !all.codePoints().allMatch(Transliteration::isSyllable)) {

@@ -35,8 +35,9 @@ final class Attributes extends AbstractMap<String, String> {
     if (map.isEmpty()) {
       return NONE;
     }
-    ByteWriter out = new ByteWriter().varint(map.size());
-    new TreeMap<>(map).forEach((key, value) -> out.string(key).string(value));
+    ByteWriter out = new ByteWriter(256).varint(map.size());
+    boolean sorted = map instanceof TreeMap<String, String> tree && tree.comparator() == null;
+    (sorted ? map : new TreeMap<>(map)).forEach((key, value) -> out.string(key).string(value));
     return new Attributes(out.toBytes());
   }
 

@@ -76,7 +76,7 @@ public final class ExportArtifacts {
       char c = text.charAt(i);
       boolean begins = i == 0 || text.charAt(i - 1) < 'A';
       if (c == '\\' || (begins && (c == 'N' || c == 'n' || c == 'u'))) {
-        return NULL.matcher(text).find();
+        return NULL.matcher(text).find(Math.max(0, i - 1)); // "#N/A" begins one before.
       }
     }
     return false;
