@@ -51,7 +51,7 @@ The other values wait for the next refit, which summarizes all mentions anyway (
 At `820cea6f`, on 32 real nodes with 96 million mentions, none of three days amended the model. They took 66, 69 and 65 s in 15 stages, against 89, 93 and 89 in 17, other work included (one run).
 
 **What it costs.** A shared value that arrives below that rate keeps joining strangers until a refit, which is due [when the corpus has doubled](loading-a-base.md#why-the-refit-is-back). In a day of 100 million that is a value on under 1,000 mentions.
-A value that does surge still costs the scan.
+A value that does surge still cost the scan, until [a table of holders](holders-of-a-value.md) replaced it.
 
 ## A new kind of source
 
