@@ -54,7 +54,7 @@ The reading covers the tests, cases and checker files of `66293c16` that had bee
 
 | test | what became less strict |
 | --- | --- |
-| `late-decision-without-ticket`, `only-try-of-a-removal-comes-late` | Deleted, though the behaviour stays and is stated in the API. They were expected to fail, and their controls showed that a ticket, or a repeated removal, prevents it |
+| `late-decision-without-ticket`, `only-try-of-a-removal-comes-late` | Deleted, though the behaviour stays and is stated in the API. They were expected to fail. The control of the first showed that a ticket prevents it |
 | `cluster-upgrade` | It no longer takes a right away while a node is down, makes a revoked decision again with a ticket, or draws tickets for users beside a busy analyst. It now runs in every build, on a fixture |
 | `old-copies-of-the-founders` | It accepts that the writes are refused, as the new rule for three voters says. Its control ends before the loss of power, which it used to go through |
 | `replaced-voter-returns`, the case and the kind | The operator now declares the voter lost first. The assertions are the same |
@@ -72,3 +72,35 @@ No fault test's limits, timing, workload or seed changed otherwise.
 
 The new `./test` selects every class that Maven did, every acceptance file, the checker with the same options and seed, and every case of `ci.txt`. This was read from its code, and not counted in a run.
 It adds a limit of 45 minutes for each job. It no longer runs `mvn clean`, but builds a clean copy for Error Prone and the formatter.
+
+## A third reading, and the strictness that was restored
+
+Another reader, who also wrote none of the product, read the tests that changed after `f96a0b02`, and took up the table above.
+
+| test | finding, and what was done |
+| --- | --- |
+| `export-outlasts-retention` | The new order is as strict. The stream still shows that the hold has lasted, and the export that it verifies. Nothing promises a stream more than one retention after an export |
+| `SparkDriverTest` | The test of a silent executor now pauses the master too, which is harder. But it woke the executor before its epoch. The earlier test stands beside it again |
+| `AttemptTest`, `NamePartitionerTest`, parts of `PassPlanTest` and `ClusterStorageTest` | Deleted. The resident fault tests cover more than the first did, and the others went with the log's partitions |
+| `test_commands.py`, `MainJobTest`, `ServeTest`, `SubEntityExpanderTest` | `purge --wait` now refuses an older service, and its test says so. The others are as strict under the default engine |
+| the two late-try cases | `late-tries` tests what is promised, with and without a ticket, and [the limits](../docs/limits.md#operations) state the rest. It holds, and so does its control |
+| `cluster-upgrade` | Its three checks are back |
+| `old-copies-of-the-founders` | Its control goes through the loss of power again |
+| `promises-of-serve`, `UpgradeTest` | Both ask for a gap of over 100,000 epochs, and the case also for no more than the runbook's formula allows. Both hold |
+| the planted bugs | `checker/test` checks that every patch applies. They were not run |
+
+**A wrong guess.** The first `late-tries` asked that a repeated removal stop a late one, as the old case's control said, and failed. That control also fails at `66293c16`: it was left from a fix that was [undone](bug-late-removal.md#given-up).
+No document promises it, so the check went.
+
+**"Reconciled gain" in `random-histories`: the check was wrong.** It asked that a query score just as the stored mention does, which [a new source](a-new-source.md) rightly does not.
+No answer says which mentions are of a new source. So a difference is allowed only once 1,000 mentions were sent, and only in the three terms that safe evidence cuts.
+The case then ends in a refit, and asks each such mention again with no allowance. A fault in those three terms that a refit also mends would now go unseen above 1,000 mentions. This change has had no second reader.
+
+| run at `93e34b01` or just after | verdict |
+| --- | --- |
+| `SEED=1 BASE=3000 STEPS=25 cases/random-histories` | Holds. Five mentions differed, and agreed after the refit |
+| `SEED=2 BASE=3000 STEPS=40 cases/random-histories` | **Fails,** 41 times, on "hit by a name that it lacks". No gain differed after the refit |
+
+In the first example of that failure, a search for similar names to "T. Jozidibe" listed "Vuzitopu Hekahi Ltd", with a score of 74. By the code, the two words fold to one sound but for their first letters, and count as another romanization.
+The other 40 were not looked at. The check is older than the search by sound, and would also refuse "Qadhafi" for "Gaddafi". But these two words are no romanizations of one name, so the check was not widened to let them pass.
+It stays failing on that seed, and [the limits](../docs/limits.md#queries) say so.
