@@ -36,7 +36,9 @@ A throwaway build changed between the designs from day to day, in turn. Some day
 **Fewer shards give most of the gain.** Lending alone gives about half of it, with 9 to 29 loans a day. **On top of fewer shards we could measure no gain from it,** and no clear loss.
 We kept it for what the speeds cannot foresee: on the day on which the worker turned slow, with both, 26 tasks were lent and the barriers took 35%. That is one day, with none to set against it.
 
-The last snapshot passed `verify`. The seeded simulation makes about 2,600 loans in 400 histories with faults, and each gives the rows and counters of one process.
+One run of [the benchmark with queries](warm-workers.md#how-we-measured), with both remedies and `--profile skewed --seed 5104`, passed its checks. It made 109 loans, and had 28% at barriers. But six nodes had 26 and 28% in two runs on the ordinary corpus before either remedy, so that shows no gain.
+
+The long-lived cluster's last snapshot passed `verify`. The seeded simulation makes about 2,600 loans in 400 histories with faults, and each gives the rows and counters of one process.
 
 ## Not done
 

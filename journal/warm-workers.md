@@ -44,7 +44,7 @@ A worker lowered its priority only two minutes after its start, which in this be
 | the optimizing compiler | 5, and 10 after 25 s of the JVM's CPU | 10 ms | a warm worker should compile while it waits at a barrier |
 | the event loop, the collector and all others | 0 | 5 ms | after queries, before tasks. A starved collector would stop the answers to pings, and get the node dropped |
 
-Together they took the p99 from 58 to 44 ms, and from 68 to 57. We did not time the three apart. **The aim of 30 ms is not shown:** on this machine the p50 alone was 12 to 16 ms, and the servers were cold.
+Together they took the p99 from 58 to 44 ms, and from 68 to 57. We did not time the three apart. A later run on the skewed corpus, with lending, had 86 ms. **The aim of 30 ms is not shown:** on this machine the p50 alone was 12 to 16 ms, and the servers were cold.
 
 ## A restarted worker
 
