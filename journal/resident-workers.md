@@ -81,6 +81,7 @@ While 125 workers in each JVM made their first connections, handshakes timed out
 The checker ran on five nodes with seed 6101, and found no violation: workers killed, paused, blocked and hung, one-way cuts, a broken link, a flapping node, deposed and killed distributors, a refit, a purge among erasures,
 the idle search, a salvage and a restore. A killed, paused or blocked worker made an epoch 1.2, 2.6 and 3.3 s late.
 Its logs showed that a lost blob was held against the workers that failed on it, which were then left out of the salvage. That is mended.
+With seed 6103 on three nodes it found no violation either: two mentions that make a stage throw were quarantined, and epochs were 5.7 s late. `MainJobTest` passes with `-Dengine=resident`.
 
 **One run failed** (seed 6102, four nodes). Its two planted mentions exhausted the worker's heap, where the checker's own only throw. The errors named the lack of memory, and in the end exactly those two were in quarantine.
 But that took longer than the checker's 300 s: each step of the bisection kills two JVMs, and took about 13 s on the loaded machine. Failing the attempt at the first lack of memory might halve that, and was not tried.
