@@ -45,8 +45,8 @@ public record StoppingRule(
 
   /** The rule for an epoch whose mentions were attached first: see journal/one-epoch-a-day.md. */
   public static StoppingRule afterAttaching(long mentions) {
-    long fewProbing = mentions < BULK_MENTIONS ? Long.MAX_VALUE : FEW;
-    return new StoppingRule(1, GAIN_SHARE, mentions / 100, fewProbing, true);
+    long fewProbing = mentions < BULK_MENTIONS ? Long.MAX_VALUE : 0;
+    return new StoppingRule(2, GAIN_SHARE, mentions / 100, fewProbing, true);
   }
 
   /** The rule for a load's pass that takes all mentions of some names. */
