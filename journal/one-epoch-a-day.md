@@ -7,12 +7,14 @@ And mentions that were marked for expansion waited for the next epoch, whose sea
 ## What we built
 
 - **Expansions run in the pass that marks them,** for two more stages each time. They are never left for a later day.
-- **Probes stop by gain.** If the last round made under a tenth of the epoch's gain, its probes are stored, and the next epoch runs them in the stages that it has anyway. The snapshot is settled.
-  An epoch of under 5,000 mentions searches to the end instead, and so does one with at most 256 probes left. A merge in steps still takes an epoch for each step.
+- **Probes stop by gain.** After two rounds, if the last made under a tenth of the epoch's gain, its probes are stored, and the next epoch runs them in the stages that it has anyway. The snapshot is settled.
+  An epoch of under 5,000 mentions searches to the end instead. A merge in steps still takes an epoch for each step.
 - **A rename takes one or two stages fewer.** The old home now sends the new id's keys and assignments itself. We had believed that the old keys must go a stage before the new ones come, but the index gives the same result in either order.
 - **`serve` waits for the rest of a burst,** 150 ms at a time. It used to cut the log at a day's first request. We noticed that only when the benchmark still showed two epochs.
 
 ## What it gains and costs
+
+**These figures are of our first rule, which stopped after one round.** [That lost](#one-round-is-too-few), and a day now has about five stages more.
 
 `coref serve --threads 4 --idle-search off` with 8 shards. Both versions started from copies of one loaded folder, and each day was one request. The VM was busy with other work (a load of 60 on 32 cores), so we give CPU time and counts.
 "Before" is `f9b559df`, and "after" the commit "Settle a day in one epoch".
@@ -45,11 +47,25 @@ That work is put off and not saved, as the offers show, and the loss does not ad
 | ordinary, seed 8111 | -.0002 | -.0006 | -.0032 | passes |
 | skewed, seed 8112, before | -.0024 | **-.0114** | -.0085 | fails |
 | the same, after | -.0027 | **-.0118** | -.0074 | fails |
+| the same at `66293c16`, which has another model | +.0021 | **-.0055** | -.0088 | fails |
 | skewed, seed 8113 | -.0041 | **-.0147** | -.0128 | fails |
 
 Only the last run had the wait in `serve`, and so one epoch a day; the others had two or more.
 
 **The skewed corpora fail the gate,** seed 8112 with and without this work. Its giant company is in two pieces, also from scratch, and three in ten of a day's mentions of it join the smaller. We have not found out why.
+
+## One round is too few
+
+We had judged the rule by F1 over all of the days' mentions. But the probes that it puts off are the ones that join old entities, and on one more ordinary corpus (seed 8114, one run each) that failed the gate:
+
+| | stages a day | F1 less that from scratch, where days join or split |
+| --- | --- | --- |
+| before | 69.3 | -.0187 |
+| one round | 20.5 | **-.0211**: fails |
+| **two rounds** | 25.0 | -.0166 |
+| two, and on to the end once 256 probes or fewer are left | 41.0 | -.0162 |
+
+We chose two rounds, and so miss the aim of 22 stages. The other corpora were not run again.
 
 ## Why an epoch without mentions lost score
 
