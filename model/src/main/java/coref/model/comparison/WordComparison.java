@@ -2,7 +2,6 @@ package coref.model.comparison;
 
 import coref.model.features.Nicknames;
 import coref.model.text.EditDistance;
-import coref.model.text.Numerals;
 import coref.model.text.Romanization;
 import coref.model.text.WordNormalizer;
 
@@ -16,9 +15,6 @@ public final class WordComparison {
     String shorter = adds ? leaderWord : word;
     String longer = adds ? word : leaderWord;
     if (!person && WordNormalizer.hasDigit(shorter) && WordNormalizer.hasDigit(longer)) {
-      return null;
-    }
-    if (!person && Numerals.areDifferent(shorter, longer)) {
       return null;
     }
     boolean initial = shorter.length() == 1;

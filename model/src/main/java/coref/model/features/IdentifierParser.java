@@ -26,9 +26,12 @@ public final class IdentifierParser {
 
   private static final Pattern HIDDEN =
       Pattern.compile("[*•●＊]+|#{2,}|(?<![A-Za-z])[Xx]{2,}(?:[ .-][Xx]+)+|(?<![A-Za-z])[Xx]{3,}+");
-  private static final Pattern WHOLE_FLOAT = Pattern.compile("(\\d+)[.,]00?");
+  private static final Pattern WHOLE_FLOAT = Pattern.compile("(\\d+(?=[.,]00?$)|\\d{4,})[.,]0+");
   private static final Pattern SCIENTIFIC =
       Pattern.compile("\\d(?:[.,]\\d+[Ee]\\+?|[Ee]\\+)\\d{1,2}");
+
+  /** What a program writes for a missing number: -1, -999, or a spreadsheet's #DIV/0!. */
+  private static final Pattern MISSING = Pattern.compile("-(?:1|9+)|#DIV/0!");
 
   private IdentifierParser() {}
 
@@ -43,6 +46,9 @@ public final class IdentifierParser {
 
   /** The same for a source whose identifiers need no digit, such as banks' codes. */
   public static String codeOrWord(String text) {
+    if (text.length() < 8 && MISSING.matcher(text).matches()) {
+      return null;
+    }
     String code = isPlain(text) ? WordNormalizer.joined(text) : readDecorated(text);
     if (code == null || isPlaceholder(code)) {
       return null;

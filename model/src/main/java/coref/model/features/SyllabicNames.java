@@ -9,6 +9,7 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.regex.Pattern;
 
@@ -20,6 +21,8 @@ public final class SyllabicNames {
   private static final int MAX_PERSON_LENGTH = 12;
   private static final Pattern SEPARATORS = Pattern.compile("[ ,、]+");
   private static final Map<String, String> FAMILY_NAMES = WordList.labelled("family-names.txt");
+  private static final Set<String> ROMANIZED_FAMILY_NAMES = Set.copyOf(FAMILY_NAMES.values());
+  private static final Pattern TWO_SYLLABLES = Pattern.compile(" [A-Z][a-z]{0,5}-[a-z]{1,6}");
   private static final Map<String, String> VARIANTS = WordList.synonyms("character-variants.txt");
   private static final Map<Integer, Integer> SIMPLIFIED = new ConcurrentHashMap<>();
 
@@ -36,6 +39,14 @@ public final class SyllabicNames {
       }
     }
     return false;
+  }
+
+  /** Whether it is written as "Kim Min-jun" is: a listed family name, and then two syllables. */
+  static boolean isRomanizedFamilyFirst(String text, String firstWord) {
+    int hyphen = text.indexOf('-');
+    return hyphen > firstWord.length()
+        && ROMANIZED_FAMILY_NAMES.contains(firstWord)
+        && TWO_SYLLABLES.matcher(text.substring(firstWord.length())).matches();
   }
 
   /** A person's given name and family name, as one word each. Null if it is no such name. */
@@ -73,7 +84,7 @@ public final class SyllabicNames {
   }
 
   /**
-   * For each word, a code of the Chinese characters of the text that it spells, or 0 if there are
+   * For each word, a code of the Chinese characters or Hangul of the text that it spells, or 0 if there are
    * none. Dozens of characters have the same spelling, and each makes another name. A traditional
    * character has the code of its simplified form. Empty if the text has no such characters.
    */
@@ -84,7 +95,7 @@ public final class SyllabicNames {
     int[] unused =
         Transliteration.normalize(text)
             .codePoints()
-            .filter(SyllabicNames::isHan)
+            .filter(Transliteration::isSyllable)
             .limit(2 * ParsedName.MAX_WORDS)
             .toArray();
     List<Integer> codes = new ArrayList<>();
@@ -111,7 +122,7 @@ public final class SyllabicNames {
         return 0;
       }
       at += syllable.length();
-      code = code * 31 + simplified(unused[to]);
+      code = code * 31 + (isHan(unused[to]) ? simplified(unused[to]) : unused[to]);
     }
     Arrays.fill(unused, from, to, 0);
     return 1 + Math.floorMod(code, CODES - 1);

@@ -21,7 +21,14 @@ public final class Numerals {
   /** Whether they spell two different numbers, however alike they look. */
   public static boolean areDifferent(String word, String other) {
     String one = SPELLED.get(word);
-    return one != null && !one.equals(SPELLED.getOrDefault(other, one));
+    return one != null
+        ? !one.equals(SPELLED.getOrDefault(other, one))
+        : isYear(word) && isYear(other) && !word.equals(other);
+  }
+
+  /** Whether it is one such as MMXIX. */
+  private static boolean isYear(String word) {
+    return word.startsWith("mm") && ROMAN.matcher(word.substring(2)).matches();
   }
 
   /**
