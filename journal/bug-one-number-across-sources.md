@@ -16,6 +16,14 @@ Capping the credit at what the names' conflict costs would have needed no new co
 The facts take three or four bytes each, up to about eight for a mention, and only where several sources have identifiers. A company that was renamed and has moved between two sources now stays in two parts.
 Within one source the rule stays, as the rest of this entry describes.
 
+## Two feeds with the same keys
+
+Sources were told by their keys alone, so two registers with the same columns were one source even under `--source`. The eight commonest beginnings of ids now have a bit each in the layout, which is kept only if it shows more sources.
+Each feed still has to keep to its own names, so that the daily parts of one register stay together. In two feeds of 500 companies each, with 40 pairs of strangers that share a number, 23 pairs were joined before and none after (one run).
+
+The first attempt found no second source: two bits explain 0.69 nats for each mention, and a split has to explain 2 for each of the smaller side. A split between feeds is now exempt from that.
+A feed that the fit has not seen is taken for the largest with its keys. Otherwise each new name of a source would have cost a refit. Two lists that repeat no name are still one source.
+
 ## Given up
 
 We tried two cheaper credits across sources (`CostsBySource.creditAcrossSources`). The pairs had 40 and 8, 12 and 12, or 40 and 40 filings, with one side in a list with 25% errors and the other in a clean one. Of 120 pairs of each kind, on two seeds:

@@ -22,6 +22,9 @@ final class SafeEvidence {
   /** In nats: what a name leaves of the prior to be paid. A year of birth pays less. */
   private static final double NEEDED_BESIDE_A_NAME = 6;
 
+  /** Of the prior. In a small corpus, that would else leave a name nothing to add to a house. */
+  private static final double MIN_NAME_SHARE = 1 / 3.0;
+
   private SafeEvidence() {}
 
   /** The same with only the whole values of one safe key among its fields. */
@@ -52,8 +55,9 @@ final class SafeEvidence {
         weights.person()
             ? features.birthDate() != null && features.birthDate().length() == "yyyymmdd".length()
             : features.identifier() != null;
+    double prior = (double) weights.priorOdds() / FixedPoint.NAT;
     return decided
         ? Summary.ANY_NAME_WEIGHT
-        : (double) weights.priorOdds() / FixedPoint.NAT - NEEDED_BESIDE_A_NAME;
+        : Math.max(prior - NEEDED_BESIDE_A_NAME, MIN_NAME_SHARE * prior);
   }
 }

@@ -1,7 +1,11 @@
 package coref.model;
 
+import static java.util.stream.Collectors.counting;
+import static java.util.stream.Collectors.groupingBy;
+
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.codec.Hashes;
 import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeLimit;
 import coref.model.features.MentionAttributes;
@@ -9,6 +13,7 @@ import coref.model.mentions.Mention;
 import coref.model.sources.SourceClustering;
 import coref.model.sources.SourceProfile;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -22,6 +27,9 @@ import java.util.Objects;
  * <p>Sources are not labelled. They are told by a mention's <i>layout</i>: the keys that it has and
  * the length of its context, as the bits of a long. Each type of mention has a classifier over
  * those bits, which {@link SourceClustering} learns. Source 0 is the type's largest.
+ *
+ * <p>Two registers may have the same keys. So the commonest {@linkplain Mention#feed feeds} have a
+ * bit each too, if that shows more sources. See journal/bug-one-number-across-sources.md.
  */
 public final class SourceClassifier {
   /**
@@ -38,11 +46,20 @@ public final class SourceClassifier {
   /** A smaller sample lacks many layouts of its own sources, and its model is soon replaced. */
   private static final int MIN_SAMPLE = 1000;
 
+  /** Begins the key that stands for a feed. The rest is a hash, so that a model holds no id. */
+  private static final String FEED = "\0feed ";
+
+  /** Ids that begin in more ways than this name documents, and no feeds. */
+  private static final int MAX_FEEDS = 32;
+
   /** Every mention has source 0. */
   public static final SourceClassifier ONE = of(List.of());
 
   private final List<String> keys;
   private final Map<String, Integer> bits = new HashMap<>();
+
+  /** The bits of all feeds. */
+  private long feeds;
 
   /** By type, then by source. */
   private final List<List<SourceProfile>> profiles = new ArrayList<>();
@@ -52,16 +69,46 @@ public final class SourceClassifier {
 
   private SourceClassifier(List<String> keys) {
     this.keys = keys;
-    keys.forEach(key -> bits.put(key, FIRST_KEY + bits.size()));
+    for (String key : keys) {
+      feeds |= key.startsWith(FEED) ? 1L << (FIRST_KEY + bits.size()) : 0;
+      bits.put(key, FIRST_KEY + bits.size());
+    }
   }
 
   /** Finds the sources of a sample. The result depends on the order of its mentions. */
   static SourceClassifier of(List<Mention> sample) {
-    SourceClassifier sources =
-        new SourceClassifier(AttributeKeys.commonest(sample.stream(), Long.SIZE - FIRST_KEY));
+    SourceClassifier byKeys = of(sample, List.of());
+    Map<String, Long> feeds =
+        sample.stream().collect(groupingBy(SourceClassifier::feedKey, counting()));
+    if (feeds.size() < 2 || feeds.size() > MAX_FEEDS) {
+      return byKeys;
+    }
+    List<String> commonest =
+        feeds.keySet().stream()
+            .sorted(
+                Comparator.<String>comparingLong(feed -> -feeds.get(feed))
+                    .thenComparing(feed -> feed))
+            .limit(SourceClustering.MAX_SOURCES)
+            .toList();
+    SourceClassifier byFeeds = of(sample, commonest);
+    return byFeeds.countOfAllTypes() > byKeys.countOfAllTypes() ? byFeeds : byKeys;
+  }
+
+  private static String feedKey(Mention mention) {
+    return FEED + Long.toHexString(Hashes.of(mention.feed()));
+  }
+
+  private int countOfAllTypes() {
+    return profiles.stream().mapToInt(List::size).sum();
+  }
+
+  private static SourceClassifier of(List<Mention> sample, List<String> feeds) {
+    List<String> keys = new ArrayList<>(feeds);
+    keys.addAll(AttributeKeys.commonest(sample.stream(), Long.SIZE - FIRST_KEY - feeds.size()));
+    SourceClassifier sources = new SourceClassifier(keys);
     for (Mention.Type type : Mention.Type.values()) {
       List<Mention> mentions = sample.stream().filter(mention -> mention.type() == type).toList();
-      sources.addType(SourceClustering.profiles(mentions, sources::layout));
+      sources.addType(SourceClustering.profiles(mentions, sources::ownLayout, sources.feeds));
     }
     return sources;
   }
@@ -114,8 +161,24 @@ public final class SourceClassifier {
         / (1 + profiles.stream().flatMap(List::stream).mapToLong(SourceProfile::mentions).sum());
   }
 
+  /** A feed that the sample lacked is taken for the largest that has such mentions. */
   private long layout(Mention mention) {
-    long layout = 0;
+    long layout = ownLayout(mention);
+    if (feeds == 0 || (layout & feeds) != 0) {
+      return layout;
+    }
+    for (long rest = feeds; rest != 0; rest &= rest - 1) {
+      long inFeed = layout | Long.lowestOneBit(rest);
+      if (profiles.get(mention.type().ordinal()).stream().anyMatch(it -> it.isFamiliar(inFeed))) {
+        return inFeed;
+      }
+    }
+    return layout;
+  }
+
+  private long ownLayout(Mention mention) {
+    Integer feed = feeds == 0 ? null : bits.get(feedKey(mention));
+    long layout = feed == null ? 0 : 1L << feed;
     for (String key : AttributeLimit.apply(MentionAttributes.of(mention)).keySet()) {
       Integer bit = bits.get(key);
       layout |=

@@ -142,7 +142,9 @@ public final class TrainingSample {
   /** Only what the features are read from, so that its size is bounded. */
   private static Mention trimmed(Mention mention) {
     return new Mention(
-        shortId(mention.id()),
+        mention.id().length() <= MAX_ID
+            ? mention.id()
+            : mention.feed() + ":" + shortId(mention.id()),
         mention.doc() == null ? null : shortId(mention.doc()),
         mention.type(),
         AttributeLimit.cut(mention.name(), MAX_NAME),

@@ -4,6 +4,7 @@ import static coref.model.TestRegister.person;
 import static java.util.Collections.nCopies;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.features.Features;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
@@ -73,14 +74,34 @@ class HouseholdTest {
     for (String man : MEN) {
       assertThat(gainAtHome(model, man + " Okafor", man + " Okafor", 1)).isPositive();
       for (String woman : WOMEN) {
-        // Only a list that has several of each can know that Paula is no typo for Paul.
-        if (homes > 100 || !woman.startsWith(man)) {
-          assertThat(gainAtHome(model, man + " Okafor", woman + " Okafor", 1))
-              .as(man + " and " + woman)
-              .isNegative();
-        }
+        assertThat(gainAtHome(model, man + " Okafor", woman + " Okafor", 1))
+            .as(man + " and " + woman)
+            .isNegative();
       }
     }
+  }
+
+  @ParameterizedTest
+  @CsvSource({
+    "Daniel Okafor, Daniela Okafor, false",
+    "Samir Okafor, Samira Okafor, false",
+    "Francis Okafor, Frances Okafor, false",
+    "Rajesh Okafor, Ramesh Okafor, false",
+    "김민수, 김민서, false",
+    "Daniel Okafor, Danial Okafor, true",
+    "Stephen Okafor, Steven Okafor, true",
+    "Ann Okafor, Anne Okafor, true",
+    "Ann Okafor, Dott.ssa Ann Okafor, true"
+  })
+  void twoUsualGivenNamesAreNoTyposOfEachOther(String one, String other, boolean same) {
+    assertThat(gainAtHome(REGISTER, one, other, 1) > 0).isEqualTo(same);
+  }
+
+  @Test
+  void aKoreanFamilyNameInFrontIsNotTakenForTheGivenName() {
+    assertThat(Features.of(person("Kim Min-jun")).name().words())
+        .containsExactly("min", "jun", "kim");
+    assertThat(Features.of(person("Kim Lloyd-Jones")).name().surname(true)).isEqualTo("jones");
   }
 
   @Test
@@ -122,6 +143,9 @@ class HouseholdTest {
           Omar bin Yusuf Okafor   | Yusuf bin Omar Okafor      | false
           Omar ibn Yusuf          | Yusuf ibn Omar             | false
           Omar Yusuf Okafor       | Yusuf Omar Okafor          | false
+          Hans Okafor jun.        | Hans Okafor sen.           | false
+          Walter Okafor the Elder | Walter Okafor Jr           | false
+          Sr. Juan Okafor         | Juan Okafor Jr             | true
           Paulo Okafor Filho      | OKAFOR JÚNIOR, Paulo       | true
           Agostinho Neto          | NETO, Agostinho            | true
           Omar bin Yusuf Okafor   | Omar Yusuf Okafor          | true

@@ -13,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Random;
 import java.util.function.BiConsumer;
+import java.util.function.IntBinaryOperator;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -182,6 +183,44 @@ class IdentifiersTest {
         .isNegative();
     assertThat(entity.gain(TestRegister.sum(OF_TWO_LISTS, Collections.nCopies(second, renamed))))
         .isPositive();
+  }
+
+  private static Mention fed(String feed, String name, String number, String address, int row) {
+    Map<String, String> attrs = Map.of("identifier", number, "address", address);
+    return new Mention(name + row, null, Mention.Type.COMPANY, name, attrs, null).inSource(feed);
+  }
+
+  /** With the same keys in each feed. The function gives the feed of a company's filing. */
+  private static Model ofFeeds(IntBinaryOperator feedOf) {
+    TestRegister register = new TestRegister(5);
+    List<Mention> mentions = new ArrayList<>();
+    for (int i = 0; i < 600; i++) {
+      String name = register.word() + " Ltd";
+      String address = (1 + i % 90) + " " + register.word() + " Road";
+      for (int row = 0; row < 3; row++) {
+        mentions.add(fed("feed" + feedOf.applyAsInt(i, row), name, code(1, i), address, row));
+      }
+    }
+    return fit(mentions);
+  }
+
+  @Test
+  void twoRegistersWithTheSameKeysAreToldApartByTheirIds() {
+    Model model = ofFeeds((company, row) -> company % 2);
+    Mention owner = fed("feed0", "Zenith Ltd", "48151623", "12 Quarry Road", 0);
+    Mention stranger = fed("feed1", "Nadir Ltd", "48151623", "7 Vexley Lane", 0);
+    Mention renamed = fed("feed1", "Nadir Ltd", "48151623", "12 Quarry Road", 0);
+    Summary entity = TestRegister.sum(model, Collections.nCopies(12, owner));
+    assertThat(entity.gain(TestRegister.sum(model, Collections.nCopies(12, stranger))))
+        .isNegative();
+    assertThat(entity.gain(TestRegister.sum(model, Collections.nCopies(12, renamed)))).isPositive();
+    assertThat(model.kindOf(fed("later", "Zenith Ltd", "48151623", "12 Quarry Road", 0)))
+        .isNotEqualTo(Model.UNFAMILIAR);
+  }
+
+  @Test
+  void twoFeedsOfTheSameCompaniesStayOneSource() {
+    assertThat(ofFeeds((company, row) -> row % 2).sources().count()).isOne();
   }
 
   @Test

@@ -75,6 +75,13 @@ class NameComparisonTest {
           Quorvex Funding XXVI Ltd      | Quorvex Funding XXVII Ltd
           Quorvex Sixtieth Estate Ltd   | Quorvex Sixteenth Estate Ltd
           Vierzehnte Quorvex GmbH       | Fünfzehnte Quorvex GmbH
+          Quorvex Midco Ltd             | Quorvex Bidco Ltd
+          Quorvex Import Ltd            | Quorvex Export Ltd
+          Quorvex Northeast Inc         | Quorvex Northwest Inc
+          Quorvex SPV Ltd               | Quorvex SPV2 Ltd
+          Quorvex CLO 1-2 Ltd           | Quorvex CLO 2-1 Ltd
+          Quorvex Wind 1.5 Ltd          | Quorvex Wind 15 Ltd
+          Quorvex MMXIX Ltd             | Quorvex MMXX Ltd
           Zweite Quorvex GmbH           | Quorvex GmbH
           苏州鑫源科技有限公司            | 苏州新元科技有限公司
           杭州华瑞贸易有限公司            | 杭州瑞华贸易有限公司

@@ -15,6 +15,9 @@ public record NameVocabulary(boolean person, IdfTable table) {
   /** The key of the IDF of all words that are not listed. */
   public static final long OTHER_WORDS = Hashes.of("\0other words");
 
+  /** A key that is there if most who share a home and differ in a given name are two people. */
+  public static final long HAS_RELATIVES = Hashes.of("\0has relatives");
+
   private static final double UNLISTED = -1;
 
   /** In nats: any one typo for a word is at least this much rarer than the word. */
@@ -40,6 +43,14 @@ public record NameVocabulary(boolean person, IdfTable table) {
     double first = table.get(word(one), UNLISTED);
     double second = first == UNLISTED ? UNLISTED : table.get(word(other), UNLISTED);
     return second != UNLISTED && Math.abs(first - second) < TYPO_IDF_GAP;
+  }
+
+  /**
+   * Whether two similar words are known to be two people's given names. A source without relatives
+   * has Georgina for George only by mistake.
+   */
+  boolean areOfTwoPersons(String one, String other) {
+    return table.has(HAS_RELATIVES) && DistinctWords.areGivenNames(one, other);
   }
 
   /** Whether several entities have the word in their usual name. */

@@ -31,7 +31,8 @@ public record ReadingRules(
       new ReadingRules(DateLayout.USUAL, Set.of(), Map.of(IDENTIFIER, 0), false);
 
   /** What registers enter when a date is not known, and the day 0 of Excel and of SQL Server. */
-  private static final Set<String> USUAL_PLACEHOLDERS = Set.of("1900", "190001", "19000101", "18991230", "18991231", "17530101");
+  private static final Set<String> USUAL_PLACEHOLDERS =
+      Set.of("1900", "190001", "19000101", "18991230", "18991231", "17530101");
 
   /** As {@link DateLayout#paddedDigits}. Null if it cannot be read or is a placeholder. */
   String birthDate(String text) {

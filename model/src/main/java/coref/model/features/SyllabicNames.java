@@ -84,9 +84,10 @@ public final class SyllabicNames {
   }
 
   /**
-   * For each word, a code of the Chinese characters or Hangul of the text that it spells, or 0 if there are
-   * none. Dozens of characters have the same spelling, and each makes another name. A traditional
-   * character has the code of its simplified form. Empty if the text has no such characters.
+   * For each word, a code of the Chinese characters or Hangul of the text that it spells, or 0 if
+   * there are none. Dozens of characters have the same spelling, and each makes another name. A
+   * traditional character has the code of its simplified form. Empty if the text has no such
+   * characters.
    */
   static List<Integer> characters(List<String> words, String text) {
     if (!hasSyllables(text)) {

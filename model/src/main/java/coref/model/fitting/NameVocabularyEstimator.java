@@ -36,6 +36,9 @@ final class NameVocabularyEstimator {
     if (areDescriptions(entities)) {
       weights.idfTable().put(IdfKeys.DESCRIPTIONS, 1);
     }
+    if (weights.person() && household.hasRelatives()) {
+      table.put(NameVocabulary.HAS_RELATIVES, 1);
+    }
     if (weights.person()) {
       listAliases(substitutions(entities, household, weights), weights, table);
       listAliases(substitutions(variants), weights, table);

@@ -28,6 +28,7 @@ public record Mention(
     Map<String, String> extra,
     long load) {
 
+  private static final int MAX_FEED_LENGTH = 128;
   private static final String PLACEHOLDER_NAME = "(quarantined)";
 
   /** Mentions of different types never share an entity. */
@@ -91,6 +92,12 @@ public record Mention(
   public Mention inSource(String source) {
     String prefixed = MentionJson.checkId(source + ":" + id);
     return new Mention(prefixed, doc, type, name, attrs, context, revision, extra, load);
+  }
+
+  /** What its id has before a colon, as {@link #inSource} puts it there. Or else "". */
+  public String feed() {
+    int colon = id.indexOf(':');
+    return colon < 0 || colon > MAX_FEED_LENGTH ? "" : id.substring(0, colon);
   }
 
   public boolean isTombstone() {

@@ -54,6 +54,9 @@ public final class SourceClustering {
 
   private final SourceProfile whole;
 
+  /** The layouts' bits that name a feed. */
+  private final long feeds;
+
   /** For each name of several of the whole's mentions, their layouts. */
   private final List<long[]> layoutsByName;
 
@@ -63,8 +66,9 @@ public final class SourceClustering {
   /** The larger side first, and the gain in the log likelihood of the layouts. */
   private record LayoutSplit(SourceProfile one, SourceProfile other, double explained) {}
 
-  private SourceClustering(SourceProfile whole, List<LongList> names) {
+  private SourceClustering(SourceProfile whole, List<LongList> names, long feeds) {
     this.whole = whole;
+    this.feeds = feeds;
     this.names = names;
     layoutsByName =
         names.stream()
@@ -74,9 +78,13 @@ public final class SourceClustering {
             .toList();
   }
 
-  /** At least one, the largest first. */
+  /**
+   * At least one, the largest first.
+   *
+   * @param feeds the layouts' bits that name a feed. Two feeds need not differ in other bits
+   */
   public static List<SourceProfile> profiles(
-      List<Mention> sample, ToLongFunction<Mention> layoutOf) {
+      List<Mention> sample, ToLongFunction<Mention> layoutOf, long feeds) {
     Long2IntLinkedOpenHashMap layouts = new Long2IntLinkedOpenHashMap();
     Map<Long, LongList> byName = new LinkedHashMap<>();
     for (Mention mention : sample) {
@@ -89,7 +97,7 @@ public final class SourceClustering {
     List<LongList> names = List.copyOf(byName.values());
     List<SourceProfile> profiles = new ArrayList<>(List.of(new SourceProfile(layouts)));
     for (int next = 0; next < profiles.size() && profiles.size() < MAX_SOURCES; ) {
-      LayoutSplit split = new SourceClustering(profiles.get(next), names).bestSplit();
+      LayoutSplit split = new SourceClustering(profiles.get(next), names, feeds).bestSplit();
       if (split == null) {
         next++;
       } else {
@@ -107,7 +115,7 @@ public final class SourceClustering {
     for (SourceProfile piece : pieces.stream().sorted(largestFirst).toList()) {
       int at = 0;
       while (at < sources.size()
-          && new SourceClustering(sources.get(at).with(piece), names).separation(piece) > 0) {
+          && new SourceClustering(sources.get(at).with(piece), names, 0).separation(piece) > 0) {
         at++;
       }
       if (at == sources.size()) {
@@ -186,7 +194,8 @@ public final class SourceClustering {
     SourceProfile one = new SourceProfile(some);
     SourceProfile other = new SourceProfile(others);
     double explained = one.logLikelihood() + other.logLikelihood() - whole.logLikelihood();
-    if (explained < MIN_EXPLAINED * Math.min(one.mentions(), other.mentions())) {
+    boolean byFeeds = feeds != 0 && !one.sharesAny(feeds, other);
+    if (!byFeeds && explained < MIN_EXPLAINED * Math.min(one.mentions(), other.mentions())) {
       return null;
     }
     return one.mentions() < other.mentions()

@@ -97,6 +97,11 @@ public final class SourceProfile {
     return new SourceProfile(both);
   }
 
+  /** Whether mentions of both had one of these bits. */
+  boolean sharesAny(long bits, SourceProfile other) {
+    return (bits & inAny & other.inAny) != 0;
+  }
+
   public boolean had(long layout) {
     return layouts.containsKey(layout);
   }
