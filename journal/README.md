@@ -48,6 +48,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Values that turn common, and sources that come late](values-that-turn-common.md)
 - [Finding the holders of a value that turns common](holders-of-a-value.md)
 - [Households without birth dates](households-without-dates.md)
+- [Words that look alike](words-that-look-alike.md)
 - [A new source, before its refit](a-new-source.md)
 - [Mentions in one document](mentions-in-one-document.md)
 - [A hard corpus that keeps no state](a-corpus-without-state.md)

@@ -144,6 +144,14 @@ class SourceClassifierTest {
   }
 
   @Test
+  void aNewSourcesNameWeighsSomethingInASmallCorpus() {
+    Model small = TestRegister.fit(REGISTER.subList(0, 100));
+    Mention paper = person(AUTHORS.get(0).name(), "journal", "Acta0");
+    assertThat(SafeEvidence.maxName(small.reader().features(paper), small.weights(paper)))
+        .isGreaterThan(0.5);
+  }
+
+  @Test
   void aRowIsUnfamiliarIfItLacksBothOfTwoKeysOfWhichAllHaveOne() {
     List<Mention> stamped = new ArrayList<>();
     for (Mention m : REGISTER) {
