@@ -2,7 +2,7 @@
 
 ## The problem
 
-We wrote 319 pairs of names and values by hand, each at one address with two filings a side. They were planted in a generated register of 20,000 mentions, and in files of 48 rows.
+We made 319 pairs of names and values, each at one address with two filings a side. They were planted in a generated register of 20,000 mentions, and in files of 48 rows.
 The pairs are model-labelled. Of those that should stay apart, 56 pairs of persons and 29 of companies were merged in some run.
 Most differed by a letter or two: Paul and Paula, Rajesh and Ramesh, Midco and Bidco, Austria and Australia. The fit learns that two given names are distinct only if several entities bear each, and learns nothing of the kind for companies.
 
@@ -14,7 +14,7 @@ Most differed by a letter or two: Paul and Paula, Rajesh and Ramesh, Midco and B
 - **Use the given names only where the fit has found relatives.** Chosen (`DistinctWords`). Those two sets have .967 and .903.
 - **Also leave listed pairs out of the fit's count of misspellings.** historical_unknown fell to .961, so it was dropped.
 
-With the lists in every source, and a few more titles and genders, 12 pairs of persons and 4 of companies were still merged. The lists were written after these pairs had failed, so that is no held-out figure.
+With the lists, and a few more titles and genders, 10 pairs of persons and 4 of companies were still merged. The lists were written after these pairs had failed, so that is no held-out figure.
 
 ## What is left
 
