@@ -1,7 +1,7 @@
 # The model that a load ends with
 
 We tried to spare a load its refit, and [took that back](#why-the-refit-is-back): the model that it kept failed the quality gate.
-Only a [bulk load](bulk-load.md) now does without one.
+Only a [sorted base](a-sorted-base.md) now does without one.
 
 **The problem.** A node should load and settle its 3 million mentions in 20 minutes. Eight nodes took 30, and then 11 more for a
 [refit](refit-beside-the-epochs.md): the first epoch's model had been fitted to a fifteenth of the corpus.
