@@ -34,6 +34,9 @@ record BaseLoad(BaseSurvey survey) {
   /** Fewer names than this may be in order by chance. */
   private static final int MIN_NAMES = 12;
 
+  /** But a common name fills whole entries of a base, and they have at least so many mentions. */
+  private static final int FULL_ENTRY = 100;
+
   /**
    * @param failures how many attempts at this epoch have failed
    */
@@ -72,7 +75,7 @@ record BaseLoad(BaseSurvey survey) {
   private static boolean isSorted(LogEntry entry) {
     List<Long> keys = new ArrayList<>();
     entry.forEach(mention -> keys.add(NameOrder.keyOf(mention)), decision -> {});
-    return keys.stream().distinct().count() >= MIN_NAMES
-        && keys.equals(keys.stream().sorted().toList());
+    boolean telling = keys.size() >= FULL_ENTRY || keys.stream().distinct().count() >= MIN_NAMES;
+    return telling && keys.equals(keys.stream().sorted().toList());
   }
 }

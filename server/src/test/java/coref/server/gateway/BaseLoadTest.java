@@ -7,6 +7,7 @@ import static coref.server.gateway.QueryEndpointsTest.problem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.store.snapshot.Manifest;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;
@@ -119,7 +120,21 @@ final class BaseLoadTest {
 
     fixture.resolve(mentions(0, 1500));
 
-    assertThat(held().model().corpusSize()).isEqualTo(1500);
+    Manifest first = fixture.files.pointer().at(1).orElseThrow();
+    assertThat(first.resolution().model().corpusSize()).isEqualTo(first.resolution().mentions());
+  }
+
+  @Test
+  void aBaseMayBeginWithNothingButOneName() throws Exception {
+    dieAfterSurvey(register(0, 2), 0, 1);
+
+    fixture.resolve(
+        IntStream.range(0, 300)
+            .mapToObj(i -> GatewayFixture.mention("m" + i, "Ann Lee"))
+            .collect(Collectors.joining()));
+
+    Manifest first = fixture.files.pointer().at(1).orElseThrow();
+    assertThat(first.resolution().model().corpusSize()).isEqualTo(2 * COMPANIES);
   }
 
   @Test
