@@ -7,7 +7,6 @@ import static coref.server.gateway.QueryEndpointsTest.problem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
-import coref.store.snapshot.Manifest;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;
@@ -24,6 +23,7 @@ import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.TokenRole;
 import coref.store.BlobStore;
 import coref.store.base.NameOrder;
+import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
 import java.io.IOException;
 import java.net.http.HttpRequest.BodyPublishers;
