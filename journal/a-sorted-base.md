@@ -37,13 +37,14 @@ That load inflates all CPU times, so only ratios within a row mean much. Old is 
 | mentions, seed, `--backlog` | `resolve` | old load | sorted load | F1: `resolve`, old, sorted |
 | --- | --- | --- | --- | --- |
 | 1 million, 511, 25,000; side by side | 79 (old) | 305 + 14 = 4.0 R | 164 + 29 = **2.5 R** | .9654, .9651, .9654 |
+| 2 million, 512, 50,000; the sorted load ran later, on other cores | 136 (old) | 600 + 22 = 4.6 R | 296 + 48 = **2.5 R** | .9647, .9645, .9646 |
 | 2 million, 501, 50,000; the service alone | 121 (old) | | 252 = 2.1 R | .9647, , .9645 |
 | 1 million `skewed`, 502, 50,000; the service alone | 77 | | 129 = 1.7 R | .9599, , .9600 |
 | 1 million `mixed`, 503, 50,000; the service alone | 91 | | 137 = 1.5 R | .9559, , .9559 |
 
 **F1 is that of `resolve`, and none of these runs had a refit. The aim of 1.7 R, with the client, is missed.** What the early fit and the order gain each by itself was not measured.
 
-**A wrong turn.** For a while an entry counted as sorted only if it had twelve distinct names, so that a day of one name could not pass for a base. With seed 512 the first request held only a few common names.
+**A wrong turn.** For a while an entry counted as sorted only if it had twelve distinct names, so that a day of one name could not pass for a base. With seed 512 one name fills half the entries of an early request, which we take to have arrived first.
 The survey was ignored, and the load ended in a refit: 576 + 47 s for 2 million, against 600 + 22 for the old load. An entry of 100 mentions in order now counts too.
 
 **The client.** We expected 13 µs a mention, as in a prototype that sorted in memory. The first version took 46: it read the files twice, parsed each name four times, and its heap grew to 12 GB under the default collector.
