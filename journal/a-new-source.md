@@ -39,6 +39,13 @@ B-cubed precision / recall of `resolve --model`, with the model of 200,000 gener
 
 The generated sets' own figures did not move in the fourth digit.
 
+### Late evidence was taken for a new source
+
+The first rule broke `late-evidence`: the service parted 0 of 50 fathers and sons, where it had parted 50. The later filings differed from the earlier
+ones only by a birth date and an identifier, so they were a "new source", and lost the employer and the email that tied each to one of the two men.
+The refit gave those back, but a sub-entity is expanded only when a mention arrives. With the rule switched off the case held, which named the cause.
+Now a layout is not new if it is familiar without those two kinds of value. Late evidence in a layout that is new in other ways too still parts nobody.
+
 ## The refit mends recall
 
 We sent aminer_authors to a `coref serve` that held 100,000 generated mentions, and scored the epochs as they came. Precision and recall were 1.000 and .205 until the refit, which nobody asked for.

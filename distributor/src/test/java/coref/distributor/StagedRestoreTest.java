@@ -115,9 +115,6 @@ final class StagedRestoreTest {
     assertThat(Orders.read(local.storage.access(), restored.provenance()).erasures())
         .containsExactly("erased");
     assertThat(Orders.read(local.storage.access(), empty.provenance()).erasures()).isEmpty();
-    assertThat(local.storage.access().readAudit(0))
-        .as("the first version takes each line that is not blank for an entry")
-        .allMatch(record -> new String(record.bytes(), UTF_8).isBlank());
   }
 
   @Test

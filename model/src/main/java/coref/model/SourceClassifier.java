@@ -141,9 +141,26 @@ public final class SourceClassifier {
     return candidates.get(source).isFamiliar(layout);
   }
 
-  /** Whether it is not familiar, although the sample was large enough to show what is. */
+  /**
+   * Whether it is not familiar, although the sample was large enough to show what is. A known
+   * source that begins to give birth dates or identifiers is not a new one: its other values still
+   * have their weights, and are what ties that late evidence to its earlier mentions.
+   */
   boolean isOfNewSource(Mention mention) {
-    return sampled >= MIN_SAMPLE && !isFamiliar(mention);
+    return sampled >= MIN_SAMPLE && !isFamiliar(mention) && !isFamiliar(unidentified(mention));
+  }
+
+  private static Mention unidentified(Mention mention) {
+    Map<String, String> attrs = new HashMap<>(MentionAttributes.of(mention));
+    boolean person = mention.type() == Mention.Type.PERSON;
+    attrs
+        .keySet()
+        .removeIf(
+            key ->
+                AttributeKeys.identity(key).equals("birth_date")
+                    || AttributeKeys.namesIdentifier(key, person));
+    return new Mention(
+        mention.id(), null, mention.type(), mention.name(), attrs, mention.context());
   }
 
   /** Whether the sample had a mention with just this layout. */

@@ -165,6 +165,21 @@ class SourceClassifierTest {
   }
 
   @Test
+  void aKnownSourceThatBeginsToIdentifyItsPeopleIsNotANewOne() {
+    List<Mention> corpus = new ArrayList<>();
+    for (Mention m : REGISTER) {
+      corpus.add(new Mention(m.id(), null, m.type(), m.name(), Map.of("org", m.id()), null));
+    }
+    SourceClassifier sources = TestRegister.sample(corpus).sources();
+    Mention later = person("Zan Vexley", "org", "Acme", "dob", "1971-04-09", "ssn", "58203117");
+
+    assertThat(sources.isFamiliar(later)).isFalse();
+    assertThat(sources.isOfNewSource(later)).isFalse();
+    assertThat(sources.isOfNewSource(person("Zan Vexley", "club", "Acme", "ssn", "58203117")))
+        .isTrue();
+  }
+
+  @Test
   void aSourceIsUnfamiliarUntilAFitHasSeenIt() {
     Model before = fit(REGISTER);
     assertThat(REGISTER)
