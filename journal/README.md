@@ -156,6 +156,8 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 **Testing and measuring**
 
 - [Names and layout; libraries in place of our own parser and caches](names-and-layout.md)
+- [Tests side by side](tests-side-by-side.md)
+- [What the fixes before 0.2.0 cost](what-the-fixes-cost.md)
 - [An epoch that one can read: maintenance tasks, passes, and the refit as a table](readable-epoch.md)
 - [Planted bugs and mutation testing](mutation-testing.md)
 - [An outside check of the promises](an-outside-check.md)

@@ -19,6 +19,18 @@ These figures are of the prototype, on the code of the last release. "Run epochs
 | acknowledged to found, p99, s | 12.8 (12.4-13.4) | 3.1 (2.5-3.1) |
 | queries during the days, p99, ms | 40 (36-42) | **54** (52-55) |
 
+The same comparison on `09079958`, which has the prototype and the new model, and none of the work below. The command was `coref bench --nodes 24 --first-cpu 0 --mentions 2400000
+--day-mentions 480000 --days 2 --queries 240 --seed 4102 --warm-up 3 --pace 1200 --pace-seconds 20 --set idle-search=off`. Each run is listed, since the VM's host was busy:
+its CPUs waited 143, 22 and 283 s in Spark's runs, and 40, 569 and 5 s in the others. All six passed `verify`, with no wrong answer and an F1 of .9668.
+
+| | Spark | resident |
+| --- | --- | --- |
+| the load, s | 126, 91, 142 | 84, 96, 75 |
+| both days, s | 119.6, 86.2, 112.9 | 65.2, 87.6, 63.2 |
+| the cores' time at barriers, % | 76, 71, 73 | 53, 54, 54 |
+| acknowledged to found, p99, s | 19.3, 12.2, 11.3 | 3.2, 6.5, 3.0 |
+| queries during the days, p99, ms | 44, 43, 53 | 55, 162, 58 |
+
 Large epochs on few nodes gain little: one run on five nodes took 26.7 s against 27.0. **Nothing has run on a real network yet.**
 
 ## Options that lost
