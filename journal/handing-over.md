@@ -67,10 +67,13 @@ Workers also wait for the paused node's bookie, and we did not separate the two.
 ## A pause of ZooKeeper's leader
 
 The active Spark master exits when its connection breaks. Spark asks the master once to kill the paused node's executor, and removes it only after the answer. The request was lost, and our remedy for that was to resign.
-Asking again does not help, since Spark skips an executor that it has asked for before. The driver now sends its scheduler the removal itself, 4 s after Spark should have. That message is not public API.
+Asking again does not help, since Spark skips an executor that it has asked for before. We had the driver send its scheduler the removal itself, 4 s after Spark should have. That message is not public API.
 With the leader's node paused for 35 s the distributor kept its post, and the longest wait was 13 s (4 s with resident workers). Before, it lost the post in three runs of three.
 
-Our first test only marked the executor as asked for, and passed without the fix: Spark then skips the request and removes it anyway. The test now pauses the master.
+Our first test only marked the executor as asked for, and passed without the fix: Spark then skips the request and removes it anyway. The second test paused the master.
+
+**That fix was taken out again** (it is the commit "Remove a silent executor without Spark's master"). `SparkApiRuleTest` allows only Spark's documented API, and Spark is about to leave the service.
+So the figures for Spark above are not those of the release: there the distributor still loses its post. Resident workers never needed the fix.
 
 ## A rolling restart
 
@@ -82,4 +85,4 @@ We did not try passing the post to the node that was restarted last. It would sa
 ## Tests
 
 `HandoverTest` stands for election in the names of real supervisors' children, on a session that stays alive, so it needs no clock to know that no session was waited for.
-The others are `SilentLeaderCheckTest`, `DistributorProcessesTest` and `SparkDriverTest.aSilentExecutorIsRemovedWithoutTheMasterAndTheDriverGoesOn`.
+The others are `SilentLeaderCheckTest` and `DistributorProcessesTest`.

@@ -221,9 +221,16 @@ class SparkDriverTest {
   void anExecutorThatSparkHasMarkedForRemovalIsReplaced() throws Exception {
     String node = fixture.driver.slow().contains("node_1") ? "node_0" : "node_1";
     ProcessHandle victim = fixture.executor(node);
+    List<String> arguments =
+        List.of(Files.readString(Path.of("/proc/" + victim.pid() + "/cmdline")).split("\0"));
     // Its last report of work would put the verdict off.
     Thread.sleep(2_500);
-    markForRemoval(victim);
+    var spark = (CoarseGrainedSchedulerBackend) SparkContext.getOrCreate().schedulerBackend();
+    synchronized (spark) {
+      spark
+          .executorsPendingToRemove()
+          .put(arguments.get(arguments.indexOf("--executor-id") + 1), true);
+    }
     while (victim.isAlive()) {
       assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
     }
@@ -373,67 +380,15 @@ class SparkDriverTest {
     }
   }
 
-  /** Spark itself would wait for the master to agree, and asks it only once. */
-  @Test
-  @Order(15)
-  void aSilentExecutorIsRemovedWithoutTheMasterAndTheDriverGoesOn() throws Exception {
-    ProcessHandle victim = fixture.executor("node_1");
-    SparkTestCluster.signal(fixture.master, "STOP");
-    SparkTestCluster.signal(victim, "STOP");
-    try {
-      while (fixture.driver.executors().contains("node_1")) {
-        assertThat(fixture.driver.isStopped()).isFalse();
-        Thread.sleep(100);
-      }
-    } finally {
-      SparkTestCluster.signal(fixture.master, "CONT");
-      SparkTestCluster.signal(victim, "CONT");
-    }
-    awaitExecutors();
-    assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
-    assertThat(fixture.driver.isStopped()).isFalse();
-  }
-
-  /** Spark skips an executor that it has asked a master to kill, even if that request was lost. */
-  @Test
-  @Order(16)
-  void anEpochRunsWhileAnExecutorThatWasMarkedForRemovalStaysSilent() throws Exception {
-    ProcessHandle victim = fixture.executor("node_1");
-    markForRemoval(victim);
-    SparkTestCluster.signal(victim, "STOP");
-    try {
-      while (fixture.driver.executors().contains("node_1")) {
-        assertThat(fixture.driver.isStopped()).isFalse();
-        Thread.sleep(100);
-      }
-      assertThat(epoch(fixture.driver, GOSSIP)).isEqualTo(expected);
-    } finally {
-      SparkTestCluster.signal(victim, "CONT");
-    }
-    awaitExecutors();
-    assertThat(fixture.driver.isStopped()).isFalse();
-  }
-
   /** The executors of that second application could fetch no stage from this driver. */
   @Test
-  @Order(17)
+  @Order(15)
   void aDriverThatWasRegisteredTwiceIsGivenUp() throws Exception {
     assertThat(fixture.driver.isStopped()).isFalse();
     new NodePlugin()
         .driverPlugin()
         .receive(new NodePlugin.ExecutorReady("0", "node0", "app-second"));
     assertThat(fixture.driver.isStopped()).isTrue();
-  }
-
-  private static void markForRemoval(ProcessHandle victim) throws IOException {
-    List<String> arguments =
-        List.of(Files.readString(Path.of("/proc/" + victim.pid() + "/cmdline")).split("\0"));
-    var spark = (CoarseGrainedSchedulerBackend) SparkContext.getOrCreate().schedulerBackend();
-    synchronized (spark) {
-      spark
-          .executorsPendingToRemove()
-          .put(arguments.get(arguments.indexOf("--executor-id") + 1), true);
-    }
   }
 
   private static void requireHaltedInATask(ProcessHandle executor) {

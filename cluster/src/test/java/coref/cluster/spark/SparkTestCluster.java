@@ -33,7 +33,6 @@ import java.util.TreeMap;
 final class SparkTestCluster implements AutoCloseable {
   final ShardPlacement placement;
   SparkDriver driver;
-  ProcessHandle master;
 
   private final Path dir;
   private final List<NodeAddress> addresses = new ArrayList<>();
@@ -70,7 +69,7 @@ final class SparkTestCluster implements AutoCloseable {
         if (child.main() == SparkWorkerMain.class) {
           workers.put(name(i), start(nodes.get(i), child));
         } else if (i == 0) {
-          master = start(nodes.get(i), child).toHandle();
+          start(nodes.get(i), child);
         }
       }
     }

@@ -94,10 +94,9 @@ final class TaskLocalityTest {
   void anExecutorsSilenceCountsUntilSparkRemovesIt() {
     clock.set(Duration.ofSeconds(40).toNanos());
     List.of("0", "1", "2", "driver").forEach(executors::recordHeartbeat);
-    assertThat(executors.silentFor(Duration.ofSeconds(40))).isEmpty();
-    assertThat(executors.silentFor(Duration.ofSeconds(39))).containsExactly("3");
+    assertThat(executors.longestHeartbeatGap()).hasSeconds(40);
     executors.remove("3");
-    assertThat(executors.silentFor(Duration.ZERO)).isEmpty();
+    assertThat(executors.longestHeartbeatGap()).isZero();
   }
 
   private void observe(int... secondsByNode) {
