@@ -146,13 +146,15 @@ def test_the_jar_runs_under_spark_submit_and_writes_a_folder_of_parquet(
     jar = ROOT / "batch/target/coref-spark.jar"
     command = [spark.home / "bin/spark-submit", "--master", spark.master, jar, f"file:{inputs}/in/*", *JOB]
     environment = os.environ | SMALL_JVMS | {"SPARK_HOME": str(spark.home)}
-    subprocess.run([*map(str, command), "--out", f"{tmp_path}/out.parquet/"], env=environment, check=True)
+    outputs = ["--out", f"{tmp_path}/out.parquet/", "--report", f"{tmp_path}/report.json"]
+    subprocess.run([*map(str, command), *outputs], env=environment, check=True)
     assert duckdb.sql(f"select id, entity from '{tmp_path}/out.parquet/*.parquet'").fetchall() == expected_rows(inputs)
     assert (tmp_path / "out.parquet/_SUCCESS").exists()
 
 
 def test_without_an_installed_spark_a_local_master_runs_on_corefs_own(inputs: Path, tmp_path: Path) -> None:
-    coref("resolve", inputs / "in", *JOB, "--spark", "local[2]", "--out", tmp_path / "out.csv", **SMALL_JVMS)
+    outputs = ("--out", tmp_path / "out.csv", "--report", tmp_path / "report.json")
+    coref("resolve", inputs / "in", *JOB, "--spark", "local[2]", *outputs, **SMALL_JVMS)
     assert duckdb.sql(f"select id, entity from '{tmp_path}/out.csv'").fetchall() == expected_rows(inputs)
 
 
