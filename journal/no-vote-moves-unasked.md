@@ -27,3 +27,8 @@ That entry had rejected this rule, since a dead machine can then not be replaced
 ## What stays
 
 The leader asks the voters and then commits the change, and the third can fail between the two. If it then stays down until the other two have gone back to copies from before, the old scene is possible.
+
+## While three voters grow to five
+
+`StorageFaultsTest.nodesLostOneAfterAnotherLoseNothing` then failed. It adds three nodes to three, and kills a founder as soon as the new ones serve. They were not voters yet, so the rule held, and writes waited for an operator although five nodes were up.
+The test stayed as it was. `cluster up` now returns only once there is a fourth voter. Nodes that are started by hand still have that window of a few seconds.

@@ -245,13 +245,15 @@ public final class LocalCluster {
     return command;
   }
 
-  /** Waits until each node has joined and passes the test. */
+  /** Waits until each node has joined and passes the test, and the cluster can spare a voter. */
   public void await(Predicate<NodeConfig> ready, Duration limit)
       throws IOException, InterruptedException {
     long deadline = System.nanoTime() + limit.toNanos();
     List<NodeConfig> nodes = nodes();
     for (NodeConfig node : nodes) {
-      while (status(node).filter(NodeStatus::joined).isEmpty() || !ready.test(node)) {
+      while (status(node).filter(NodeStatus::joined).isEmpty()
+          || !ready.test(node)
+          || !hasSpareVoter(nodes)) {
         for (NodeConfig any : nodes) {
           failIfExited(any);
         }
@@ -264,6 +266,19 @@ public final class LocalCluster {
       }
     }
     DurableFiles.replace(dir.resolve(FOUNDED), new byte[0]);
+  }
+
+  /**
+   * Nodes that were added to three become voters a little later. Until then the loss of a voter
+   * would stop all writes, since three voters replace none of their own unasked.
+   */
+  private static boolean hasSpareVoter(List<NodeConfig> nodes) throws IOException {
+    for (NodeConfig node : nodes) {
+      if (VoterEnsemble.known(node).size() > NodeConfig.REPLICATION_FACTOR) {
+        return true;
+      }
+    }
+    return nodes.size() <= NodeConfig.REPLICATION_FACTOR;
   }
 
   private void failIfExited(NodeConfig node) throws IOException {
