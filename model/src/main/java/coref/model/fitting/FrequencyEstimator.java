@@ -64,10 +64,15 @@ final class FrequencyEstimator {
   private final Map<String, UnlistedIdf> unlisted = new LinkedHashMap<>();
 
   FrequencyEstimator(List<List<SampledMention>> entities, boolean person) {
+    IdentifierOwners owners = new IdentifierOwners(entities);
     for (int e = 0; e < entities.size(); e++) {
       for (SampledMention observation : entities.get(e)) {
         if (observation.uniform()) {
-          count(observation.features(), e + 1, person);
+          Features features = observation.features();
+          count(features, e + 1, person);
+          if (features.identifier() != null && !owners.isOfStrayPiece(features, e)) {
+            count(IdfKeys.IDENTIFIER, features.identifier(), e + 1);
+          }
         }
       }
     }
@@ -97,9 +102,6 @@ final class FrequencyEstimator {
     }
     if (person) {
       count(IdfKeys.INITIAL, features.name().words().get(0).substring(0, 1), entity);
-    }
-    if (features.identifier() != null) {
-      count(IdfKeys.IDENTIFIER, features.identifier(), entity);
     }
     FieldCounts anywhere = columns.computeIfAbsent(IdfKeys.ANYWHERE, FieldCounts::new);
     for (TokenizedField field : features.fields()) {
