@@ -11,11 +11,12 @@ import java.util.List;
 /**
  * What a satellite and a center would gain by being sampled together.
  *
+ * @param centerRank its {@linkplain coref.inference.blocking.BlockingKeyUpdates#rank coarse size}
  * @param keys some that they share. The first leads to the gain
  * @param gain positive; or 0 if the center has no room for the satellite in this round; or {@link
  *     #NEAR_MISS}
  */
-public record CandidateEdge(long satellite, long center, long[] keys, long gain) {
+public record CandidateEdge(long satellite, long center, int centerRank, long[] keys, long gain) {
   /** They lose only a little, so they are worth another look if either changes. */
   public static final long NEAR_MISS = -2L * FixedPoint.NAT;
 
@@ -24,10 +25,18 @@ public record CandidateEdge(long satellite, long center, long[] keys, long gain)
    * wins, as it does in the blocking index, so that many similar pieces all choose the same center.
    */
   public static final Comparator<CandidateEdge> WEAKEST_FIRST =
-      Comparator.comparingLong(
-              (CandidateEdge edge) -> (edge.gain + FixedPoint.NAT - 1) / FixedPoint.NAT)
+      Comparator.comparingLong(CandidateEdge::wholeNats)
           .thenComparingLong(edge -> -edge.center)
           .thenComparingLong(CandidateEdge::satellite);
+
+  /**
+   * The order of a new mention's edges. The score is indifferent between a very large entity and a
+   * small namesake with the same values, but the larger is far likelier to be meant.
+   */
+  public static final Comparator<CandidateEdge> LEAST_LIKELY_FIRST =
+      Comparator.comparingLong(CandidateEdge::wholeNats)
+          .thenComparingInt(CandidateEdge::centerRank)
+          .thenComparing(WEAKEST_FIRST);
 
   /** How many keys of each edge that is not followed are looked at again. */
   private static final int KEYS_TO_REPROBE = 2;
@@ -40,12 +49,22 @@ public record CandidateEdge(long satellite, long center, long[] keys, long gain)
     return keys.toLongArray();
   }
 
+  private long wholeNats() {
+    return (gain + FixedPoint.NAT - 1) / FixedPoint.NAT;
+  }
+
   /** Tells one of the two ends. */
   public void send(long end, Exchange exchange) {
-    exchange.send(MessageChannels.EDGES, end).key(satellite).key(center).keys(keys).signed(gain);
+    exchange
+        .send(MessageChannels.EDGES, end)
+        .key(satellite)
+        .key(center)
+        .varint(centerRank)
+        .keys(keys)
+        .signed(gain);
   }
 
   public static CandidateEdge read(ByteReader in) {
-    return new CandidateEdge(in.key(), in.key(), in.keys(), in.signed());
+    return new CandidateEdge(in.key(), in.key(), in.count(), in.keys(), in.signed());
   }
 }

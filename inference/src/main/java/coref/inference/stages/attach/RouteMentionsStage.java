@@ -50,7 +50,7 @@ public record RouteMentionsStage() implements Stage {
         MessageChannels.EDGES,
         CandidateEdge::read,
         (handle, edges) -> {
-          CandidateEdge best = Collections.max(edges, CandidateEdge.WEAKEST_FIRST);
+          CandidateEdge best = Collections.max(edges, CandidateEdge.LEAST_LIKELY_FIRST);
           if (best.gain() > 0) {
             edges.remove(best);
             byte[] summary =
