@@ -58,6 +58,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 
 - [Attach first](attach-first.md)
 - [One epoch settles a day](one-epoch-a-day.md)
+- [Why a day's mentions joined a giant's smaller piece](pieces-of-a-giant.md)
 - [Rejecting candidates without reading them](fewer-offers.md)
 - [Searching while nothing arrives, and where Metropolis-Hastings beats greedy search](idle-search.md)
 - [Pure stages over sharded tables, and an entity's home](stages-over-tables.md)

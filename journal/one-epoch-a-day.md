@@ -52,7 +52,7 @@ That work is put off and not saved, as the offers show, and the loss does not ad
 
 Only the last run had the wait in `serve`, and so one epoch a day; the others had two or more.
 
-**The skewed corpora fail the gate,** seed 8112 with and without this work. Its giant company is in two pieces, also from scratch, and three in ten of a day's mentions of it join the smaller. We have not found out why.
+**The skewed corpora fail the gate,** seed 8112 with and without this work. Its giant company is in two pieces, also from scratch, and three in ten of a day's mentions of it join the smaller. [We found two causes later](pieces-of-a-giant.md).
 
 ## One round is too few
 
