@@ -36,7 +36,7 @@ Every node had its own processes, network and disk. Each run was confined to 8 o
 | held | P3, P5 to P9, P11, P12, P17, P18, P22 to P24, P26 to P30, P32, P33, P35 to P37, P41, P43, P46 to P56, P59, P61, P65, P66, P71, P72, P74 to P76, P110, P123, P140, P175 |
 | held, as far as tried | P1, P4, P16, P73, P96, P100, P129, P130 (a loss of power; an old, an empty and a damaged disk); P2, P10, P14, P44, P67, P90, P95 (a split); P13, P15, P92 to P94, P131 (that, kills and pauses); P20 (a hot name); P25, P34, P38 to P40, P42, P62 to P64, P68, P141 to P144, P147 (in part); P57, P116 (purges); P78 to P80, P173, P174 (one restore); P82, P183 (one upgrade); P114, P115, P165, P166, P168 (three tables); P135, P137 (exports); P163, P164 (loads of one revision); P171 (held, and not streamed) |
 | moot | P107 |
-| not tried | All others. Among the new ones: P167, P169, P170, P172, P176 to P182, P184 to P191. No salvage ran, so salted segments were only written, read and fetched again. Nothing ran with `engine=resident` |
+| not tried | All others. Among the new ones: P167, P169, P170, P172, P176 to P182, P184 to P191. No salvage ran, so salted segments were only written, read and fetched again. [The last runs](#the-last-runs) add `engine=resident` |
 
 ## What the checker gained
 
@@ -80,12 +80,12 @@ Another reader, who also wrote none of the product, read the tests that changed 
 | test | finding, and what was done |
 | --- | --- |
 | `export-outlasts-retention` | The new order is as strict. The stream still shows that the hold has lasted, and the export that it verifies. Nothing promises a stream more than one retention after an export |
-| `SparkDriverTest` | The test of a silent executor now pauses the master too, which is harder. But it woke the executor before its epoch. The earlier test stands beside it again |
+| `SparkDriverTest` | The test of a silent executor now pauses the master too, which is harder. But it woke the executor before its epoch. The earlier test was put back. Both then went in `185c8235`, with the fix that they tested; its fault is a stated limit |
 | `AttemptTest`, `NamePartitionerTest`, parts of `PassPlanTest` and `ClusterStorageTest` | Deleted. The resident fault tests cover more than the first did, and the others went with the log's partitions |
 | `test_commands.py`, `MainJobTest`, `ServeTest`, `SubEntityExpanderTest` | `purge --wait` now refuses an older service, and its test says so. The others are as strict under the default engine |
 | the two late-try cases | `late-tries` tests what is promised, with and without a ticket, and [the limits](../docs/limits.md#operations) state the rest. It holds, and so does its control |
-| `cluster-upgrade` | Its three checks are back |
-| `old-copies-of-the-founders` | Its control goes through the loss of power again |
+| `cluster-upgrade` | Its three checks are back. The reader did not run it to its end, and left that to `./test` |
+| `old-copies-of-the-founders` | Its control goes through the loss of power again. [It first failed](#the-control-of-the-founders-copies) |
 | `promises-of-serve`, `UpgradeTest` | Both ask for a gap of over 100,000 epochs, and the case also for no more than the runbook's formula allows. Both hold |
 | the planted bugs | `checker/test` checks that every patch applies. They were not run |
 
@@ -104,3 +104,37 @@ The case then ends in a refit, and asks each such mention again with no allowanc
 In the first example of that failure, a search for similar names to "T. Jozidibe" listed "Vuzitopu Hekahi Ltd", with a score of 74. By the code, the two words fold to one sound but for their first letters, and count as another romanization.
 The other 40 were not looked at. The check is older than the search by sound, and would also refuse "Qadhafi" for "Gaddafi". But these two words are no romanizations of one name, so the check was not widened to let them pass.
 It stays failing on that seed, and [the limits](../docs/limits.md#queries) say so.
+
+### The control of the founders' copies
+
+| `CONTROL=1 cases/old-copies-of-the-founders`, at `2b9d5abe` | verdict |
+| --- | --- |
+| with `lost-voters` still set when the two founders return from their copies | **Fails: they served epoch 1 after epoch 2** |
+| with that setting removed first, as the operations guide says | Holds. They served nothing for 180 s |
+
+The note that the setting is spent lies on the disk, and went back with the copies. So the two took the third for lost once more, and went on from their past.
+The guide says to remove the setting, and not to use it beside a voter that was restored from a copy. So the control was wrong to leave it. But one forgotten step and two old copies give a wrong answer, and [the limits](../docs/limits.md#operations) now say so.
+The correction of the control has had no second reader.
+
+## The last runs
+
+Each had five nodes, and ran beside the full tests on 16 shared cores. None judged speed, and none was repeated.
+
+| seed | product | engine | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7106 | `2b9d5abe` | Spark | 10 | 39,490 | 165,304 | 49 | No violation |
+| 7107 | `2b9d5abe` | resident | 13 | 73,753 | 80,211 | 972 | **Failed on `progress`,** by a wrong choice of fault. No other violation |
+| 7108 | `2b9d5abe` | resident | 6 | 13,157 | 53,847 | 151 | No violation |
+| 7109 | `c2d17b41` | Spark | 3 | 13,686 | 25,132 | 17 | No violation |
+
+    LAST="$SMALL --loads 2 --jobs 4 --stall 0 --timeout 400 --backlog 25000"
+    checker/check local --seed 7106 $LAST --base 150000 --hot-name 0.02 --stream-every 120 --export-every 3600 --seconds 620 --kinds export-outlasts-retention,kill-distributor,split,empty-disk,pause-node-of-zookeeper-leader,kill-node-of-distributor,restore-under-kills
+    checker/check local --seed 7107 $LAST --set engine=resident --base 50000 --stream-every 60 --seconds 840 --kinds kill-executor,kill-node-of-distributor,pause-executor,cut-node,slow-node,pause-node-of-distributor,cut-node-of-distributor,kill-distributor,deposed-distributor-mid-round,split,cut-from-node,deposed-distributor-before-publishing,flapping-node,kill-every-executor,pause-node-of-zookeeper-leader,empty-disk,power-loss-on-all
+    checker/check local --seed 7108 $LAST --set engine=resident --base 50000 --stream-every 60 --seconds 220 --kinds pause-node-of-zookeeper-leader,empty-disk,power-loss-on-all,kill-node-of-distributor,cut-node
+    checker/check local --seed 7109 $LAST --base 20000 --hot-name 0.02 --seconds 140 --kinds pause-node-of-zookeeper-leader,kill-node-of-distributor
+
+- **Seed 7107 asked for `kill-every-executor`, which first waits for Spark's master.** Resident workers have none, so it waited for 400 s while epochs went on, and killed nothing. The checker should skip such kinds under that engine, and does not yet.
+  The run still read and judged its last snapshot. Seed 7108 injected the four kinds that were left. No run has killed all resident workers alone.
+- Seed 7106 is the first with the new order of `export-outlasts-retention`. The held epoch of 151,305 mentions was streamed again, exported and verified.
+- Seed 7109 covers the code that changed after `2b9d5abe`, on Spark only: the withdrawn removal of a silent executor, and two changes for giant entities.
+- P192 held as far as tried. P193 to P195 were exercised, but their times and counts of epochs were not judged. `ingest --base` (P196 to P198) was not tried under faults.
