@@ -126,15 +126,19 @@ Each had five nodes, and ran beside the full tests on 16 shared cores. None judg
 | 7107 | `2b9d5abe` | resident | 13 | 73,753 | 80,211 | 972 | **Failed on `progress`,** by a wrong choice of fault. No other violation |
 | 7108 | `2b9d5abe` | resident | 6 | 13,157 | 53,847 | 151 | No violation |
 | 7109 | `c2d17b41` | Spark | 3 | 13,686 | 25,132 | 17 | No violation |
+| 7201 | `c2d17b41` | Spark | 4 | 16,815 | | | No violation |
 
     LAST="$SMALL --loads 2 --jobs 4 --stall 0 --timeout 400 --backlog 25000"
     checker/check local --seed 7106 $LAST --base 150000 --hot-name 0.02 --stream-every 120 --export-every 3600 --seconds 620 --kinds export-outlasts-retention,kill-distributor,split,empty-disk,pause-node-of-zookeeper-leader,kill-node-of-distributor,restore-under-kills
     checker/check local --seed 7107 $LAST --set engine=resident --base 50000 --stream-every 60 --seconds 840 --kinds kill-executor,kill-node-of-distributor,pause-executor,cut-node,slow-node,pause-node-of-distributor,cut-node-of-distributor,kill-distributor,deposed-distributor-mid-round,split,cut-from-node,deposed-distributor-before-publishing,flapping-node,kill-every-executor,pause-node-of-zookeeper-leader,empty-disk,power-loss-on-all
     checker/check local --seed 7108 $LAST --set engine=resident --base 50000 --stream-every 60 --seconds 220 --kinds pause-node-of-zookeeper-leader,empty-disk,power-loss-on-all,kill-node-of-distributor,cut-node
     checker/check local --seed 7109 $LAST --base 20000 --hot-name 0.02 --seconds 140 --kinds pause-node-of-zookeeper-leader,kill-node-of-distributor
+    checker/check local --seed 7201 $SMALL --loads 2 --jobs 4 --stall 0 --kinds kill-distributor,pause-node,empty-disk
 
 - **Seed 7107 asked for `kill-every-executor`, which first waits for Spark's master.** Resident workers have none, so it waited for 400 s while epochs went on, and killed nothing. The checker should skip such kinds under that engine, and does not yet.
   The run still read and judged its last snapshot. Seed 7108 injected the four kinds that were left. No run has killed all resident workers alone.
 - Seed 7106 is the first with the new order of `export-outlasts-retention`. The held epoch of 151,305 mentions was streamed again, exported and verified.
 - Seed 7109 covers the code that changed after `2b9d5abe`, on Spark only: the withdrawn removal of a silent executor, and two changes for giant entities.
 - P192 held as far as tried. P193 to P195 were exercised, but their times and counts of epochs were not judged. `ingest --base` (P196 to P198) was not tried under faults.
+- A last reading found two tests that are easier than they were. `nodesLostOneAfterAnotherLoseNothing` now kills its first founder after there is a fourth voter, since `cluster up` waits for that.
+  `revisions-outgrow-their-room` gets so few revisions acknowledged that it may miss its bug; nobody has planted the bug to see.
