@@ -114,7 +114,7 @@ It stays failing on that seed, and [the limits](../docs/limits.md#queries) say s
 
 The note that the setting is spent lies on the disk, and went back with the copies. So the two took the third for lost once more, and went on from their past.
 The guide says to remove the setting, and not to use it beside a voter that was restored from a copy. So the control was wrong to leave it. But one forgotten step and two old copies give a wrong answer, and [the limits](../docs/limits.md#operations) now say so.
-The correction of the control has had no second reader.
+A second reader compared the correction with the guide, and agreed.
 
 ## The last runs
 
