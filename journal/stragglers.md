@@ -45,3 +45,5 @@ The long-lived cluster's last snapshot passed `verify`. The seeded simulation ma
 - **No task is divided.** The groups of one task read and write the same shard, so a split by the runtime would change the result. It has to be done in the stages, as [for a hot name](skew.md). A stage still takes as long as its heaviest task.
 - Neither remedy was timed on 24 nodes, or on a real network. The 20 ns a byte is a guess.
 - At 25,000 new mentions a shard, we estimate that a shard's writes pass 16 MB in the later stages. Those would then lend nothing.
+
+On 24 nodes this work was timed only [together with all other changes](../docs/results.md#24-nodes-on-one-machine). The share at barriers there fell from 54% with the prototype to 29%.

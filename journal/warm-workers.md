@@ -63,3 +63,5 @@ One cluster as above, days of 60,000 without queries, no lending and equal share
 **It removes about three fifths of the excess, and not all.** We suspect the clients of BookKeeper, which it does not use, and code that real mentions make the JVM compile again. [Lending](stragglers.md) covers some of the rest.
 
 Not built: a warm-up on a sample of real mentions, which would put text that may be erased into one more folder; and a znode for each cold worker, which we wrote and replaced by one bit in the heartbeat before it was committed.
+
+On 24 nodes this work was timed only [together with all other changes](../docs/results.md#24-nodes-on-one-machine). The share at barriers there fell from 54% with the prototype to 29%.
