@@ -69,7 +69,7 @@ import org.junit.jupiter.api.io.TempDir;
 @Timeout(600)
 @Tag("slow")
 class MainJobTest {
-  private static final String ENGINE = System.getProperty("engine", "spark");
+  private static final String ENGINE = System.getProperty("engine", "resident");
   private static final int BASE = 6_000;
   private static final int DAY = 600;
   private static final int QUESTIONS = 40;

@@ -15,7 +15,7 @@ public interface Engine extends EpochWorkers.Factory {
    * them. See journal/resident-workers.md.
    */
   static boolean isResident(NodeConfig node) {
-    return node.setting("engine").orElse("spark").equals("resident");
+    return node.setting("engine").orElse("resident").equals("resident");
   }
 
   void setPlacement(Supplier<ShardPlacement> placement);
