@@ -1,0 +1,8 @@
+# Spark against resident workers on real machines
+
+## The question, written before the run
+
+On one machine resident workers take a day in 58% of Spark's time. There, all nodes are equally fast, a byte between them costs nearly nothing, and a node holds only 100,000 mentions.
+Do they still win when the network costs CPU, the machines differ, and each holds 3 million mentions in 4 GiB? And where does the time of a day and of the first load go there?
+
+32 machines are the fewest that have the stragglers and the many-to-many exchange of a large cluster. One machine cannot hold their 96 million mentions three times.
