@@ -42,7 +42,8 @@ def declare_lost_if_most(injector, emptied):
             if not wait_for(cluster.ready, 40):
                 kill_together(cluster.nodes)
                 for node in cluster.nodes:
-                    node.start(more=["--set", "lost-voters=" + ",".join(each.address for each in emptied)])
+                    node.start()
+                cluster.declare_lost(emptied, cluster.nodes[0])
 
 
 def old_disk(injector):

@@ -143,7 +143,8 @@ def replaced_voter_returns(injector):
         with injector.fault(founders, what=f"{replaced.name} is declared lost"):
             outages.kill_together(founders)
             for node in founders:
-                node.start(more=["--set", f"lost-voters={replaced.address}"])
+                node.start()
+            cluster.declare_lost([replaced], founders[0])
             added = _grow(injector)
         injector.expect_copies(cluster.others(replaced))
         injector.expect_progress(cluster.others(replaced), epochs=4)
@@ -204,7 +205,8 @@ def lost_voter_declared(injector):
     with injector.fault(cluster.nodes, what=f"{gone.name} is declared lost"):
         gone.wipe()
         for node in cluster.others(gone):
-            node.start(more=["--set", f"lost-voters={gone.address}"])
+            node.start()
+        cluster.declare_lost([gone], cluster.others(gone)[0])
         injector.await_progress_without(gone)
         injector.expect_copies(cluster.others(gone))
     gone.start()

@@ -73,6 +73,10 @@ class Cluster:
             wait_for((first.folder / "node.json").exists, 300)
             sh(*first.on_node, *self.coref, "cluster", "found", "--dir", first.folder)
 
+    def declare_lost(self, gone, via):
+        addresses = [node.address for node in gone]
+        sh(*via.on_node, *self.coref, "cluster", "declare-lost", *addresses, "--dir", via.folder)
+
     def add(self):
         node = self._new_node()
         self._start(node)

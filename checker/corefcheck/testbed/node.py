@@ -31,9 +31,9 @@ class Node:
     def running(self):
         return self._process is not None and self._process.poll() is None
 
-    def start(self, folder=None, more=()):
-        """On another folder than its own, or with more options, for this run only."""
-        command = [folder if folder and word == self.folder else word for word in [*self.command, *more]]
+    def start(self, folder=None):
+        """On another folder than its own, for this run only."""
+        command = [folder if folder and word == self.folder else word for word in self.command]
         with open(self._logs / "output.log", "a") as output:
             self._process = subprocess.Popen(
                 [*self.on_node, *map(str, command)],

@@ -9,6 +9,7 @@ import picocli.CommandLine.Command;
       ClusterUpCommand.class,
       ClusterDownCommand.class,
       ClusterFoundCommand.class,
+      ClusterDeclareLostCommand.class,
       ClusterDrainCommand.class,
       ClusterTokenCommand.class
     })

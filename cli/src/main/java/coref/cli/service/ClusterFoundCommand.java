@@ -27,12 +27,16 @@ final class ClusterFoundCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    // The node may have been started a moment ago.
+    String id = Founding.found(awaitNode(dir), TIMEOUT);
+    spec.commandLine().getOut().println("Founded the cluster " + id);
+    return 0;
+  }
+
+  /** The node may have been started a moment ago. */
+  static NodeConfig awaitNode(Path dir) throws IOException, InterruptedException {
     for (int i = 0; i < NODE_START_SECONDS && Files.notExists(dir.resolve("node.json")); i++) {
       Thread.sleep(1_000);
     }
-    String id = Founding.found(NodeConfig.load(dir), TIMEOUT);
-    spec.commandLine().getOut().println("Founded the cluster " + id);
-    return 0;
+    return NodeConfig.load(dir);
   }
 }

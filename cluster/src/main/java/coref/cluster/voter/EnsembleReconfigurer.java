@@ -99,9 +99,8 @@ final class EnsembleReconfigurer {
     if (!awaited.isEmpty()) {
       if (lost.containsAll(awaited) && warnings.tryAcquire()) {
         LOG.warn(
-            "Writes wait for the voter on {}. Start its node. If its disk is gone for good, start an empty node at its address, or restart the other voters with --set {}=ADDRESS",
-            awaited,
-            LostVoters.SETTING);
+            "Writes wait for the voter on {}. Start its node. If its disk is gone for good, start an empty node at its address, or run `coref cluster declare-lost`",
+            awaited);
       }
       return;
     }

@@ -204,7 +204,7 @@ public final class VoterMain {
             it -> !now.voters().contains(it) || (heard.containsKey(it) && heard.get(it).serving()));
       }
     } catch (IOException e) {
-      log.warn("Could not note that lost-voters has done its work: {}", e.toString());
+      log.warn("Could not end the declaration of lost voters: {}", e.toString());
     }
   }
 

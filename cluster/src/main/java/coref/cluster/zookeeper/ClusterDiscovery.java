@@ -67,7 +67,7 @@ public final class ClusterDiscovery {
       requireSeedsOf(own);
       join(own);
     }
-    LostVoters.forgetUnnamed(node);
+    LostVoters.forgetAll(node);
   }
 
   /** A single stranger among the seeds is more likely to be wrong than this node. */
@@ -121,6 +121,9 @@ public final class ClusterDiscovery {
           case FOUND ->
               CompletableFuture.supplyAsync(
                   () -> found(new String(payload, UTF_8)).getBytes(UTF_8));
+          case DECLARE_LOST ->
+              CompletableFuture.runAsync(() -> LostVoters.accept(node, new String(payload, UTF_8)))
+                  .thenApply(done -> new byte[0]);
           default -> others.answer(call, payload);
         };
   }

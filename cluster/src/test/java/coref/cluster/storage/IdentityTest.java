@@ -29,10 +29,12 @@ import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.time.Duration;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
 import java.util.concurrent.atomic.AtomicInteger;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
@@ -211,11 +213,9 @@ class IdentityTest {
         await("the list of voters", () -> VoterEnsemble.known(node).version() > 0);
       }
       fixture.kill(0, 1, 2, 3);
-      String lost = fixture.node(2).address() + "," + fixture.node(3).address();
-      for (int node : List.of(0, 1)) {
-        change(fixture.node(node), fixture.node(node).seeds(), Map.of(LostVoters.SETTING, lost));
-      }
       fixture.start(0, 1);
+      Set<NodeAddress> lost = Set.of(fixture.node(2).address(), fixture.node(3).address());
+      LostVoters.declare(fixture.node(0), lost, Duration.ofMinutes(1));
       var after = fixture.curator(1);
       retry(() -> ZooKeeperClients.call(() -> after.setData().forPath("/kept")));
 

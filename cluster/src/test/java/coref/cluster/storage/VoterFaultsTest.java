@@ -11,6 +11,7 @@ import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
 import coref.cluster.voter.VoterMain;
+import coref.cluster.zookeeper.LostVoters;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
@@ -106,7 +107,7 @@ class VoterFaultsTest {
 
       voters.kill(1, 2, 3, 4, 5);
       for (int id : voters.others(5)) {
-        voters.set(id, "lost-voters", awaited);
+        LostVoters.accept(voters.node(id), awaited);
         voters.start(id);
       }
       assertThat(has(voters.session(4), "/written")).isTrue();

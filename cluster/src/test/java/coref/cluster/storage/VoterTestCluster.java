@@ -1,7 +1,5 @@
 package coref.cluster.storage;
 
-import com.fasterxml.jackson.databind.JsonNode;
-import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.node.LocalCluster;
@@ -10,7 +8,6 @@ import coref.cluster.rpc.StatusClient;
 import coref.cluster.voter.VoterMain;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperClients;
-import java.io.File;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -78,15 +75,6 @@ final class VoterTestCluster implements AutoCloseable {
     for (int id : ids) {
       processes.get(id).destroyForcibly().waitFor();
     }
-  }
-
-  /** Changes a setting, for the voter's next start. */
-  void set(int id, String setting, String value) throws IOException {
-    ObjectMapper json = new ObjectMapper();
-    File file = node(id).path("node.json").toFile();
-    JsonNode config = json.readTree(file);
-    config.withObjectProperty("settings").put(setting, value);
-    json.writeValue(file, config);
   }
 
   /** A signal takes effect only when the process next runs. */
