@@ -188,15 +188,15 @@ public final class SearchName {
   }
 
   private static boolean soundAlike(String a, String b) {
+    boolean lacksVowels = Romanization.lacksVowels(a) || Romanization.lacksVowels(b);
     // Too many short words sound alike, unless one of them does not write its vowels.
-    return (Math.min(a.length(), b.length()) > 3
-            || Romanization.lacksVowels(a)
-            || Romanization.lacksVowels(b))
+    return (Math.min(a.length(), b.length()) > 3 || lacksVowels)
         && isLetters(a)
         && isLetters(b)
         && !isMinor(a)
         && !isMinor(b)
-        && WordComparison.maySoundAlike(a, b);
+        && WordComparison.maySoundAlike(a, b)
+        && (lacksVowels || RomanizedWord.areSpelledAlike(a, b));
   }
 
   private static boolean isLetters(String word) {

@@ -39,6 +39,25 @@ final class SearchNameTest {
     assertThat(words(one)).containsExactlyInAnyOrderElementsOf(words(other));
   }
 
+  @ParameterizedTest
+  @CsvSource({
+    "Vuzitopu Hekahi, T. Jozidibe, false",
+    "Peter Dobson, Badri Tapsun, false",
+    "Kasimo, Gozuma, false",
+    "Bega Tosi, Pikadusa, false",
+    "Mohammed Gaddafi, Muhammad Qadhafi, true",
+    "Yevgeniy Shcherbakov, Evgeny Scherbakoff, true",
+    "Youssef Hussein, Yusuf Husayn, true",
+    "Usamah Djamal, Osama Jamaal, true"
+  })
+  void namesThatShareOnlyTheKindsOfTheirConsonantsAreNotAlike(
+      String one, String other, boolean alike) {
+    SearchName mine = SearchName.of(one, Mention.Type.PERSON);
+    SearchName theirs = SearchName.of(other, Mention.Type.PERSON);
+    assertThat(mine.score(theirs) > SearchName.NO_MATCH).isEqualTo(alike);
+    assertThat(theirs.score(mine) > SearchName.NO_MATCH).isEqualTo(alike);
+  }
+
   @Test
   void aValueKeepsItsOrder() {
     assertThat(AttributeValues.normalForm("city", "北京 市")).isEqualTo("beijingshi");
