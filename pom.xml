@@ -66,6 +66,11 @@
         <type>pom</type>
         <scope>import</scope>
       </dependency>
+      <dependency>
+        <groupId>org.apache.spark</groupId>
+        <artifactId>spark-core_2.13</artifactId>
+        <version>4.3.0</version>
+      </dependency>
       <!-- Spark's versions of these two have advisories. -->
       <dependency>
         <groupId>org.xerial.snappy</groupId>

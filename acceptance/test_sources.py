@@ -19,8 +19,11 @@ Send = Callable[..., str]
 
 
 @pytest.fixture(autouse=True)
-def built_jar(monkeypatch: pytest.MonkeyPatch) -> None:
-    monkeypatch.setattr(jar, "_JARS", LAUNCHER.parent / "cli" / "target" / "jars")
+def built_jar(monkeypatch: pytest.MonkeyPatch, tmp_path_factory: pytest.TempPathFactory) -> None:
+    jars = tmp_path_factory.mktemp("jars")
+    for built in *LAUNCHER.parent.glob("cli/target/jars/*.jar"), *LAUNCHER.parent.glob("spark/target/jars/hadoop-*"):
+        (jars / built.name).symlink_to(built)
+    monkeypatch.setattr(jar, "_JARS", jars)
 
 
 @pytest.fixture(params=["command", "frame", "path"])

@@ -31,6 +31,13 @@
       <version>1.4.1</version>
       <scope>test</scope>
     </dependency>
+    <!-- Parquet needs it. The commands find it among Spark's libraries. -->
+    <dependency>
+      <groupId>org.apache.hadoop</groupId>
+      <artifactId>hadoop-client-runtime</artifactId>
+      <version>3.5.0</version>
+      <scope>test</scope>
+    </dependency>
   </dependencies>
 
   <build>

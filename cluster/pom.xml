@@ -7,17 +7,12 @@
     <version>${revision}</version>
   </parent>
   <artifactId>coref-cluster</artifactId>
-  <description>Spark, BookKeeper and ZooKeeper; the node.</description>
+  <description>BookKeeper, ZooKeeper and the resident workers; the node.</description>
 
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
       <artifactId>coref-distributor</artifactId>
-      <version>${project.version}</version>
-    </dependency>
-    <dependency>
-      <groupId>coref</groupId>
-      <artifactId>coref-spark</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>
@@ -48,6 +43,28 @@
           <artifactId>*</artifactId>
         </exclusion>
       </exclusions>
+    </dependency>
+    <!-- ZooKeeper's server needs these two, and leaves it to its user to bring them. -->
+    <dependency>
+      <groupId>io.dropwizard.metrics</groupId>
+      <artifactId>metrics-core</artifactId>
+      <version>4.2.37</version>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.xerial.snappy</groupId>
+      <artifactId>snappy-java</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.logging.log4j</groupId>
+      <artifactId>log4j-core</artifactId>
+      <scope>runtime</scope>
+    </dependency>
+    <dependency>
+      <groupId>org.apache.logging.log4j</groupId>
+      <artifactId>log4j-slf4j2-impl</artifactId>
+      <scope>runtime</scope>
     </dependency>
     <dependency>
       <groupId>org.apache.curator</groupId>

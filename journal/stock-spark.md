@@ -2,7 +2,7 @@
 
 **The problem.** With [shifts](shifts.md), Spark scheduled nothing. Scheduling, lineage, retries, speculation and heartbeats were 3,377 lines of ours, on Spark's
 private classes, with three private fields overwritten. coref could not run on the Spark that its users have, and any release could have broken it in silence. So this was a requirement,
-and not a trade-off. We allowed a day to take 1.5 times as long. [docs/epochs-on-spark.md](../docs/epochs-on-spark.md) describes the result.
+and not a trade-off. We allowed a day to take 1.5 times as long. `docs/epochs-on-spark.md` of `5c77558f` describes the result. Spark has since [left the service](spark-leaves-the-service.md).
 
 **`5a30c39` holds both engines** (`--set engine=shifts`). The shifts were deleted right after it.
 

@@ -1,20 +1,17 @@
-"""A reply from a Spark port counts as served if any of its frames has data, whatever refusals come first."""
+"""A reply from a worker's port counts as served if anything follows the challenge."""
 
-import struct
 import unittest
-from pathlib import Path
 
-from corefcheck.faults.unauthenticated import spark_attempts
-
-
-def frame(kind, payload):
-    return struct.pack(">qb", len(payload) + 9, kind) + payload
+from corefcheck.faults.unauthenticated import PEER_CALLS
 
 
-class SparkDownloads(unittest.TestCase):
-    def test_data_after_a_failure_is_noticed(self):
-        download = spark_attempts([Path("/etc/secret")])[0]
-        failure = frame(8, b"Stream '/jars/x' was not found.")
-        self.assertFalse(download.served(failure * 2))
-        self.assertTrue(download.served(failure + frame(7, b"/files/secret") + b"the file"))
-        self.assertTrue(download.served(failure + frame(1, b"a block")))
+class PeerCalls(unittest.TestCase):
+    def test_whatever_follows_the_challenge_is_noticed(self):
+        challenge = b"0123456789abcdef" * 2
+        for call in PEER_CALLS:
+            self.assertFalse(call.served(b""))
+            self.assertFalse(call.served(challenge))
+            self.assertFalse(call.served(b"HTTP/1.1 400 Bad Request\r\ncontent-length: 0\r\n\r\n"))
+            self.assertTrue(call.served(challenge + b"f" * 64))
+            self.assertTrue(call.served(challenge + b"\0\0\0\5call\1"))
+            self.assertTrue(call.served(b"\0\0\0\5call\0"))

@@ -13,7 +13,7 @@ from .unauthenticated import connect, speaks_tls
 ZOOKEEPER_CLIENTS = 2
 """Counted from a node's first port."""
 LONG_MESSAGES = [struct.pack(">i", 16 << 20), struct.pack(">i", 5 << 20), struct.pack(">q", 1 << 30) + b"\3"]
-"""Their lengths alone, as ZooKeeper, BookKeeper and Spark frame them."""
+"""Their lengths alone, in four bytes as ZooKeeper, BookKeeper and the workers frame them, and in eight."""
 MANY_HEADERS = b"GET /healthz HTTP/1.1\r\n" + b"a:\r\n" * 4000
 PIPELINED = b"GET /openapi.json HTTP/1.1\r\n\r\n" * 200 + b"GET / HTTP/1.1\r\n\r\n" * 10_000
 HOLD = 20
@@ -26,8 +26,8 @@ def long_messages(injector):
 
 
 def endless_frames(injector):
-    """Spark's frames have no limit on their length."""
-    opening = LONG_MESSAGES[-1] + bytes(6 << 20)
+    """A gigabyte is announced, as the workers frame it, and its first megabytes are sent."""
+    opening = struct.pack(">i", 1 << 30) + bytes(6 << 20)
     _attack(injector, [(node, port, opening, 40) for node, port in _leaders_ports(injector)])
 
 
@@ -40,7 +40,7 @@ def unfinished_requests(injector):
 
 def _leaders_ports(injector):
     cluster = injector.cluster
-    nodes = {injector.node_with(role) for role in ("distributor", "master")} if cluster.distributed else cluster.nodes
+    nodes = {injector.node_with(role) for role in ("distributor", "successor")} if cluster.distributed else cluster.nodes
     return {(node, port) for node in nodes for _, port, _ in node.listening()}
 
 

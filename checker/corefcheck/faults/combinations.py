@@ -8,7 +8,7 @@ from . import outages, storage
 from .timing import MOMENTS, await_moment
 
 # The executor comes first: it ends by itself once the others have failed.
-ROLES = ["executor", "worker", "master", "distributor", "server", "bookie", "zookeeper-leader", "node"]
+ROLES = ["executor", "supervisor", "successor", "distributor", "server", "bookie", "zookeeper-leader", "node"]
 
 
 def several_at_once(injector):
@@ -80,7 +80,7 @@ def _draw(injector, count, nodes):
     drawn = {}
     for role in injector.rng.sample(ROLES, len(ROLES)):
         free = [node for node in nodes if node not in drawn]
-        leads = role in ("master", "distributor", "zookeeper-leader")
+        leads = role in ("successor", "distributor", "zookeeper-leader")
         if len(drawn) < count and (node := injector.node_with(role) if leads else injector.rng.choice(free)) in free:
             failures = [outages.kill_node, outages.pause_node, *cuts]
             if role != "node":

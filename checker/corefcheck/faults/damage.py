@@ -8,7 +8,7 @@ import time
 
 from .outages import kill_together
 
-SCRATCH = ("logs", "pids", "spark", "tmp")
+SCRATCH = ("logs", "pids", "tmp")
 """Each of these folders counts as one kind of file, since they have so many."""
 
 

@@ -13,12 +13,12 @@ GIVEN_UP = 70
 
 
 def hang(injector, role):
-    """The supervisor is that of the active master's node. The process never wakes."""
-    node = injector.node_with("master" if role == "supervisor" else role)
+    """The supervisor is that of the successor's node. The process never wakes."""
+    node = injector.node_with("successor" if role == "supervisor" else role)
     leading = injector.leading_roles(node)
     pid = _stop(injector, node, PROCESS_OF.get(role, role))
     with injector.fault([node], roles=leading):
-        _go_on_without(injector, node, new_driver=role in ("supervisor", "master"))
+        _go_on_without(injector, node, new_distributor=role in ("supervisor", "successor"))
     if role == "supervisor":
         _restart(node)
     else:
@@ -73,7 +73,7 @@ def freeze_disk(injector, role):
     leading = injector.leading_roles(node)
     injector.managed.add(node)
     with node.disk.frozen(), injector.fault([node], roles=leading):
-        _go_on_without(injector, node, new_driver=role == "master" and "distributor" not in leading)
+        _go_on_without(injector, node, new_distributor=role == "successor" and "distributor" not in leading)
 
 
 def freeze_two_disks(injector):
@@ -85,9 +85,9 @@ def freeze_two_disks(injector):
         injector.await_progress_without(*nodes)
 
 
-def _go_on_without(injector, node, new_driver):
-    """Only a new driver needs a master."""
-    if new_driver:
+def _go_on_without(injector, node, new_distributor):
+    """Only the end of the distributor shows whether a hung successor is passed over."""
+    if new_distributor:
         injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
     time.sleep(10)
     injector.await_progress_without(node)

@@ -162,8 +162,8 @@ class Injector:
             return self.expect("a distributor is elected", self.cluster.distributor)
         if role == "zookeeper-leader":
             return self.expect("ZooKeeper has a leader", self.cluster.zookeeper_leader)
-        if role == "master":
-            return self.expect("Spark has an active master", self.cluster.master)
+        if role == "successor":
+            return self.expect("a candidate is next in line", self.cluster.successor)
         if role == "voter":
             return self.rng.choice(self.expect("there are voters", self.cluster.voters))
         return self.rng.choice(self.cluster.nodes)
@@ -174,4 +174,4 @@ class Injector:
 
     def leading_roles(self, node):
         roles = [role for role in ("distributor", "zookeeper-leader") if self.node_with(role) is node]
-        return [*roles, "master"] if self.cluster.master() is node else roles
+        return [*roles, "successor"] if self.cluster.successor() is node else roles

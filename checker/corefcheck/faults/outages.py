@@ -7,7 +7,9 @@ import time
 from ..clients.api import status_of
 from .timing import MOMENTS, await_moment
 
-PROCESS_OF = {"zookeeper-leader": "voter", "node": None}
+PROCESS_OF = {"zookeeper-leader": "voter", "successor": "distributor", "node": None}
+WORKER_PORT = 8
+"""Counted from a node's first port."""
 
 
 @contextlib.contextmanager
@@ -34,7 +36,15 @@ def pause_role(injector, node, role):
 
 @contextlib.contextmanager
 def block_role(injector, node, role):
-    """The role's own ports hear nothing from other nodes, while the rest of its node is well."""
+    """The role's own ports hear nothing from other nodes, while the rest of its node is well.
+
+    A distributor has no port, so its node loses the way to the others' workers instead.
+    """
+    if role == "distributor":
+        others = injector.cluster.others(node)
+        with injector.cluster.network.dropping(([node], others, {other.port + WORKER_PORT for other in others})):
+            yield
+        return
     process = PROCESS_OF.get(role, role)
     ports = injector.expect(f"the {role} listens", lambda: node.ports_of(process))
     with injector.cluster.network.dropping((injector.cluster.others(node), [node], ports)):
@@ -95,7 +105,7 @@ def outage(injector, failure, role, moment=None):
     if failure in (kill_node, pause_node, *CUTS) and len(injector.cluster.nodes) == 3:
         notes.update(under_three=injector.cluster.nodes)
     on_a_role = failure in (pause_role, block_role) and role not in ("bookie", "voter", "zookeeper-leader")
-    their_disks_serve = on_a_role or (failure is kill_role and role != "supervisor")
+    their_disks_serve = (on_a_role or failure is kill_role) and role != "supervisor"
     with failure(injector, node, role), injector.fault([node], **notes):
         time.sleep(seconds)
         if not brief:

@@ -9,7 +9,7 @@ from pathlib import Path
 
 from ..clients.api import status_of
 from . import commands
-from .unauthenticated import ATTEMPTS, reply_to, spark_attempts, speaks_tls
+from .unauthenticated import ATTEMPTS, reply_to, speaks_tls
 
 READS = ["snapshots/latest", "snapshots/0", "snapshots/0/assignments", "snapshots/0/mentions", "snapshots/0/model"]
 READS += ["mentions/x", "entities/x", "search?name=x", "conflicts", "backlog", "status"]
@@ -22,15 +22,13 @@ NAMED_SECRET = re.compile(r"(?i)(secret|password|token)\w*[=: ]+\"?[0-9A-Za-z+]{
 def unauthenticated_peers(injector):
     """Tries every port of every node in every protocol, and inside TLS too. The cluster must also survive that."""
     cluster, record = injector.cluster, injector.record
-    jars = sorted(Path(cluster.coref[0]).parent.glob("cli/target/jars/coref-*.jar"))
     private = [cluster.secret, cluster.token, injector.workload.prefix]
 
     def attempt_all(node, protocol, port, role):
         where = f"{protocol} port {port} ({role} of {node.name})"
         record.probe("security", protocol == "tcp", f"{where} is one that this check can speak to")
-        attempts = [*ATTEMPTS, *spark_attempts([cluster.folder / "secret", node.folder / "node.json", *jars])]
         ways = [False, True] if speaks_tls(node.host, port) else [False]
-        for attempt, tls in itertools.product(attempts, ways):
+        for attempt, tls in itertools.product(ATTEMPTS, ways):
             if not (port == node.port and attempt.name.startswith("HTTP")):
                 reply = reply_to(attempt, node.host, port, tls)
                 served = attempt.served(reply) or _shows_secret(reply.decode(errors="replace"), private)

@@ -145,7 +145,7 @@ def three_gone_for_good(injector, roles):
             node.wipe()
             injector.await_progress_without(*gone)
             injector.expect_copies(cluster.others(*gone))
-    if "master" in roles:  # No first master is left, and the next driver needs one.
+    if "successor" in roles:  # Only the end of the distributor shows that a candidate is left.
         with injector.fault(gone, what="distributor killed"):
             injector.node_with("distributor").signal(signal.SIGKILL, "distributor")
             injector.await_progress_without(*gone)

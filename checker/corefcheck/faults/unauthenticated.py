@@ -27,22 +27,9 @@ def _frames(reply):
         reply = reply[4 + length :]
 
 
-def _spark(kind, payload):
-    return struct.pack(">qb", len(payload) + 9, kind) + payload
-
-
-def _for_want_of_the_secret(failure):
-    """Any other failure shows that the request reached what serves it. The stack trace is no reason."""
-    return re.search(rb"(?i)auth|sasl|challenge", failure.split(b"\n\tat ")[0])
-
-
-def _has_spark_data(reply):
-    """Whether any of its frames is a block or the start of a file. Each has its length, and then its type."""
-    while len(reply) > 8 and 8 < (length := struct.unpack(">q", reply[:8])[0]) < 1 << 32:
-        if reply[8] in (1, 7):
-            return True
-        reply = reply[length:]
-    return False
+def _answers_a_call(reply):
+    """A stranger is sent a challenge at most. Even a failure shows that the call reached what serves it."""
+    return re.match(rb"(?s)[0-9a-f]{32}.", reply) or reply[4:8] == _CALL_ID
 
 
 def _is_http_success(reply):
@@ -64,7 +51,16 @@ _ELECTION = (
 _FOLLOWER_INFO = struct.pack(">iq", 11, 0) + _framed(struct.pack(">qiq", 2**62, 0x10000, 0)) + struct.pack(">i", -1)
 _BOOKIE_READ = _framed(struct.pack(">BBHqq", 2, 2, 0, 1, 0))
 _BOOKIE_INFO = _framed(bytes.fromhex("0a06 0803 1008 1801 c206 02 0803"))
-_SPARK_ASK = b"\0\0" + _utf(b"endpoint-verifier") + bytes.fromhex("aced0005") + b"t" + _utf(b"hello")
+_CALL_ID = b"call"
+_GUESSED_LOGIN = b"coref/2 " + b"0" * (32 + 64)
+_METHODS = {"PING": 0, "READ": 1, "STATUS": 4, "VIEW": 30, "RUN": 31, "MAIL": 36, "HEARTBEAT": 40, "BORROW": 50}
+_JAVA_OBJECT = bytes.fromhex("aced0005") + b"t" + _utf(b"hello")
+
+PEER_CALLS = [
+    Attempt(f"a call of {method} {how}", [login + _framed(_CALL_ID + bytes([code]) + _JAVA_OBJECT)], _answers_a_call)
+    for method, code in _METHODS.items()
+    for how, login in {"without a login": b"", "after a guessed login": _GUESSED_LOGIN}.items()
+]
 
 ATTEMPTS = [
     Attempt("HTTP", [b"GET / HTTP/1.0\r\n\r\n"], _is_http_success),
@@ -92,34 +88,8 @@ ATTEMPTS = [
         ),
     ),
     Attempt("BookKeeper's disk figures", [_BOOKIE_INFO], lambda reply: bytes.fromhex("0803 1008 1801 1000") in reply),
-    Attempt(
-        "a Spark call",
-        [_spark(3, struct.pack(">q", 1) + _framed(_SPARK_ASK))],
-        lambda reply: reply[8:9] == b"\4" or (reply[8:9] == b"\5" and not _for_want_of_the_secret(reply)),
-    ),
-    Attempt(
-        "a Spark shuffle block",
-        [b"".join(_spark(0, struct.pack(">qi", stream, 0)) for stream in range(20))],
-        _has_spark_data,
-    ),
+    *PEER_CALLS,
 ]
-SPARK_PAGES = ["GET /json/", "GET /log/?logType=stderr", "GET /logPage/?self", "GET /api/v1/applications"]
-SPARK_PAGES += ["GET /metrics/json/", "GET /metrics/master/json/", "POST /app/kill/?id=x&terminate=true"]
-SPARK_PAGES += ["POST /workers/kill/?host=x", "POST /v1/submissions/create"]
-
-
-def spark_attempts(files):
-    """Stock Spark looks a download up before it asks for the secret, so ask for these files, which exist."""
-    names = ["0_0", "/jars/x", "/classes/coref/cli/Main.class"]
-    for file in files:
-        names += [f"/{folder}/{name}" for folder in ("jars", "files") for name in (file.name, f"{'../' * 12}{file}")]
-    return [
-        Attempt("a Spark download", [b"".join(_spark(6, _framed(n.encode())) for n in names)], _has_spark_data),
-        *(
-            Attempt(f"HTTP {page}", [f"{page} HTTP/1.0\r\nContent-Length: 0\r\n\r\n".encode()], _is_http_success)
-            for page in SPARK_PAGES
-        ),
-    ]
 
 
 def speaks_tls(host, port):

@@ -123,13 +123,17 @@ class Cluster:
             return json.loads(request(node.url, "/v1/status", self.token)[1]).get("detail", "")
         return ""
 
-    def master(self):
-        """The node of Spark's active master. One that is deposed exits."""
-        for node in self.nodes:
-            if "I have been elected leader" in node.log("master").rpartition("Started daemon")[2]:
-                if "master" in node.roles():
-                    return node
-        return None
+    def successor(self):
+        """The node of the candidate that is next in line: the last, apart from the leader, to say that it is ready."""
+        leader = self.distributor()
+        ready = {
+            line: node
+            for node in self.nodes
+            if node is not leader and "distributor" in node.roles()
+            for line in node.log("distributor").rpartition("Elected as")[2].splitlines()
+            if "Ready to lead" in line
+        }
+        return ready[max(ready)] if leader and ready else None
 
     def rebuilds(self):
         """How many attempts at a rebuild from the record the distributors have logged."""

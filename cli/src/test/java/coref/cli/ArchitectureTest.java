@@ -54,7 +54,7 @@ final class ArchitectureTest {
     "store,       model inference store",
     "query,       model inference store query",
     "distributor, model inference store query distributor",
-    "cluster,     model inference store distributor cluster spark bookkeeper zookeeper curator",
+    "cluster,     model inference store distributor cluster bookkeeper zookeeper curator",
     "server,      model inference store query distributor cluster server curator",
     "batch,       model inference store spark batch",
     "tools,       model inference store cluster server tools",
@@ -70,6 +70,13 @@ final class ArchitectureTest {
       }
     }
     assertThat(used.stream().distinct()).isNotEmpty().isSubsetOf(allowed.split(" "));
+  }
+
+  /** The clusters of this module's tests run on its class path. */
+  @Test
+  void noModuleBringsSparkOrScalaAlong() {
+    assertThat(List.of("/org/apache/spark/SparkConf.class", "/scala/Option.class"))
+        .allMatch(name -> Main.class.getResource(name) == null);
   }
 
   @Test

@@ -23,13 +23,11 @@ import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import java.util.zip.GZIPInputStream;
-import org.apache.spark.SparkConf;
-import org.apache.spark.io.LZ4CompressionCodec;
 
 /**
  * Searches a folder for a word as someone would who knows the formats. Whatever a file is called,
  * it decodes every segment in it row by row, also the replaced rows, and every frame of Zstandard
- * (the cluster's log, dictionaries), gzip (manifests) and LZ4 (Spark's files).
+ * (the cluster's log, dictionaries) and gzip (manifests).
  */
 final class DecodedFiles {
   /**
@@ -84,11 +82,6 @@ final class DecodedFiles {
     searchFrames(
         bytes, offsetsOf("\u0028\u00b5\u002f\u00fd", text), ZSTANDARD, ZstdInputStream::new);
     searchFrames(bytes, offsetsOf("\u001f\u008b\u0008", text), "gzip", GZIPInputStream::new);
-    searchFrames(
-        bytes,
-        offsetsOf("LZ4Block", text),
-        "lz4",
-        new LZ4CompressionCodec(new SparkConf())::compressedInputStream);
     offsetsOf(SEGMENT_MAGIC, text).forEach(at -> searchSegment(segmentAt(at, bytes)));
   }
 

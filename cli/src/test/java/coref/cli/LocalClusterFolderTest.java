@@ -8,12 +8,19 @@ import coref.cluster.config.NodeConfig;
 import coref.cluster.node.LocalCluster;
 import coref.model.mentions.BadInputException;
 import java.io.IOException;
+import java.io.PrintWriter;
+import java.io.StringWriter;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
 import java.util.Optional;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** What {@code cluster up} and {@code down} make of their folder. No node is started. */
 final class LocalClusterFolderTest {
@@ -33,6 +40,38 @@ final class LocalClusterFolderTest {
     assertThatThrownBy(() -> new LocalCluster(copy).nodes())
         .isInstanceOf(BadInputException.class)
         .hasMessageContaining("is a copy");
+  }
+
+  @ParameterizedTest
+  @ValueSource(strings = {"engine", "spark.master", "worker-java-options"})
+  void aSettingOfSparksIsRefusedByNameAndNothingIsWritten(String name) {
+    Path dir = folder.resolve("new");
+    String node = "node --seeds 127.0.0.1:100,127.0.0.1:200,127.0.0.1:300 --secret-file none";
+    for (String command : List.of("cluster up --nodes 1", node)) {
+      List<String> words = new ArrayList<>(List.of(command.split(" ")));
+      words.addAll(List.of("--dir", dir.toString(), "--set", name + "=x"));
+      String[] arguments = words.toArray(String[]::new);
+      StringWriter error = new StringWriter();
+
+      int code = Main.commandLine(arguments).setErr(new PrintWriter(error)).execute(arguments);
+
+      assertThat(code).isEqualTo(2);
+      assertThat(error.toString()).contains("Remove " + name + " from --set");
+      assertThat(dir).doesNotExist();
+    }
+  }
+
+  @Test
+  void storedSettingsOfSparksAreDropped() throws IOException {
+    LocalCluster cluster = new LocalCluster(home);
+    NodeOptions earlier = new NodeOptions();
+    earlier.settings.putAll(Map.of("spark.ui.enabled", "true", "backlog", "9"));
+    cluster.reconfigure(earlier::applyTo);
+
+    assertThat(cluster.dropRemovedSettings()).containsExactly("spark.ui.enabled");
+    assertThat(cluster.nodes())
+        .extracting(NodeConfig::settings)
+        .containsOnly(Map.of("backlog", "9"));
   }
 
   @Test

@@ -12,7 +12,6 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.collect.Lists;
 import coref.cli.LoopbackCapture.Payload;
 import coref.cluster.config.ClusterSecret;
-import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.node.FreePorts;
@@ -31,12 +30,10 @@ import java.io.InputStream;
 import java.io.UncheckedIOException;
 import java.net.ConnectException;
 import java.net.URI;
-import java.net.URLConnection;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Base64;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -61,15 +58,11 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * The main job on five nodes with real processes. The tests tell one story, in order. With {@code
- * -Dengine=resident} it runs on resident workers.
- */
+/** The main job on five nodes with real processes. The tests tell one story, in order. */
 @TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Timeout(600)
 @Tag("slow")
 class MainJobTest {
-  private static final String ENGINE = System.getProperty("engine", "resident");
   private static final int BASE = 6_000;
   private static final int DAY = 600;
   private static final int QUESTIONS = 40;
@@ -118,19 +111,7 @@ class MainJobTest {
     capture =
         LoopbackCapture.start(port -> port >= firstPort && port < firstPort + 5 * NodePort.BLOCK);
     // The idle search would move mentions between two exports that are compared.
-    cluster.up(
-        "--nodes",
-        5,
-        "--shards",
-        10,
-        "--port",
-        firstPort,
-        "--set",
-        "engine=" + ENGINE,
-        "--set",
-        "spark.ui.enabled=true",
-        "--set",
-        "idle-search=off");
+    cluster.up("--nodes", 5, "--shards", 10, "--port", firstPort, "--set", "idle-search=off");
   }
 
   @AfterAll
@@ -180,8 +161,7 @@ class MainJobTest {
   void everyConnectionBetweenNodesIsTlsAndNoMentionCrossesOneInTheClear() throws Exception {
     assumeTrue(capture.isPresent(), "Capturing packets needs Linux, and root");
     Map<NodePort, List<Payload>> traffic =
-        capture.get().stop().stream()
-            .collect(groupingBy(it -> NodePort.values()[(it.port() - firstPort) % NodePort.BLOCK]));
+        capture.get().stop().stream().collect(groupingBy(it -> kindOf(it.port())));
     // Those that were asked for, and so were read from other nodes, and some that were only stored.
     List<String> texts = new ArrayList<>(askedNames);
     IntStream.range(0, 20).forEach(i -> texts.add(corpus.mention(1, i).mention().name()));
@@ -189,11 +169,6 @@ class MainJobTest {
     Predicate<Payload> readable = payload -> texts.stream().anyMatch(payload.bytes()::contains);
 
     assertThat(traffic.remove(NodePort.HTTP)).as("clients speak plain HTTP").anyMatch(readable);
-    // Only the supervisor beside a master requests its pages.
-    if (ENGINE.equals("spark")) {
-      assertThat(traffic.remove(NodePort.MASTER_PAGES)).noneMatch(readable);
-      assertThat(traffic).containsKey(NodePort.SPARK_DRIVER);
-    }
     assertThat(traffic)
         .containsKeys(
             NodePort.SHARD_SERVER,
@@ -201,7 +176,7 @@ class MainJobTest {
             NodePort.VOTER_QUORUM,
             NodePort.VOTER_ELECTION,
             NodePort.BOOKIE,
-            NodePort.EXECUTOR_BLOCKS,
+            NodePort.WORKER,
             NodePort.SUPERVISOR);
     traffic.forEach(
         (port, payloads) -> {
@@ -216,26 +191,18 @@ class MainJobTest {
         });
   }
 
+  private static NodePort kindOf(int port) {
+    return Stream.of(NodePort.values())
+        .filter(kind -> kind.offset() == (port - firstPort) % NodePort.BLOCK)
+        .findAny()
+        .orElseThrow();
+  }
+
   @Test
   @Order(3)
   @EnabledOnOs(OS.LINUX)
   void everyPortIsOnLoopbackAndRefusesAStranger() throws Throwable {
     cluster.attackEveryPort(UnauthenticatedClient::attack);
-  }
-
-  @Test
-  @Order(3)
-  void sparksPagesOpenWithTheAdminToken() throws Exception {
-    assumeTrue(ENGINE.equals("spark"), "No Spark runs");
-    NodeConfig node = new LocalCluster(dir.resolve("cluster")).nodes().get(0);
-    URLConnection page =
-        URI.create("http://" + node.address().hostAndPort(NodePort.MASTER_PAGES))
-            .toURL()
-            .openConnection();
-
-    byte[] login = ("coref:" + cluster.token()).getBytes(ISO_8859_1);
-    page.setRequestProperty("Authorization", "Basic " + Base64.getEncoder().encodeToString(login));
-    assertThat(page.getInputStream()).asString(ISO_8859_1).contains("Spark Master at");
   }
 
   @Test
@@ -317,10 +284,6 @@ class MainJobTest {
     String[] secrets = {
       Files.readString(file).strip(),
       cluster.token(),
-      secret.derive(
-          "spark/login/"
-              + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0))),
-      secret.derive("spark/pages"),
       secret.derive(
           "sasl/" + NodeIdentity.clusterOf(new LocalCluster(dir.resolve("cluster")).nodes().get(0)))
     };

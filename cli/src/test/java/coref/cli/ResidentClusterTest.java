@@ -5,6 +5,7 @@ import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.node.LocalCluster.NodeEntry;
 import coref.server.client.CorefClient;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.concurrent.FutureTask;
 import org.junit.jupiter.api.Tag;
@@ -15,7 +16,7 @@ import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.CleanupMode;
 import org.junit.jupiter.api.io.TempDir;
 
-/** Three nodes with {@code engine=resident} and real processes. */
+/** Three nodes with real processes. */
 @Timeout(600)
 @Tag("slow")
 @EnabledOnOs(OS.LINUX)
@@ -26,7 +27,7 @@ class ResidentClusterTest {
   private RunningCluster cluster;
 
   @Test
-  void daysAreResolvedWithoutSparkWhileWorkersDieAndHang() throws Throwable {
+  void daysAreResolvedWhileWorkersDieAndHang() throws Throwable {
     cluster = new RunningCluster(dir.resolve("cluster"));
     cluster.coref(
         "generate",
@@ -38,11 +39,11 @@ class ResidentClusterTest {
         1000,
         "--out",
         dir.resolve("corpus"));
+    Path leftover = Files.createDirectories(dir.resolve("cluster/node0/spark/local/blockmgr-1"));
     try {
-      cluster.up("--nodes", 3, "--shards", 6, "--set", "engine=resident");
+      cluster.up("--nodes", 3, "--shards", 6);
+      assertThat(leftover).doesNotExist();
       ingest("base");
-      assertThat(cluster.processes())
-          .noneMatch(it -> it.info().commandLine().orElse("").matches(".*role=(master|worker) .*"));
       cluster.attackEveryPort(UnauthenticatedClient::speakItsProtocol);
 
       client().ingest(PurgeTest.BODIES.getBytes(UTF_8));

@@ -9,8 +9,6 @@ import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.ClusterFile;
 import coref.cluster.node.LocalCluster.NodeEntry;
 import coref.cluster.process.JvmOptions;
-import coref.cluster.workers.Engine;
-import coref.cluster.workers.protocol.Transport;
 import coref.server.client.CorefClient;
 import java.io.IOException;
 import java.net.InetSocketAddress;
@@ -126,24 +124,16 @@ final class RunningCluster {
       Stream.of(NodePort.values()).forEach(port -> known.put(node.address().socket(port), port));
     }
 
-    boolean resident = Engine.isResident(new LocalCluster(dir).nodes().get(0));
     Set<NodePort> attacked = EnumSet.noneOf(NodePort.class);
     for (InetSocketAddress address : ListeningSockets.of(processes())) {
       assertThat(address.getAddress().isLoopbackAddress()).as("%s", address).isTrue();
       assertThat(known).containsKey(address);
       NodePort port = known.get(address);
-      // A resident worker speaks the shard server's protocol.
-      boolean worker = resident && port == Transport.WORKER_PORT;
-      attack.on(new UnauthenticatedClient(address), worker ? NodePort.SHARD_SERVER : port);
+      attack.on(new UnauthenticatedClient(address), port);
       attacked.add(port);
     }
 
-    Set<NodePort> expected = EnumSet.allOf(NodePort.class);
-    if (resident) {
-      expected.removeAll(EnumSet.of(NodePort.SPARK_DRIVER, NodePort.DRIVER_BLOCKS));
-      expected.removeAll(EnumSet.range(NodePort.SPARK_MASTER, NodePort.DRIVER_PAGES));
-    }
-    assertThat(attacked).isEqualTo(expected);
+    assertThat(attacked).isEqualTo(EnumSet.allOf(NodePort.class));
   }
 
   /** The nodes' supervisors and all that they have started. */

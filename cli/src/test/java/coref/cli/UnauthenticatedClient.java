@@ -9,18 +9,12 @@ import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.ByteArrayOutputStream;
 import java.io.DataInputStream;
 import java.io.DataOutputStream;
-import java.io.File;
 import java.io.IOException;
-import java.io.ObjectOutputStream;
-import java.io.Serializable;
 import java.net.InetSocketAddress;
 import java.net.Socket;
 import java.net.SocketException;
 import java.nio.ByteBuffer;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.security.GeneralSecurityException;
-import java.util.List;
 import java.util.function.Supplier;
 import javax.net.SocketFactory;
 import javax.net.ssl.SSLContext;
@@ -53,7 +47,7 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
   /** Where the port speaks TLS, it tries that too: most handshakes need no secret. */
   void attack(NodePort port) throws Throwable {
     switch (port) {
-      case HTTP, BOOKIE, MASTER_PAGES, WORKER_PAGES, DRIVER_PAGES -> speakItsProtocol(port);
+      case HTTP, BOOKIE -> speakItsProtocol(port);
       default -> {
         assertThat(untilHungUp(out -> out.writeBytes("GET / HTTP/1.1\r\n\r\n")))
             .as("%s without TLS", port)
@@ -68,14 +62,11 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
     Executable attack =
         switch (port) {
           case HTTP -> this::readASnapshot;
-          case SHARD_SERVER, SUPERVISOR, VOTER_STATUS -> this::poseAsANode;
+          case SHARD_SERVER, WORKER, SUPERVISOR, VOTER_STATUS -> this::poseAsANode;
           case VOTER_CLIENT -> this::listZnodes;
           case VOTER_QUORUM -> this::poseAsAFollower;
           case VOTER_ELECTION -> this::joinAnElection;
           case BOOKIE -> this::readAnEntry;
-          case SPARK_MASTER, SPARK_WORKER, SPARK_DRIVER, DRIVER_BLOCKS, EXECUTOR_BLOCKS ->
-              this::callSpark;
-          case MASTER_PAGES, WORKER_PAGES, DRIVER_PAGES -> this::browseSpark;
         };
     attack.execute();
   }
@@ -152,94 +143,6 @@ record UnauthenticatedClient(InetSocketAddress address, boolean tls) {
       assertThat(in.readInt()).isEqualTo(BookieProtocol.EUA);
     }
     assertThat(untilHungUp(out -> out.writeInt(1 << 20))).as("a long frame").isEmpty();
-  }
-
-  /** Whoever deserializes it has run a stranger's code. */
-  private record Payload(String file) implements Serializable {
-    private Object readResolve() {
-      return new File(file).delete();
-    }
-  }
-
-  /** Spark answers a stranger, but only ever with a failure. */
-  private void callSpark() throws IOException {
-    int chunkRequest = 0;
-    int chunkFailure = 2;
-    int rpcRequest = 3;
-    int rpcFailure = 5;
-    int streamRequest = 6;
-    int streamFailure = 8;
-    int oneWayMessage = 9;
-    Path canary = Files.createTempFile("canary", null);
-    ByteArrayOutputStream message = new ByteArrayOutputStream();
-    DataOutputStream header = new DataOutputStream(message);
-    header.write(new byte[2]);
-    header.writeUTF("endpoint-verifier");
-    try (ObjectOutputStream objects = new ObjectOutputStream(message)) {
-      objects.writeObject(new Payload(canary.toString()));
-    }
-    byte[] body = sized(message.toByteArray());
-    byte[] call = ByteBuffer.allocate(Long.BYTES + body.length).putLong(1).put(body).array();
-
-    Attack tellAndThenAsk =
-        out -> {
-          sparkFrame(out, oneWayMessage, body);
-          sparkFrame(out, rpcRequest, call);
-        };
-    String refusal = sparkReply(tellAndThenAsk, rpcFailure);
-    assertThat(Files.deleteIfExists(canary)).as("nothing was deserialized").isTrue();
-    assertThat(refusal).containsPattern("(?i)auth|challenge");
-
-    sparkReply(out -> sparkFrame(out, chunkRequest, new byte[12]), chunkFailure);
-    for (String name : List.of("1_0", "/jars/x", "/files/../../secret", "/classes/../node.json")) {
-      sparkReply(
-          out -> sparkFrame(out, streamRequest, sized(name.getBytes(ISO_8859_1))), streamFailure);
-    }
-
-    assertThat(untilHungUp(out -> out.writeLong(1 << 30))).as("a long frame").isEmpty();
-  }
-
-  private String sparkReply(Attack request, int expectedType) throws IOException {
-    try (Socket socket = send(request)) {
-      DataInputStream in = new DataInputStream(socket.getInputStream());
-      byte[] reply = in.readNBytes((int) in.readLong() - Long.BYTES);
-      assertThat((int) reply[0]).as(text(reply)).isEqualTo(expectedType);
-      return text(reply);
-    }
-  }
-
-  private static byte[] sized(byte[] bytes) {
-    return ByteBuffer.allocate(Integer.BYTES + bytes.length)
-        .putInt(bytes.length)
-        .put(bytes)
-        .array();
-  }
-
-  private void browseSpark() throws IOException {
-    for (String line :
-        List.of(
-            "GET /",
-            "GET /json/",
-            "GET /environment/",
-            "GET /logPage/?self&logType=out",
-            "GET /metrics/json/",
-            "GET /api/v1/applications",
-            "GET /static/webui.css",
-            "POST /app/kill/",
-            "POST /v1/submissions/create")) {
-      String request =
-          "%s HTTP/1.1\r\nHost: x\r\nAuthorization: Basic %s\r\nConnection: close\r\n\r\n";
-      assertThat(text(untilHungUp(out -> out.writeBytes(request.formatted(line, GUESS)))))
-          .as(line)
-          .startsWith("HTTP/1.1 401");
-    }
-  }
-
-  private static void sparkFrame(DataOutputStream out, int type, byte[] message)
-      throws IOException {
-    out.writeLong(Long.BYTES + 1 + message.length);
-    out.writeByte(type);
-    out.write(message);
   }
 
   /** What the port sent before it closed the connection. Times out if it keeps it open. */

@@ -9,10 +9,7 @@ import org.junit.jupiter.api.condition.EnabledOnOs;
 import org.junit.jupiter.api.condition.OS;
 import org.junit.jupiter.api.io.TempDir;
 
-/**
- * With {@code node-tls=off}, Spark logs in by another protocol, and only the logins guard the
- * ports.
- */
+/** With {@code node-tls=off}, only the logins guard the ports. */
 @Timeout(600)
 @Tag("slow")
 @EnabledOnOs(OS.LINUX)
@@ -21,9 +18,8 @@ class WithoutNodeTlsTest {
   void everyPortStillRefusesAStranger(@TempDir Path dir) throws Throwable {
     RunningCluster cluster = new RunningCluster(dir.resolve("cluster"));
     try {
-      cluster.up(
-          "--nodes", 3, "--shards", 3, "--set", "node-tls=off", "--set", "spark.ui.enabled=true");
-      // After an epoch, the driver and the executors listen too.
+      cluster.up("--nodes", 3, "--shards", 3, "--set", "node-tls=off");
+      // After an epoch, the workers are sure to listen.
       cluster.coref(
           "ingest", Files.writeString(dir.resolve("in.ndjson"), PurgeTest.REVISIONS), "--wait");
 

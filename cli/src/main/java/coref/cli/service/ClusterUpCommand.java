@@ -5,6 +5,7 @@ import coref.cli.options.NodeOptions;
 import coref.cli.options.OptionChecks;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
+import coref.cluster.config.RemovedSettings;
 import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.ClusterFile;
 import coref.cluster.node.LocalCluster.Settings;
@@ -68,6 +69,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
+    RemovedSettings.requireNone(options.settings);
     LocalCluster cluster = new LocalCluster(dir);
     int existing = cluster.nodes().size();
     if (existing > 0 && options.shards != null) {
@@ -79,6 +81,11 @@ public final class ClusterUpCommand implements Callable<Integer> {
     }
     for (NodeConfig node : cluster.nodes()) {
       NodeServer.requireProtectedClients(count == existing ? options.applyTo(node) : node);
+    }
+    for (String name : cluster.dropRemovedSettings()) {
+      spec.commandLine()
+          .getErr()
+          .printf("Dropped the setting %s: the service no longer uses Spark.%n", name);
     }
     if (count == existing) {
       cluster.reconfigure(options::applyTo);

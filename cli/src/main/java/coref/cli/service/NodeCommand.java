@@ -4,6 +4,7 @@ import com.sun.management.OperatingSystemMXBean;
 import coref.cli.options.NodeOptions;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.RemovedSettings;
 import coref.cluster.node.NodeSupervisor;
 import coref.cluster.process.ChildSpec;
 import coref.model.mentions.BadInputException;
@@ -69,6 +70,7 @@ public final class NodeCommand implements Callable<Integer> {
   @Override
   public Integer call() throws IOException, InterruptedException {
     NodeConfig node = config == null ? fromFlags() : NodeConfig.read(config);
+    RemovedSettings.requireNone(node.settings());
     NodeServer.requireProtectedClients(node);
     NodeSupervisor.run(node, Optional.ofNullable(config), NodeCommand::roles);
     return 0;

@@ -37,7 +37,7 @@ public record NodeAddress(String host, int basePort) implements Serializable {
   }
 
   public int port(NodePort port) {
-    return basePort + port.ordinal();
+    return basePort + port.offset();
   }
 
   public String hostAndPort(NodePort port) {

@@ -10,9 +10,9 @@ import coref.model.mentions.BadInputException;
 import coref.store.DurableFiles;
 import java.io.FileNotFoundException;
 import java.io.IOException;
-import java.io.Serializable;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.HashMap;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
@@ -40,8 +40,7 @@ public record NodeConfig(
     int cores,
     int memoryMb,
     int lostAfterSeconds,
-    Map<String, String> settings)
-    implements Serializable {
+    Map<String, String> settings) {
 
   /** Each mention is kept on this many nodes, so no cluster is smaller. */
   public static final int REPLICATION_FACTOR = 3;
@@ -67,15 +66,6 @@ public record NodeConfig(
     }
     parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
     erasureDeadlineIn(settings);
-    if (!settings.getOrDefault("engine", "spark").matches("spark|resident")) {
-      throw new BadInputException(
-          "engine is \"%s\"; expected \"spark\" or \"resident\"."
-              .formatted(settings.get("engine")));
-    }
-    if ("resident".equals(settings.get("engine")) && settings.containsKey("spark.master")) {
-      throw new BadInputException(
-          "With engine=resident the service uses no Spark. Remove that setting, or spark.master.");
-    }
     if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw new BadInputException(
           "The zone is \"%s\"; use letters, digits, dots, dashes and underscores."
@@ -85,7 +75,7 @@ public record NodeConfig(
     settings = Map.copyOf(settings);
   }
 
-  /** BookKeeper and Spark take lists of folders, and would write outside this one. */
+  /** BookKeeper takes lists of folders, and would write outside this one. */
   public static void requireUsable(String dir) {
     if (dir.contains(",")) {
       throw new BadInputException(
@@ -178,6 +168,14 @@ public record NodeConfig(
           "erasure-deadline is \"%s\"; expected a number of seconds.".formatted(seconds));
     }
     return seconds == null ? DEFAULT_ERASURE_DEADLINE : Duration.ofSeconds(Long.parseLong(seconds));
+  }
+
+  /** The same node without these settings. */
+  public NodeConfig without(List<String> names) {
+    Map<String, String> kept = new HashMap<>(settings);
+    names.forEach(kept::remove);
+    return new NodeConfig(
+        id, dir, address, seeds, secretFile, shards, cores, memoryMb, lostAfterSeconds, kept);
   }
 
   public Optional<String> setting(String name) {

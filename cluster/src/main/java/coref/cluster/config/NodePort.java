@@ -1,24 +1,28 @@
 package coref.cluster.config;
 
-/** The ports of a node. Each lies at its place in this list, counted from the node's base port. */
+/** The ports of a node. Firewalls and the stored addresses of voters rely on their offsets. */
 public enum NodePort {
-  HTTP,
-  SHARD_SERVER,
-  VOTER_CLIENT,
-  VOTER_QUORUM,
-  VOTER_ELECTION,
-  BOOKIE,
-  SPARK_DRIVER,
-  DRIVER_BLOCKS,
-  EXECUTOR_BLOCKS,
-  SUPERVISOR,
-  VOTER_STATUS,
-  SPARK_MASTER,
-  MASTER_PAGES,
-  SPARK_WORKER,
-  WORKER_PAGES,
-  DRIVER_PAGES;
+  HTTP(0),
+  SHARD_SERVER(1),
+  VOTER_CLIENT(2),
+  VOTER_QUORUM(3),
+  VOTER_ELECTION(4),
+  BOOKIE(5),
+  WORKER(8),
+  SUPERVISOR(9),
+  VOTER_STATUS(10);
 
   /** How many consecutive ports a node reserves. */
   public static final int BLOCK = 16;
+
+  private final int offset;
+
+  NodePort(int offset) {
+    this.offset = offset;
+  }
+
+  /** How far it lies above the node's base port. */
+  public int offset() {
+    return offset;
+  }
 }

@@ -4,7 +4,6 @@ import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.SegmentLoadClient;
 import coref.cluster.process.DiskProbe;
-import coref.cluster.workers.Engine;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
@@ -52,12 +51,8 @@ public final class DistributorCandidate {
                 LOG.warn("Deposed");
                 exit(curator);
               });
-      // On Spark a successor starts cold, which costs far more than a short pause of the leader.
-      // See journal/handing-over.md.
       UnaryOperator<ClusterMembers> workers =
-          Engine.isResident(node)
-              ? SilentLeaderCheck.start(node, election)::withoutSilentNode
-              : UnaryOperator.identity();
+          SilentLeaderCheck.start(node, election)::withoutSilentNode;
       election.awaitNextInLine();
       StandbyDistributor standby = StandbyDistributor.prepare(node, curator, servers);
       standby.warmUpInBackground();

@@ -12,12 +12,13 @@ import org.apache.zookeeper.KeeperException;
  * What the distributor tells operators. It is a few seconds old at most, and decides nothing.
  *
  * @param leader the id of its node
- * @param executors the nodes whose executors have joined it
+ * @param executors the nodes whose workers answer it
  * @param slow those of them that it gives no tasks for now
  * @param backlog how many mentions the epoch under way took from the log; 0 between epochs
  * @param stage the stage under way, or null
  * @param stalled whether an epoch is under way, and nothing has moved for half a minute
- * @param lastError why Spark cannot run epochs, or else why the last attempt at one failed; or null
+ * @param lastError why the workers cannot run epochs, or else why the last attempt at one failed;
+ *     or null
  */
 public record DistributorStatus(
     String leader,

@@ -8,7 +8,7 @@ import java.util.function.LongSupplier;
 
 /** When a distributor that is alive makes way for another. No error's text decides that. */
 final class ResignationPolicy {
-  /** Longer than Spark waits for a shard's holder, or takes to give up a silent executor. */
+  /** Longer than the wait for a shard's holder, or for a silent worker. */
   private static final Duration STALL_TIMEOUT = Duration.ofSeconds(60);
 
   /** The fault may be this node's own, such as a full disk or a broken link: let another try. */

@@ -12,10 +12,7 @@ import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/**
- * All of a term that can be made ready before the election. Spark's driver cannot: the master might
- * give it the executors that the leader needs.
- */
+/** All of a term that can be made ready before the election. */
 record StandbyDistributor(
     ClusterStorage storage, MembershipCache members, SegmentLoadClient servers) {
   private static final Logger LOG = LoggerFactory.getLogger(StandbyDistributor.class);

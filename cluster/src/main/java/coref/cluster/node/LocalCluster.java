@@ -8,6 +8,7 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
+import coref.cluster.config.RemovedSettings;
 import coref.cluster.process.JvmOptions;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.tls.NodeTls;
@@ -27,6 +28,8 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.Set;
+import java.util.TreeSet;
 import java.util.function.Predicate;
 import java.util.function.UnaryOperator;
 
@@ -119,6 +122,19 @@ public final class LocalCluster {
     for (NodeConfig node : changed) {
       node.write(configFile(node.id()));
     }
+  }
+
+  /** Migrates the stored settings, from which no option can remove one. Returns what it dropped. */
+  public Set<String> dropRemovedSettings() throws IOException {
+    Set<String> dropped = new TreeSet<>();
+    for (NodeConfig node : nodes()) {
+      List<String> removed = RemovedSettings.among(node.settings());
+      if (!removed.isEmpty()) {
+        node.without(removed).write(configFile(node.id()));
+        dropped.addAll(removed);
+      }
+    }
+    return dropped;
   }
 
   /** Writes the settings of the nodes that are not there yet. */
@@ -323,11 +339,7 @@ public final class LocalCluster {
   public List<ProcessHandle> processes(NodeConfig node) {
     String config = configFile(node.id()).toString();
     return ProcessHandle.allProcesses()
-        .filter(
-            it ->
-                JvmOptions.runsWith(it, config)
-                    || JvmOptions.runsWith(it, node.dir())
-                    || JvmOptions.isExecutorOf(it, node))
+        .filter(it -> JvmOptions.runsWith(it, config) || JvmOptions.runsWith(it, node.dir()))
         .toList();
   }
 

@@ -3,7 +3,6 @@ package coref.cluster.process;
 import java.io.IOException;
 import java.lang.reflect.InvocationTargetException;
 import java.lang.reflect.Method;
-import java.util.List;
 
 /** Runs a {@link ChildSpec}'s main class, until the supervisor is gone or hangs. */
 public final class ChildMain {
@@ -14,15 +13,10 @@ public final class ChildMain {
     Thread watchdog = new Thread(ChildMain::haltWithSupervisor, "watchdog");
     watchdog.setDaemon(true);
     watchdog.start();
-    run(args[0], List.of(args[1]));
-  }
-
-  /** Runs a class by its name, as the {@code java} command does. */
-  public static void run(String mainClass, List<String> arguments) {
     try {
-      Method main = Class.forName(mainClass).getMethod("main", String[].class);
+      Method main = Class.forName(args[0]).getMethod("main", String[].class);
       main.setAccessible(true);
-      main.invoke(null, (Object) arguments.toArray(String[]::new));
+      main.invoke(null, (Object) new String[] {args[1]});
     } catch (ReflectiveOperationException e) {
       // Threads that it started would otherwise keep a broken child alive.
       (e instanceof InvocationTargetException ? e.getCause() : e).printStackTrace();

@@ -168,7 +168,6 @@ public final class ChildProcess {
             .redirectErrorStream(true);
     builder.environment().put("CLASSPATH", JvmOptions.classPath());
     builder.environment().put("MALLOC_ARENA_MAX", "2");
-    builder.environment().putAll(child.environment());
     try {
       node.save();
       clearScratch();

@@ -2,7 +2,6 @@ package coref.cluster.process;
 
 import coref.cluster.zookeeper.ClusterMembers;
 import java.util.List;
-import java.util.Map;
 import java.util.function.BooleanSupplier;
 import java.util.function.Predicate;
 
@@ -21,16 +20,14 @@ public record ChildSpec(
     Class<?> main,
     int heapMb,
     List<String> jvmOptions,
-    Map<String, String> environment,
     Predicate<ClusterMembers> wanted) {
 
   /** A child that every node runs, whether or not the cluster is within reach. */
   public static ChildSpec everywhere(String name, Class<?> main, int heapMb, String... jvmOptions) {
-    return new ChildSpec(name, main, heapMb, List.of(jvmOptions), Map.of(), members -> true);
+    return new ChildSpec(name, main, heapMb, List.of(jvmOptions), members -> true);
   }
 
   public ChildSpec onlyIf(BooleanSupplier allowed) {
-    return new ChildSpec(
-        name, main, heapMb, jvmOptions, environment, wanted.and(any -> allowed.getAsBoolean()));
+    return new ChildSpec(name, main, heapMb, jvmOptions, wanted.and(any -> allowed.getAsBoolean()));
   }
 }

@@ -13,7 +13,7 @@ import java.time.Duration;
 public final class DiskProbe {
   public static final Duration INTERVAL = Duration.ofSeconds(2);
 
-  /** With less, neither an executor nor a driver can do anything. */
+  /** With less, neither a worker nor a distributor can do anything. */
   private static final long MIN_FREE_BYTES = 16 << 20;
 
   private DiskProbe() {}

@@ -12,7 +12,6 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
-import java.util.function.Predicate;
 import java.util.stream.Collectors;
 import java.util.stream.Stream;
 
@@ -27,9 +26,6 @@ public final class JvmOptions {
 
   /** The system property that says how much of the log is echoed to standard error. */
   public static final String ECHO_LEVEL = "coref.log.echo";
-
-  /** The system property that says whether Spark's ports ask for a login. */
-  public static final String SPARK_HAS_LOGIN = "coref.spark.login";
 
   private static final List<String> ADD_OPENS =
       List.of(
@@ -62,7 +58,6 @@ public final class JvmOptions {
     options.add("--enable-native-access=ALL-UNNAMED");
     ADD_OPENS.forEach(opened -> options.add("--add-opens=java.base/" + opened + "=ALL-UNNAMED"));
     options.add("-Dio.netty.bootstrap.extensions=serviceload"); // For LoginGuards.
-    options.add("-D" + SPARK_HAS_LOGIN + "=" + node.setting("spark.authenticate").orElse("true"));
     options.add("-Dio.netty.tryReflectionSetAccessible=true");
     options.add("-D" + NodeTls.HOST_NAME_CHECK_PROPERTY + "=NONE");
     options.add("-Djava.net.preferIPv4Stack=true");
@@ -83,23 +78,6 @@ public final class JvmOptions {
     return node.path("tmp").resolve(name);
   }
 
-  /** The Spark worker's work folder. Each executor runs in a folder below it. */
-  public static Path executorsFolder(NodeConfig node) {
-    return node.path("spark").resolve("work");
-  }
-
-  /** Spark writes an executor's command line, so it is known by its working directory (Linux). */
-  public static boolean isExecutorOf(ProcessHandle process, NodeConfig node) {
-    try {
-      Path folder = Path.of(node.dir()).relativize(executorsFolder(node));
-      return process.info().command().orElse("").endsWith("/java")
-          && Files.readSymbolicLink(Path.of("/proc/" + process.pid() + "/cwd"))
-              .startsWith(Path.of(node.dir()).toRealPath().resolve(folder));
-    } catch (IOException e) {
-      return false;
-    }
-  }
-
   /** Gives this JVM a bounded log, echoed to standard error. Call it before anything logs. */
   public static void logLikeChild(NodeConfig node, String name) {
     logging(node, name).forEach(System::setProperty);
@@ -110,7 +88,7 @@ public final class JvmOptions {
     return Map.of(
         "log4j2.configurationFile", "classpath:coref/cluster/node/log4j2.properties",
         "log4j2.disableJmx", "true",
-        // Spark asks for loggers in every task, and the default selector walks the stack each time.
+        // The default selector walks the stack whenever a logger is asked for.
         "log4j2.contextSelector", "org.apache.logging.log4j.core.selector.BasicContextSelector",
         "coref.log", node.path("logs").resolve(name).toString());
   }
@@ -142,15 +120,9 @@ public final class JvmOptions {
         entries.size() > 1
             && entries.stream()
                 .allMatch(jar -> folder.equals(jar.getParent()) && jar.toString().endsWith(".jar"));
-    return oneFolderOfJars ? folder + File.separator + "*" : classPathWithout(entry -> false);
-  }
-
-  /** The same, entry by entry, without some. */
-  public static String classPathWithout(Predicate<Path> unwanted) {
-    return classPathEntries()
-        .filter(unwanted.negate())
-        .map(Path::toString)
-        .collect(Collectors.joining(File.pathSeparator));
+    return oneFolderOfJars
+        ? folder + File.separator + "*"
+        : entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
   }
 
   private static Stream<Path> classPathEntries() {

@@ -8,8 +8,8 @@ import java.util.concurrent.ScheduledExecutorService;
 import java.util.concurrent.atomic.AtomicLong;
 
 /**
- * Ends an executor whose task is blocked, say on a dead disk. Its heartbeats would go on, and the
- * driver cannot tell it from one with much to do. A task that computes may take any time.
+ * Ends a worker whose task is blocked, say on a dead disk. Its heartbeats would go on, and the
+ * distributor cannot tell it from one with much to do. A task that computes may take any time.
  */
 public final class TaskWatchdog {
   private static final long TIMEOUT_SECONDS = 20;

@@ -30,8 +30,8 @@ public abstract class LoginGuard extends ByteToMessageDecoder {
   /** Called on the channel's event loop. */
   protected abstract boolean hasLoggedIn(Channel channel);
 
-  /** With its head, or negative if too little of it has come. Most begin with what follows. */
-  protected long lengthOfMessage(ByteBuf in) {
+  /** With its head, or negative if too little of it has come. */
+  private static long lengthOfMessage(ByteBuf in) {
     return in.readableBytes() < Integer.BYTES
         ? -1
         : Integer.BYTES + in.getUnsignedInt(in.readerIndex());

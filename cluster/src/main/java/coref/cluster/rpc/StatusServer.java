@@ -17,17 +17,17 @@ import java.util.function.Supplier;
 
 /** Tells a process's status, as JSON, for what nodes must learn while ZooKeeper is down. */
 public final class StatusServer implements AutoCloseable {
+  /** Refuses every call. */
+  public static final RpcServer.RpcHandler NO_OTHER_CALLS =
+      (call, payload) -> failedFuture(new IOException(call + " is not for this port"));
+
   private static final ObjectMapper JSON = new ObjectMapper();
 
   private final EventLoop loop = new EventLoop();
 
   /** The status is made anew for each call, so it is never older than the question. */
   public StatusServer(NodeConfig node, NodePort port, Supplier<?> status) throws IOException {
-    this(
-        node,
-        port,
-        status,
-        (call, payload) -> failedFuture(new IOException(call + " is not for this port")));
+    this(node, port, status, NO_OTHER_CALLS);
   }
 
   /** The same, with a handler for other calls. */

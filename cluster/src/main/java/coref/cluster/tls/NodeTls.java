@@ -26,8 +26,8 @@ import javax.net.ssl.X509TrustManager;
  * secret, unless the operator gives certificates.
  *
  * <p>TLS encrypts, and proves that the called end is a node. The caller then proves that it knows
- * the secret, as it does without TLS. Host names are not compared, since Spark cannot do so:
- * whoever has a certificate of the trusted authority passes for any node.
+ * the secret, as it does without TLS. Host names are not compared, since all nodes may share one
+ * certificate: whoever has a certificate of the trusted authority passes for any node.
  *
  * <p>The supervisor checks the key and the chain at its start, and saves them in one file that its
  * children read. So no half-done renewal reaches a running node.
@@ -49,7 +49,7 @@ public final class NodeTls {
 
   private final NodeConfig node;
 
-  /** Its chain ends with the trusted certificate, which is how Spark is told whom to trust. */
+  /** Its chain ends with the trusted certificate, so that one file also says whom to trust. */
   private final Identity identity;
 
   private NodeTls(NodeConfig node, Identity identity) {

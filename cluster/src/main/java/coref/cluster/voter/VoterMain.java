@@ -91,7 +91,6 @@ public final class VoterMain {
         VoterMain.class,
         HEAP_MB * node.timeoutFactor(),
         options,
-        Map.of(),
         members -> isVoter.getAsBoolean());
   }
 

@@ -41,7 +41,7 @@ public final class ZooKeeperClients {
     return SHORT_SESSION_MILLIS * node.timeoutFactor();
   }
 
-  /** The longest session that a voter grants. Spark's masters always ask for a minute. */
+  /** The longest session that a voter grants. */
   public static int sessionMillis(NodeConfig node) {
     return Math.max(SESSION_MILLIS, 2 * shortSessionMillis(node));
   }

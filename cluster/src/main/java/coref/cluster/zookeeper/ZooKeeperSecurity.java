@@ -14,8 +14,8 @@ import org.apache.zookeeper.server.NettyServerCnxnFactory;
 import org.apache.zookeeper.server.auth.X509AuthenticationProvider;
 
 /**
- * ZooKeeper's logins and TLS, for a whole JVM. They are system properties, since BookKeeper and
- * Spark make clients of their own.
+ * ZooKeeper's logins and TLS, for a whole JVM. They are system properties, since BookKeeper makes
+ * clients of its own.
  */
 public final class ZooKeeperSecurity {
   private ZooKeeperSecurity() {}

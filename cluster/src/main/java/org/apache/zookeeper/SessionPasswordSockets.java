@@ -7,8 +7,8 @@ import org.apache.zookeeper.proto.ConnectRequest;
 
 /**
  * Sockets that ask for a new session with a password, where the stock ones send zeros. A voter's
- * {@code ClientPortGuard} demands it. They serve Spark's and BookKeeper's own clients too, which
- * offer no other hook, and are in this package because the hook is private to it.
+ * {@code ClientPortGuard} demands it. They serve BookKeeper's own clients too, which offer no other
+ * hook, and are in this package because the hook is private to it.
  */
 public final class SessionPasswordSockets {
   private static volatile byte[] password;

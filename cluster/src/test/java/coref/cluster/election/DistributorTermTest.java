@@ -7,6 +7,7 @@ import coref.cluster.storage.ClusterStorage;
 import coref.cluster.storage.StorageTestCluster;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import java.io.IOException;
 import java.lang.reflect.InvocationHandler;
 import java.lang.reflect.Proxy;
 import java.nio.file.Path;
@@ -15,7 +16,6 @@ import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import org.apache.curator.framework.CuratorFramework;
 import org.apache.zookeeper.KeeperException;
-import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.io.TempDir;
@@ -28,7 +28,8 @@ final class DistributorTermTest {
   private final Set<String> failingOnce = new HashSet<>(Set.of("getData", "getChildren"));
 
   @Test
-  void aTermBeginsAlthoughEachStepFailsOnce(@TempDir Path dir) throws Exception {
+  void aTermBeginsAndDeletesSparksZnodesAlthoughEachStepFailsOnce(@TempDir Path dir)
+      throws Exception {
     try (StorageTestCluster fixture = new StorageTestCluster(dir, 600)) {
       fixture.up(3);
       CuratorFramework curator = fixture.curator(0);
@@ -36,6 +37,7 @@ final class DistributorTermTest {
       retry(
           () -> {
             ZooKeeperClients.ensure(curator, LEADER);
+            ZooKeeperClients.ensure(curator, "/spark/master_status/app_1");
             return storage.pointer().latest();
           });
       try (MembershipCache members = new MembershipCache(curator)) {
@@ -45,6 +47,14 @@ final class DistributorTermTest {
 
         var unused =
             new DistributorTerm(fixture.node(0), unreliable(curator), LEADER, standby, all -> all);
+
+        retry(
+            () -> {
+              if (curator.checkExists().forPath("/spark") != null) {
+                throw new IOException("the state of Spark's masters is still there");
+              }
+              return null;
+            });
       }
     }
     assertThat(failingOnce).isEmpty();
@@ -65,16 +75,5 @@ final class DistributorTermTest {
 
   private static <T> T proxy(Class<T> type, InvocationHandler handler) {
     return type.cast(Proxy.newProxyInstance(type.getClassLoader(), new Class<?>[] {type}, handler));
-  }
-
-  /** A term ends with its process. Here its driver would go on to find another test's master. */
-  @AfterEach
-  void stopTheDriver() throws InterruptedException {
-    for (Thread thread : Thread.getAllStackTraces().keySet()) {
-      while (thread.getName().equals("spark-start") && thread.isAlive()) {
-        thread.interrupt();
-        thread.join(100);
-      }
-    }
   }
 }

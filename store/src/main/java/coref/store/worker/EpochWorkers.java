@@ -9,7 +9,7 @@ import java.util.OptionalLong;
 
 /** The workers of one attempt at an epoch. Each stage is a {@link ShardTask} for every shard. */
 public interface EpochWorkers extends Workers, AutoCloseable {
-  /** A thread pool, or Spark. */
+  /** A thread pool, or a cluster's resident workers. */
   interface Factory {
     /** Workers whose shards start as those of this snapshot, for about so many new mentions. */
     EpochWorkers begin(Manifest base, long mentions) throws IOException;

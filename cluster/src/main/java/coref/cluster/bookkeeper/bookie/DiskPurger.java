@@ -192,14 +192,12 @@ final class DiskPurger implements Runnable {
   }
 
   /**
-   * Spark's shuffle files, a worker's spilled mail and half-written segments normally go when their
-   * pass ends. Deleting one that is still in use costs a rerun of its task.
+   * A worker's spilled mail and half-written segments normally go when their pass ends. Deleting
+   * one that is still in use costs a rerun of its task.
    */
   private void deleteTemporaryFiles() throws IOException, InterruptedException {
     List<Path> files = new ArrayList<>(filesIn(node.segments(), ".*\\.tmp"));
-    for (String folder : List.of("spark", "tmp")) {
-      files.addAll(filesIn(node.path(folder), "(.*/)?(blockmgr-|coref-blob|coref-spill).*"));
-    }
+    files.addAll(filesIn(node.path("tmp"), "(.*/)?(coref-blob|coref-spill).*"));
     if (!await(() -> files.stream().allMatch(Files::notExists))) {
       deleteAll(files);
     }

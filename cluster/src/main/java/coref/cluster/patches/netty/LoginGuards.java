@@ -1,6 +1,5 @@
 package coref.cluster.patches.netty;
 
-import coref.cluster.process.JvmOptions;
 import coref.cluster.rpc.LoginGuard;
 import coref.cluster.rpc.PendingLogin;
 import io.netty.bootstrap.ChannelInitializerExtension;
@@ -13,9 +12,9 @@ import io.netty.util.concurrent.Future;
 import java.lang.reflect.Field;
 
 /**
- * Puts a {@link LoginGuard} before every port of Spark and of the bookie, and bounds the TLS
- * handshakes on the ports of Vert.x, which shows a connection only after that. Netty finds this
- * class by itself, in a JVM that has told it to look.
+ * Puts a {@link LoginGuard} before the bookie's port, and bounds the TLS handshakes on the ports of
+ * Vert.x, which shows a connection only after that. Netty finds this class by itself, in a JVM that
+ * has told it to look.
  */
 public final class LoginGuards extends ChannelInitializerExtension {
   /** Longer than either library's clients wait for their login. */
@@ -44,9 +43,6 @@ public final class LoginGuards extends ChannelInitializerExtension {
       var unused = handshake.addListener(done -> pending.end());
     } else if (bookie != null) {
       pipeline.addBefore("lengthbaseddecoder", null, new BookieGuard(bookie));
-    } else if (pipeline.get(SparkGuard.DECODER) != null
-        && Boolean.getBoolean(JvmOptions.SPARK_HAS_LOGIN)) {
-      SparkGuard.addTo(pipeline);
     }
   }
 

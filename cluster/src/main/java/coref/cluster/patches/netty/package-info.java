@@ -1,2 +1,2 @@
-/** What is added to the Netty servers of Spark, BookKeeper and Vert.x. See docs/patches.md. */
+/** What is added to the Netty servers of BookKeeper and Vert.x. See docs/patches.md. */
 package coref.cluster.patches.netty;

@@ -1,6 +1,7 @@
 package coref.cluster.workers.executor;
 
 import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
 import coref.cluster.config.Release;
 import coref.cluster.placement.PlacementCache;
 import coref.cluster.placement.PreferredBookies;
@@ -27,7 +28,7 @@ import org.apache.curator.framework.CuratorFramework;
 
 /** The JVM of a node's resident worker. */
 public final class WorkerMain {
-  /** Its log, its pid file and its Java options have this name, as a Spark executor's have. */
+  /** Its log, its pid file and its Java options have this name. */
   public static final String NAME = "executor";
 
   private static final int MIN_HEAP_MB = 512;
@@ -35,9 +36,23 @@ public final class WorkerMain {
 
   private WorkerMain() {}
 
+  private static int heapMb(NodeConfig node) {
+    return Math.max(MIN_HEAP_MB, node.memoryMb() * PERCENT_OF_MEMORY / 100);
+  }
+
+  /** What one task may hold on a node like this. The rest of the heap is for copies and garbage. */
+  public static long taskBytes(NodeConfig node) {
+    return ((long) heapMb(node) << 20) / 4 / node.cores();
+  }
+
+  /** The old generation of a worker's heap, which holds whatever lasts for a pass. */
+  public static long workerHeapBytes(NodeConfig node) {
+    return ((long) heapMb(node) << 20) * 4 / 5;
+  }
+
   /** For the supervisor. */
   public static ChildSpec child(NodeConfig node) {
-    int heapMb = Math.max(MIN_HEAP_MB, node.memoryMb() * PERCENT_OF_MEMORY / 100);
+    int heapMb = heapMb(node);
     List<String> options = new ArrayList<>(JvmOptions.SHRINK_HEAP_AT_ONCE);
     // A heap that starts small is collected in full, again and again, on its way up.
     options.addAll(List.of("-Xms" + heapMb * 2 / 5 + "m", "-Xmn" + heapMb / 5 + "m"));
@@ -69,7 +84,7 @@ public final class WorkerMain {
             Scheduler.of(loop),
             transport,
             new NodeMachine(node.cores(), environment, warmup));
-    new RpcServer(loop, node, worker).listen(node.address().socket(Transport.WORKER_PORT));
+    new RpcServer(loop, node, worker).listen(node.address().socket(NodePort.WORKER));
     Thread.currentThread().join();
   }
 

@@ -16,8 +16,6 @@ import java.util.concurrent.CompletableFuture;
  * soon after its peer has died or fallen silent. One that has failed may still be delivered.
  */
 public interface Transport {
-  /** Where a worker listens. No Spark executor runs beside it. */
-  NodePort WORKER_PORT = NodePort.EXECUTOR_BLOCKS;
 
   /** A false alarm costs the replay of a few shards, and kills nothing. */
   Duration MAX_SILENCE = Duration.ofSeconds(3);
@@ -39,11 +37,11 @@ public interface Transport {
   }
 
   static PeerAddress workerAt(NodeAddress node) {
-    return new PeerAddress(node.host(), node.port(WORKER_PORT));
+    return new PeerAddress(node.host(), node.port(NodePort.WORKER));
   }
 
   static PeerAddress supervisorOf(PeerAddress worker) {
-    int basePort = worker.port() - WORKER_PORT.ordinal();
+    int basePort = worker.port() - NodePort.WORKER.offset();
     return new PeerAddress(worker.host(), basePort + NodePort.SUPERVISOR.ordinal());
   }
 }

@@ -1,4 +1,4 @@
-package coref.cli;
+package coref.batch.spark;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
