@@ -15,6 +15,8 @@ from .waiting import wait_for
 LAST_FAULT = "lose-all-segments"
 """So that the last snapshot is read from what is durable, and not from the nodes' copies of it."""
 LAST_CALM = 15
+BASE_FAULT = "base-under-kills"
+"""It sends the base itself."""
 
 
 def local(record, coref, load, *, seed, nodes, plan, timeout, seconds=math.inf, **options):
@@ -33,7 +35,8 @@ def local(record, coref, load, *, seed, nodes, plan, timeout, seconds=math.inf, 
             raise SystemExit(f"The cluster did not start. Its logs are in {record.folder / 'logs'}.")
         if not cluster.newer:
             workload.use_current_version()
-        workload.start([node.url for node in cluster.nodes], RETENTION)
+        loads_base = plan[:1] == [BASE_FAULT] and not catalogue.missing_requirement(BASE_FAULT, injector, 0)
+        workload.start([node.url for node in cluster.nodes], RETENTION, sends_base=not loads_base)
         unreached = [*plan, LAST_FAULT]
         try:
             if not plan or plan[0] not in catalogue.FIRST_KINDS:

@@ -102,8 +102,9 @@ def answers_name_their_epoch(history):
 
 
 def acknowledgements_count_the_mentions(history):
+    """The count that a command prints is probed where it runs."""
     for write in history.acknowledged:
-        if write["body"].get("acknowledged") != len(write["versions"]):
+        if not write.get("external") and write["body"].get("acknowledged") != len(write["versions"]):
             yield Violation("api", f"{len(write['versions'])} were sent, and the answer is {write['body']}", write)
 
 

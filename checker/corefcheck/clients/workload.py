@@ -4,6 +4,7 @@ import contextlib
 import random
 import threading
 import time
+from collections.abc import Iterator
 from dataclasses import asdict, dataclass
 
 from ..waiting import spawn, wait_for
@@ -16,7 +17,7 @@ from .inspectors import Inspectors
 from .loaders import Loaders
 from .readers import Readers
 from .voters import compare_trees
-from .writers import Writers
+from .writers import Batch, Writers
 
 WRITE_EVERY = 0.4
 CATCH_UP = 0.2
@@ -56,8 +57,10 @@ class Workload:
         self._loaders = Loaders(api, self.writers, self.urls, self.prefix)
         self._is_current = False
         self.erasing = False
+        self.unsent_base = []
         self.coref = coref
         self.stall = load.stall
+        self.base_size = load.base
         self._load = load
         self._seed = seed
         self._timeout = timeout
@@ -73,7 +76,8 @@ class Workload:
         self._share = 1
         self._due = None
 
-    def start(self, urls, retention):
+    def start(self, urls, retention, sends_base=True):
+        """Unless it `sends_base`, that is left in `unsent_base`, and nobody writes until a `without_writes` ends."""
         first = wait_for(lambda: self._latest(urls), self._timeout)
         if not first:
             raise SystemExit(f"None of {urls} answers GET /v1/snapshots/latest. Are the URLs and COREF_TOKEN right?")
@@ -81,7 +85,10 @@ class Workload:
         facts = {"prefix": self.prefix, "seed": self._seed, "retention": retention, "load": asdict(self._load)}
         facts["stall"] = self.stall
         self.record.add("run", **facts, empty=first["mentions"] == 0, unix_origin=time.time() - self.record.now())
-        self._send_base(urls)
+        if sends_base:
+            self._send_base(urls)
+        else:
+            self.unsent_base, self._silent = list(self._base()), True
         self._share = 1 / len(urls)
         for url in urls:
             self.add_node(url)
@@ -101,12 +108,16 @@ class Workload:
         self._repeat("streams", self._load.stream_every, self._stream)
         self._repeat("exports", self._load.export_every, self.export)
 
-    def _send_base(self, urls: list[str]) -> None:
-        """A request that is refused for the backlog is sent again, so that a large base arrives whole."""
+    def _base(self) -> Iterator[Batch]:
         rng, writers = self._rng, self.writers
         for _ in range(0, self._load.base, 1000):
             is_hot = self._load.hot_name and rng.random() < self._load.hot_name
-            batch = writers.namesakes(rng, 1000) if is_hot else writers.new_batch(rng, 1000)
+            yield writers.namesakes(rng, 1000) if is_hot else writers.new_batch(rng, 1000)
+
+    def _send_base(self, urls: list[str]) -> None:
+        """A request that is refused for the backlog is sent again, so that a large base arrives whole."""
+        rng, writers = self._rng, self.writers
+        for batch in self._base():
             taken = wait_for(lambda batch=batch: writers.send(rng.choice(urls), batch)["status"] != 429, self._timeout)
             if not self.record.probe("progress", taken, "the base is taken"):
                 return

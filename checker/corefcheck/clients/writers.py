@@ -70,6 +70,11 @@ class Writers:
         request = {"op": "ingest", "node": url, "path": "/v1/mentions", "batch": batch.number}
         self._api.record.add("exchange", **request, status=None, start=now, end=now)
 
+    def record_external_acknowledgement(self, url: str, batch: Batch, start: float) -> None:
+        """Notes that the other program, which began at `start`, has had the batch acknowledged."""
+        request = {"op": "ingest", "node": url, "path": "/v1/mentions", "batch": batch.number}
+        self._api.record.add("exchange", **request, status=200, external=True, start=start, end=self._api.record.now())
+
     def _new(self, rng, size):
         return [mentions.mention(rng, self._prefix, next(self._serials)) for _ in range(size)]
 
