@@ -1,4 +1,4 @@
-"""The base is sent by several `coref ingest --base`, while they, a worker and distributors are killed.
+"""The base is sent by several `coref ingest --base`, while they, workers and distributors fail.
 
 The other clients write from the first epoch on, so they revise and erase mentions of the base during its load.
 The record has each part as a request in doubt from its command's start, and as acknowledged once that exits with 0.
@@ -13,6 +13,7 @@ from ..clients.writers import Batch
 from . import commands
 from .injector import Injector
 from .outages import kill_node
+from .reruns import pausing_workers
 from .timing import await_moment
 
 PARTS = 3
@@ -83,6 +84,8 @@ def base_under_kills(injector: Injector) -> None:
             _kill_in_first_epoch(injector)
             fitted_to = injector.read("/v1/base")["fitted_to"]
             injector.record.probe("loads", fitted_to == size, f"the first model is of all {size}, not {fitted_to}")
+        with pausing_workers(injector):
+            injector.expect_progress(injector.cluster.nodes)
         _kill_worker(injector)
         parts[0].run_again()
         node = injector.node_with("distributor")

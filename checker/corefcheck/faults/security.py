@@ -105,7 +105,7 @@ def search_logs(cluster, record):
     known = [cluster.secret, cluster.token, *lesser_tokens(cluster)]
     logs = [path for path in (cluster.folder / "logs").rglob("*") if path.is_file()]
     texts = ((path, path.read_text(errors="replace")) for path in logs)
-    leaks, out_of_memory, diverged = [], [], []
+    leaks, out_of_memory, diverged, unrepeatable = [], [], [], []
     for path, text in texts:
         if _shows_secret(text, known):
             leaks.append(str(path))
@@ -113,6 +113,9 @@ def search_logs(cluster, record):
             out_of_memory.append(str(path))
         if "tree differs" in text:
             diverged.append(str(path))
+        if "differ in their output" in text or "bytes of mail, of" in text:
+            unrepeatable.append(str(path))
+    record.probe("exact", not unrepeatable, f"each task that ran again gave the same rows and mail {unrepeatable}")
     record.probe("security", not leaks, f"none of {len(logs)} logs has a secret {leaks}")
     record.probe("overload", not out_of_memory, f"no process ran out of memory {out_of_memory}")
     record.probe("voters", not diverged or cluster.damaged, f"no voter found that its tree differed {diverged}")
