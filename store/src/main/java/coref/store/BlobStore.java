@@ -1,5 +1,6 @@
 package coref.store;
 
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -67,6 +68,25 @@ public interface BlobStore {
     return put(file, epoch);
   }
 
+  /** A segment's blob, and the nodes that hold a copy in place of one of its shard's. */
+  record StoredSegment(long blob, List<String> substitutes) {}
+
+  /**
+   * The same for a segment that a manifest is going to name. A store that has a {@link #catalogue}
+   * knows of it in no other way, so it is read with its {@link Segment}.
+   *
+   * @param checksum the CRC-32C of the file
+   */
+  default StoredSegment putSegment(Path file, int checksum, long epoch, int shard, long firstKey)
+      throws IOException {
+    return new StoredSegment(put(file, epoch, shard), List.of());
+  }
+
+  /** Where the leading distributor says which segments are needed. */
+  default SegmentCatalogue catalogue() {
+    return SegmentCatalogue.UNUSED;
+  }
+
   /** Stores a blob that fits in memory. */
   default long write(byte[] bytes, long epoch) throws IOException {
     Path file = Files.createTempFile("coref-blob", null);
@@ -105,6 +125,10 @@ public interface BlobStore {
   /** Writes the blob to a new file. */
   void fetch(long id, Path file) throws IOException;
 
+  default void fetch(Segment segment, Path file) throws IOException {
+    fetch(segment.blob(), file);
+  }
+
   /** Takes a part of a blob. */
   interface PartConsumer {
     void accept(long offset, byte[] bytes) throws IOException;
@@ -129,6 +153,19 @@ public interface BlobStore {
     parts.accept(0, read(id));
   }
 
+  default void readSurvivors(Segment segment, Predicate<String> isGone, PartConsumer parts)
+      throws IOException {
+    readSurvivors(segment.blob(), isGone, parts);
+  }
+
+  /** False if any of these segments has been deleted. */
+  default boolean hasAll(List<List<Segment>> stacks) throws IOException {
+    return stacks.stream()
+        .flatMap(List::stream)
+        .mapToLong(Segment::blob)
+        .allMatch(isAmong(list().stream()));
+  }
+
   /** The whole of a blob that fits in memory. */
   default byte[] read(long id) throws IOException {
     Path folder = Files.createTempDirectory("coref-blob");
@@ -142,7 +179,10 @@ public interface BlobStore {
     }
   }
 
-  /** A large cluster has a million. Do not copy them into a collection of objects. */
+  /**
+   * All but the segments of a {@link #catalogue}. A large cluster has a million. Do not copy them
+   * into a collection of objects.
+   */
   List<ListedBlob> list() throws IOException;
 
   /**

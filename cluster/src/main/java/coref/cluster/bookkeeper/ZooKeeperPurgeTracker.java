@@ -10,6 +10,7 @@ import coref.model.codec.ByteWriter;
 import coref.store.snapshot.ErasureState;
 import coref.store.snapshot.PurgeTracker;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.SortedMap;
@@ -125,6 +126,25 @@ public final class ZooKeeperPurgeTracker implements PurgeTracker {
   /** The id of each node that has ever run, unless an operator has said that its disk is gone. */
   List<String> nodes() throws IOException {
     return ZooKeeperClients.call(() -> session().getChildren(NODES, false));
+  }
+
+  /** Where those nodes last ran, as far as that is recorded. */
+  public List<NodeAddress> addresses() throws IOException {
+    List<String> nodes = nodes();
+    List<OpResult> results =
+        ZooKeeperClients.readAll(
+            session(),
+            nodes.stream().map(node -> Op.getData(ADDRESSES + "/" + node)).toList(),
+            BATCH_SIZE);
+    List<NodeAddress> addresses = new ArrayList<>();
+    for (int i = 0; i < nodes.size(); i++) {
+      if (results.get(i) instanceof OpResult.GetDataResult znode) {
+        addresses.add(NodeAddress.parse(new String(znode.getData(), UTF_8)));
+      } else if (nodes.get(i).contains("@")) {
+        addresses.add(NodeAddress.parse(nodes.get(i).split("@", -1)[1]));
+      }
+    }
+    return addresses;
   }
 
   /**

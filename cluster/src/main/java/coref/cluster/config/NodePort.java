@@ -8,6 +8,7 @@ public enum NodePort {
   VOTER_QUORUM(3),
   VOTER_ELECTION(4),
   BOOKIE(5),
+  REPLICAS(6),
   WORKER(8),
   SUPERVISOR(9),
   VOTER_STATUS(10);

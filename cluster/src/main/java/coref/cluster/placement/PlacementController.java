@@ -12,6 +12,7 @@ import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.HashMap;
+import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
@@ -51,6 +52,7 @@ public final class PlacementController {
   private Map<String, String> plannedFor = Map.of();
   private ShardPlacement stored;
   private volatile ShardPlacement current;
+  private volatile PlannedServers planned;
 
   /**
    * Goes on from the stored placement. It can store another while the leader's znode exists.
@@ -79,10 +81,25 @@ public final class PlacementController {
         stored.shards() > 0
             ? stored
             : ShardPlacement.unplaced(pointer.latest().sharding().shards());
+    notePlanned();
+  }
+
+  private void notePlanned() {
+    planned =
+        new PlannedServers(
+            current.copies().stream().map(Replicas::planned).toList(), plannedFor.keySet());
   }
 
   public ShardPlacement current() {
     return current;
+  }
+
+  /** The nodes that are planned to serve each shard, and all that may be given shards. */
+  public record PlannedServers(List<List<String>> byShard, Set<String> nodes) {}
+
+  /** Costs nothing. */
+  public PlannedServers planned() {
+    return planned;
   }
 
   /** Returns once a serving copy of each shard has loaded the segments, or none can. */
@@ -103,6 +120,7 @@ public final class PlacementController {
       LOG.info("Placing {} shards on {}", current.shards(), ids);
       current = PlacementPlanner.plan(current, nodes);
       plannedFor = nodes;
+      notePlanned();
     }
     finishMoves(live);
     store();

@@ -1,15 +1,22 @@
 package coref.cluster.storage;
 
+import com.google.common.collect.Sets;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
 import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
 import coref.cluster.bookkeeper.naming.BookieZones;
+import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.zookeeper.RecoveryQuorum;
+import coref.cluster.replicas.store.PlanZnode;
+import coref.cluster.replicas.store.ReplicaCensus;
+import coref.cluster.replicas.store.ReplicaLeader;
+import coref.cluster.replicas.store.ReplicaStore;
+import coref.cluster.replicas.store.ServingPlan;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.LostVoters;
@@ -17,6 +24,7 @@ import coref.cluster.zookeeper.NodeStatus;
 import coref.cluster.zookeeper.TreeDigests;
 import coref.cluster.zookeeper.VoterEnsemble;
 import coref.cluster.zookeeper.VoterStatus;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.AccessStore;
 import coref.store.BlobStore;
 import coref.store.Storage;
@@ -24,6 +32,7 @@ import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +40,8 @@ import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.IntFunction;
+import java.util.function.Supplier;
+import org.apache.bookkeeper.net.BookieId;
 import org.apache.curator.framework.CuratorFramework;
 
 /** One process's handle on the cluster's storage. Thread-safe. */
@@ -38,6 +49,7 @@ public final class ClusterStorage implements Storage {
   private final NodeConfig node;
   private final CuratorFramework curator;
   private final LazyLedgerClient ledgers;
+  private final Optional<ReplicaStore> replicas;
   private final EpochPointerReader latest;
   private final LedgerIngestLog log;
   private final UnderReplicatedCount underReplicated = new UnderReplicatedCount();
@@ -49,11 +61,13 @@ public final class ClusterStorage implements Storage {
       NodeConfig node,
       CuratorFramework curator,
       LazyLedgerClient ledgers,
+      Optional<ReplicaStore> replicas,
       EpochPointerReader latest,
       Optional<String> leaderZnode) {
     this.node = node;
     this.curator = curator;
     this.ledgers = ledgers;
+    this.replicas = replicas;
     this.latest = latest;
     this.log = new LedgerIngestLog(ledgers);
     this.leaderZnode = leaderZnode;
@@ -68,9 +82,13 @@ public final class ClusterStorage implements Storage {
    */
   public static ClusterStorage open(NodeConfig node, CuratorFramework curator) throws IOException {
     LazyLedgerClient ledgers = new LazyLedgerClient(node, curator);
-    EpochPointerReader latest =
-        new EpochPointerReader(node, new LedgerBlobStore(node, ledgers), null);
-    return new ClusterStorage(node, curator, ledgers, latest, Optional.empty());
+    Optional<ReplicaStore> replicas =
+        node.usesReplicaStore()
+            ? Optional.of(
+                new ReplicaStore(node, curator, ledgers::get, new LedgerBlobStore(node, ledgers)))
+            : Optional.empty();
+    EpochPointerReader latest = new EpochPointerReader(node, blobs(node, ledgers, replicas), null);
+    return new ClusterStorage(node, curator, ledgers, replicas, latest, Optional.empty());
   }
 
   /**
@@ -78,7 +96,28 @@ public final class ClusterStorage implements Storage {
    * needs no closing.
    */
   public Storage fencedBy(String leaderZnode) {
-    return new ClusterStorage(node, curator, ledgers, latest, Optional.of(leaderZnode));
+    return new ClusterStorage(node, curator, ledgers, replicas, latest, Optional.of(leaderZnode));
+  }
+
+  /** Takes charge of the replica store, if the cluster uses it. Call it before the first epoch. */
+  public Optional<ReplicaLeader> leadReplicas(String leaderZnode, Supplier<ServingPlan> serving)
+      throws IOException {
+    if (replicas.isEmpty()) {
+      PlanZnode.requireSameStore(
+          node, ZooKeeperClients.call(curator.getZookeeperClient()::getZooKeeper));
+      return Optional.empty();
+    }
+    long epoch = fencedBy(leaderZnode).pointer().latest().epoch();
+    return Optional.of(replicas.get().lead(leaderZnode, epoch, serving));
+  }
+
+  /** Why the replica store still needs a node that drains, if it does. */
+  Optional<String> replicaDutyOf(NodeAddress leaving, long epoch) throws IOException {
+    return replicas
+        .orElseThrow()
+        .census(any -> true)
+        .map(census -> census.dutyOf(leaving, epoch))
+        .orElse(Optional.of("its files"));
   }
 
   /** Has each shard's segments stored on these nodes, where it can. */
@@ -93,7 +132,12 @@ public final class ClusterStorage implements Storage {
 
   @Override
   public BlobStore blobs() {
-    return new LedgerBlobStore(node, ledgers);
+    return blobs(node, ledgers, replicas);
+  }
+
+  private static BlobStore blobs(
+      NodeConfig node, LazyLedgerClient ledgers, Optional<ReplicaStore> replicas) {
+    return replicas.map(ReplicaStore::blobs).orElseGet(() -> new LedgerBlobStore(node, ledgers));
   }
 
   @Override
@@ -108,7 +152,8 @@ public final class ClusterStorage implements Storage {
 
   @Override
   public boolean suspectsDamage() throws IOException {
-    return new UnreadableLedgerDetector(ledgers.get()).anyReported();
+    return replicas.filter(ReplicaStore::suspectsDamage).isPresent()
+        || new UnreadableLedgerDetector(ledgers.get()).anyReported();
   }
 
   @Override
@@ -117,7 +162,17 @@ public final class ClusterStorage implements Storage {
     if (unreadable == null) {
       unreadable = new UnreadableLedgerDetector(ledgers.get());
     }
-    return unreadable.find(blobs, published, cut);
+    if (replicas.isEmpty()) {
+      return unreadable.find(blobs, published, cut);
+    }
+    List<UnreadableData> found =
+        new ArrayList<>(unreadable.find(replicas.get().stillLedgers(blobs), published, cut));
+    // A ledger that was migrated meanwhile is gone, but its blob is not.
+    Set<Long> unmigrated = replicas.get().stillLedgers(blobs);
+    List<UnreadableData> files = replicas.get().findUnreadable(Sets.difference(blobs, unmigrated));
+    found.removeIf(it -> !it.isStream() && !unmigrated.contains(it.id()));
+    found.addAll(files);
+    return found;
   }
 
   /** The {@link #health(ClusterMembers)} without regard to zones. */
@@ -154,9 +209,19 @@ public final class ClusterStorage implements Storage {
             .map(NodeAddress::toString)
             .sorted()
             .toList(),
-        counts.underReplicated() + lostOnRunningNodes(),
+        counts.underReplicated() + lostOnRunningNodes() + missingReplicas(up),
         counts.poorlySpread(),
         census.repairingNodes(up).stream().map(NodeAddress::toString).sorted().toList());
+  }
+
+  private long missingReplicas(Set<BookieId> up) throws IOException {
+    return replicas.isEmpty()
+        ? 0
+        : replicas
+            .get()
+            .census(it -> up.contains(Bookies.id(it)))
+            .map(ReplicaCensus::shortOfCopies)
+            .orElse(1L);
   }
 
   private long lostOnRunningNodes() throws IOException {

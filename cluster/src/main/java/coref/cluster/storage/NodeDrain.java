@@ -7,6 +7,7 @@ import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.placement.PlacementCache;
+import coref.cluster.replicas.store.PlanZnode;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.LostNodes;
 import coref.cluster.zookeeper.MembershipCache;
@@ -26,7 +27,14 @@ public final class NodeDrain implements AutoCloseable {
   private final CuratorFramework curator;
   private final MembershipCache membership;
   private final PlacementCache placements;
+
+  /** Only if the cluster uses the replica store. */
+  private final Optional<ClusterStorage> replicas;
+
   private NodeAddress address;
+
+  /** The newest epoch when the replicas were first asked about, or -1. */
+  private long epoch = -1;
 
   /** Reaches the cluster as {@code via} does, which may be the node to drain or any other. */
   public NodeDrain(NodeConfig via, String id) throws IOException {
@@ -37,6 +45,8 @@ public final class NodeDrain implements AutoCloseable {
     ZooKeeperClients.call(() -> curator.blockUntilConnected(1, MINUTES));
     this.membership = new MembershipCache(curator);
     this.placements = new PlacementCache(curator);
+    this.replicas =
+        via.usesReplicaStore() ? Optional.of(ClusterStorage.open(via, curator)) : Optional.empty();
   }
 
   public void begin() throws IOException {
@@ -106,6 +116,11 @@ public final class NodeDrain implements AutoCloseable {
     if (held > 0) {
       duties.add(held + " ledgers");
     }
+    PlanZnode.requireSameStore(via, ledgers.zooKeeper());
+    if (replicas.isPresent()) {
+      epoch = epoch < 0 ? replicas.get().pointer().latest().epoch() : epoch;
+      replicas.get().replicaDutyOf(address, epoch).ifPresent(duties::add);
+    }
     int shards = placements.current().shardsStoredOn(id).size();
     if (shards > 0) {
       duties.add(shards + " shards");
@@ -118,6 +133,7 @@ public final class NodeDrain implements AutoCloseable {
 
   @Override
   public void close() {
+    replicas.ifPresent(ClusterStorage::close);
     placements.close();
     membership.close();
     curator.close();

@@ -24,6 +24,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -50,6 +51,9 @@ public final class GarbageCollector implements AutoCloseable {
   private static final Duration MAX_INTERVAL = Duration.ofSeconds(5);
 
   private static final Duration MIN_INTERVAL = Duration.ofMillis(100);
+
+  /** Nodes repair only the files that they have been told of, so they are told soon. */
+  private static final Duration CATALOGUE_INTERVAL = Duration.ofMillis(500);
 
   /** How long a snapshot stays whole after the next, whatever room it takes. */
   public static final Duration FULL_RETENTION = Duration.ofSeconds(30);
@@ -94,6 +98,12 @@ public final class GarbageCollector implements AutoCloseable {
   private long retainedSince;
 
   private long indexed = -1;
+
+  /**
+   * The epoch at which the {@link SegmentCatalogue} was last updated, or -1 if that is outdated.
+   */
+  private long catalogued = -1;
+
   private long trimmed = -1;
   private long retired = -1;
   private long stripped = -1;
@@ -135,6 +145,7 @@ public final class GarbageCollector implements AutoCloseable {
     if (newest == null || published.epoch() > newest.epoch()) {
       seenAt.put(published.epoch(), clock.getAsLong());
       newest = published;
+      storage.blobs().catalogue().onPublished(published.epoch());
     }
   }
 
@@ -146,11 +157,15 @@ public final class GarbageCollector implements AutoCloseable {
   private void repeat() {
     long interval =
         Math.max(MIN_INTERVAL.toNanos(), Math.min(MAX_INTERVAL.toNanos(), retentionNanos / 4));
+    long ticks = Math.max(1, interval / CATALOGUE_INTERVAL.toNanos());
     try {
-      while (!closed) {
-        NANOSECONDS.sleep(interval);
+      for (long tick = 1; !closed; tick++) {
+        NANOSECONDS.sleep(interval / ticks);
         try {
-          collect();
+          if (tick % ticks == 0) {
+            collect();
+          }
+          updateCatalogueIfDue();
         } catch (IOException | RuntimeException e) {
           if (!closed) {
             LOG.warn("collection failed, and will be repeated: {}", e.toString());
@@ -205,6 +220,25 @@ public final class GarbageCollector implements AutoCloseable {
     }
   }
 
+  private void updateCatalogueIfDue() throws IOException {
+    Manifest latest = newest;
+    if (latest != null
+        && latest.epoch() > catalogued
+        && storage.blobs().catalogue().isReadyForUpdate()) {
+      index(latest);
+      updateCatalogue(latest);
+    }
+  }
+
+  private void updateCatalogue(Manifest latest) {
+    long lastUnread = Math.max(held.lastUnread(), unread.isEmpty() ? -1 : unread.last());
+    storage
+        .blobs()
+        .catalogue()
+        .update(latest, Stream.concat(referenced.segments(), held.segments()), lastUnread);
+    catalogued = latest.epoch();
+  }
+
   /**
    * After a purge, deletes all that is older, whatever the retention. It takes several calls if the
    * log's streams hold mentions that no snapshot has yet.
@@ -223,6 +257,7 @@ public final class GarbageCollector implements AutoCloseable {
     if (Collections.disjoint(sealed, storage.log().streams())
         && storage.blobs().list().stream()
             .allMatch(blob -> blob.epoch() >= erasures.rewrittenEpoch())) {
+      updateCatalogue(latest);
       storage.pointer().purges().markCollected(erasures);
       LOG.info("the log and the blobs hold nothing of the first {} erasures", erasures.rewritten());
     }
@@ -238,7 +273,10 @@ public final class GarbageCollector implements AutoCloseable {
    * @return the blobs that it has deleted
    */
   public List<Long> discardAttempts() throws IOException, DeposedException {
-    List<BlobStore.ListedBlob> listed = storage.blobs().list();
+    Stream<BlobStore.ListedBlob> listed =
+        Stream.concat(
+            storage.blobs().list().stream(),
+            storage.blobs().catalogue().listUnpublished().stream());
     storage.pointer().retireBefore(0);
     long published = storage.pointer().latest().epoch();
     return delete(
@@ -246,9 +284,9 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   private List<Long> delete(
-      List<BlobStore.ListedBlob> listed, Predicate<BlobStore.ListedBlob> garbage)
+      Stream<BlobStore.ListedBlob> listed, Predicate<BlobStore.ListedBlob> garbage)
       throws IOException {
-    List<Long> ids = listed.stream().filter(garbage).map(BlobStore.ListedBlob::id).toList();
+    List<Long> ids = listed.filter(garbage).map(BlobStore.ListedBlob::id).toList();
     storage.blobs().deleteAll(ids);
     return ids;
   }
@@ -310,6 +348,7 @@ public final class GarbageCollector implements AutoCloseable {
   }
 
   private void index(Manifest latest) throws IOException {
+    catalogued = -1;
     // Another distributor may have retired even `latest`, whose blobs live on in snapshots not seen
     // here.
     long oldest = Math.min(storage.pointer().oldest(), latest.epoch());
@@ -345,7 +384,7 @@ public final class GarbageCollector implements AutoCloseable {
   private void deleteBlobs(Manifest latest) throws IOException, DeposedException {
     Set<Long> manifests = storage.pointer().manifestBlobs();
     delete(
-        storage.blobs().list(),
+        storage.blobs().list().stream(),
         blob ->
             (blob.isStaged() ? !latest.isEmpty() : blob.epoch() <= latest.epoch())
                 && !mayBeReferenced(blob)

@@ -7,6 +7,7 @@ import coref.store.snapshot.EpochLeases;
 import coref.store.snapshot.EpochPin;
 import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.time.Duration;
@@ -17,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -93,6 +95,15 @@ final class HeldSnapshots {
         unread.add(epoch);
       }
     }
+  }
+
+  Stream<Segment> segments() {
+    return blobsByEpoch.values().stream().flatMap(ReferencedBlobs::segments);
+  }
+
+  /** The newest of the held epochs whose manifest could not be read, or -1. */
+  long lastUnread() {
+    return unread.isEmpty() ? -1 : unread.last();
   }
 
   boolean mayNeed(BlobStore.ListedBlob blob) {

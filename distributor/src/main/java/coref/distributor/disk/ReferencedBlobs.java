@@ -7,11 +7,16 @@ import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Objects;
+import java.util.stream.Stream;
 
 /** The blobs that the retained snapshots name, each with the last epoch that names it. */
 final class ReferencedBlobs {
-  /** {@code spareBytes} is 0 for a blob that an export needs, and otherwise its size. */
-  private record BlobReference(long lastEpoch, long spareBytes) {}
+  /**
+   * {@code spareBytes} is 0 for a blob that an export needs, and otherwise its size. The segment is
+   * null for any other blob.
+   */
+  private record BlobReference(long lastEpoch, long spareBytes, Segment segment) {}
 
   private final Map<Long, BlobReference> uses = new HashMap<>();
 
@@ -19,19 +24,23 @@ final class ReferencedBlobs {
     for (List<Segment> stack : snapshot.segments()) {
       for (Segment segment : stack) {
         long spareBytes = segment.family() == TableFamily.RECORD ? 0 : segment.bytes();
-        use(segment.blob(), new BlobReference(snapshot.epoch(), spareBytes));
+        use(segment.blob(), new BlobReference(snapshot.epoch(), spareBytes, segment));
       }
     }
     for (String address : snapshot.resolution().modelAddresses()) {
-      use(Manifest.blobOfModel(address), new BlobReference(snapshot.epoch(), 0));
+      use(Manifest.blobOfModel(address), new BlobReference(snapshot.epoch(), 0, null));
     }
     if (snapshot.provenance().salvage() != null) {
-      use(snapshot.provenance().salvage().listBlob(), new BlobReference(snapshot.epoch(), 0));
+      use(snapshot.provenance().salvage().listBlob(), new BlobReference(snapshot.epoch(), 0, null));
     }
   }
 
   private void use(long blob, BlobReference reference) {
     uses.merge(blob, reference, (one, other) -> one.lastEpoch > other.lastEpoch ? one : other);
+  }
+
+  Stream<Segment> segments() {
+    return uses.values().stream().map(BlobReference::segment).filter(Objects::nonNull);
   }
 
   boolean contains(long blob) {

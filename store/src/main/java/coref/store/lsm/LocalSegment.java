@@ -192,7 +192,7 @@ final class LocalSegment implements SegmentBytes {
     Path fetched = SegmentCache.temporaryBeside(cached);
     try {
       DiskReserve.requireForCopy(cached.getParent(), segment.bytes());
-      blobs.fetch(segment.blob(), fetched);
+      blobs.fetch(segment, fetched);
       FileBytes fresh = openIfIntact(fetched);
       if (fresh == null) {
         blobs.reportCorrupt(segment.blob(), this::isIntact);

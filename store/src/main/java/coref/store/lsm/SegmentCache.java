@@ -132,7 +132,7 @@ public final class SegmentCache implements AutoCloseable {
         copies.add(file);
       }
       if (!copies.isWhole()) {
-        blobs.readSurvivors(segment.blob(), isGone, copies);
+        blobs.readSurvivors(segment, isGone, copies);
       }
       return copies.pieceTogether();
     } finally {
@@ -175,9 +175,17 @@ public final class SegmentCache implements AutoCloseable {
         }
         checksum = writer.finish();
       }
-      long blob = blobs.put(file, epoch, shard);
+      BlobStore.StoredSegment stored = blobs.putSegment(file, checksum, epoch, shard, firstKey);
       Segment segment =
-          new Segment(family, blob, Files.size(file), checksum, salt, firstKey, lastKey, List.of());
+          new Segment(
+              family,
+              stored.blob(),
+              Files.size(file),
+              checksum,
+              salt,
+              firstKey,
+              lastKey,
+              stored.substitutes());
       if (!LocalSegment.seemsHere(segment, blobs)) {
         Files.move(file, fileOf(segment), StandardCopyOption.ATOMIC_MOVE);
       }
@@ -226,8 +234,12 @@ public final class SegmentCache implements AutoCloseable {
   }
 
   Path fileOf(Segment segment) {
-    return folder.resolve(
-        segment.blob() + "-" + Integer.toHexString(segment.checksum()) + ".segment");
+    return fileIn(folder, segment.blob(), segment.checksum());
+  }
+
+  /** Where a cache in this folder keeps a segment that it has fetched. */
+  public static Path fileIn(Path folder, long blob, int checksum) {
+    return folder.resolve(blob + "-" + Integer.toHexString(checksum) + ".segment");
   }
 
   private synchronized List<CacheEntry> acquire(List<Segment> segments) {

@@ -14,8 +14,8 @@ import java.util.stream.Stream;
  * counts. Compaction replaces a large file piece by piece, so the file may hold more.
  *
  * @param salt its {@link Salt}
- * @param replicas the addresses of the nodes that hold the file. Empty if the blob store keeps
- *     track of them itself
+ * @param replicas the addresses of the nodes that took a copy in place of one of its shard's
+ *     owners. Nearly always empty
  */
 public record Segment(
     TableFamily family,

@@ -2,6 +2,7 @@ package coref.cluster.bookkeeper.bookie;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
+import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
@@ -13,12 +14,16 @@ import coref.cluster.placement.PlacementCache;
 import coref.cluster.placement.PreferredBookies;
 import coref.cluster.process.ChildSpec;
 import coref.cluster.process.JvmOptions;
+import coref.cluster.replicas.folder.LocalReplica;
+import coref.cluster.replicas.folder.ReplicaService;
+import coref.cluster.replicas.store.PlanZnode;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DurableFiles;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -47,11 +52,14 @@ public final class BookieMain {
     NodeConfig node = NodeConfig.load(Path.of(args[0]));
     LedgerClient ledgers = connect(node);
     checkCluster(node, ledgers);
+    PlanZnode.requireSameStore(node, ledgers.zooKeeper());
     new LedgerInventory(ledgers).setRepairing(node.address(), true);
     new ZooKeeperPurgeTracker(() -> ledgers).claim(node.id(), node.address());
     DiskPurger.register(node, ledgers);
     HistoryMark mark = new HistoryMark(node, ledgers);
     UnloadableFiles unloadable = new UnloadableFiles(node);
+    Optional<ReplicaService> service = listenForReplicas(node, ledgers);
+    Optional<LocalReplica> replica = service.map(ReplicaService::replica);
     unloadable.beforeStart(ledgers, mark);
     LocalBookie bookie = LocalBookie.start(node, ledgers);
     unloadable.afterStart();
@@ -63,15 +71,26 @@ public final class BookieMain {
       ledgers.spreadOverZones(membership);
     }
     List<Thread> threads =
-        List.of(
-            new Thread(new ReplicaMaintainer(node, ledgers, bookie, membership, mark), "repair"),
+        Lists.newArrayList(
+            new Thread(
+                new ReplicaMaintainer(node, ledgers, bookie, membership, mark, replica), "repair"),
             new Thread(new LedgerCollector(node, ledgers, bookie, mark), "collector"),
-            new Thread(new DiskPurger(node, ledgers, bookie, mark), "purger"));
+            new Thread(new DiskPurger(node, ledgers, bookie, mark, replica), "purger"));
+    service.ifPresent(it -> threads.add(new Thread(() -> it.run(mark::check), "replicas")));
     threads.forEach(Thread::start);
     while (bookie.server().isRunning() && threads.stream().allMatch(Thread::isAlive)) {
       Thread.sleep(CHECK_INTERVAL_MILLIS);
     }
     Runtime.getRuntime().halt(1);
+  }
+
+  private static Optional<ReplicaService> listenForReplicas(NodeConfig node, LedgerClient ledgers)
+      throws IOException {
+    return node.usesReplicaStore()
+        ? Optional.of(
+            ReplicaService.listen(
+                node, new ZooKeeperPurgeTracker(() -> ledgers).lastCollected().epoch()))
+        : Optional.empty();
   }
 
   /** A bookie exits if it cannot register, so its requests wait for ZooKeeper however long. */

@@ -10,6 +10,7 @@ import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobBookie;
 import coref.cluster.patches.bookkeeper.BlobFiles;
+import coref.cluster.replicas.folder.LocalReplica;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.DiskReserve;
 import coref.store.DurableFiles;
@@ -27,6 +28,7 @@ import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Objects;
+import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -62,8 +64,15 @@ final class DiskPurger implements Runnable {
   private final ZooKeeperPurgeTracker tracker;
   private final LocalBookie bookie;
   private final HistoryMark mark;
+  private final Optional<LocalReplica> replica;
 
-  DiskPurger(NodeConfig node, LedgerClient ledgers, LocalBookie bookie, HistoryMark mark) {
+  DiskPurger(
+      NodeConfig node,
+      LedgerClient ledgers,
+      LocalBookie bookie,
+      HistoryMark mark,
+      Optional<LocalReplica> replica) {
+    this.replica = replica;
     this.mark = mark;
     this.node = node;
     this.ledgers = ledgers;
@@ -74,7 +83,9 @@ final class DiskPurger implements Runnable {
   /** Makes purges wait for this node. Call it before the bookie starts. */
   static void register(NodeConfig node, LedgerClient ledgers) throws IOException {
     ZooKeeperPurgeTracker tracker = new ZooKeeperPurgeTracker(() -> ledgers);
-    if (Files.notExists(entryLogs(node)) && filesIn(node.segments(), ".*").isEmpty()) {
+    if (Files.notExists(entryLogs(node))
+        && filesIn(node.segments(), ".*").isEmpty()
+        && filesIn(BlobFiles.folder(node), ".*").isEmpty()) {
       savePurged(node, tracker.collected()); // A new disk has nothing to remove.
     }
     tracker.confirm(node.id(), purged(node));
@@ -99,8 +110,12 @@ final class DiskPurger implements Runnable {
   private void catchUp() throws IOException, InterruptedException {
     Collected collected = tracker.lastCollected();
     ((BlobBookie) bookie.server().getBookie()).refuseWhatWasPurged(collected.epoch());
+    replica.ifPresent(it -> it.refuseBefore(collected.epoch()));
     tracker.confirm(node.id(), purged(node));
     if (purged(node) >= collected.erasures()) {
+      return;
+    }
+    if (replica.isPresent() && !replica.get().isCleanOf(collected.erasures())) {
       return;
     }
     mark.advance();
@@ -220,6 +235,8 @@ final class DiskPurger implements Runnable {
     List<Path> copies = filesIn(node.segments(), ".*\\.segment");
     List<Long> blobs = copies.stream().map(DiskPurger::blobOf).filter(Objects::nonNull).toList();
     Set<Long> deleted = new HashSet<>(mark.deletedAmong(blobs));
+    // Under the replica store that is all of them. Those that are in use stay open, or are fetched
+    // again.
     deleteAll(copies.stream().filter(it -> deleted.contains(blobOf(it))).toList());
   }
 

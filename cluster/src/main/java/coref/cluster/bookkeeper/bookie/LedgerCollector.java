@@ -3,6 +3,7 @@ package coref.cluster.bookkeeper.bookie;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.replicas.store.PlanZnode;
 import java.io.IOException;
 import java.util.List;
 import java.util.Set;
@@ -72,7 +73,9 @@ final class LedgerCollector implements Runnable {
   private void look() throws IOException {
     if (!absentAtLastLook.isEmpty()) {
       mark.advance();
-      for (long id : mark.deletedAmong(absentAtLastLook)) {
+      List<Long> deleted = mark.deletedAmong(absentAtLastLook);
+      PlanZnode.requireSameStore(node, ledgers.zooKeeper());
+      for (long id : deleted) {
         bookie.storage().deleteLedger(id);
       }
     }

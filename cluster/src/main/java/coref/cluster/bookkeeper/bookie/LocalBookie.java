@@ -64,7 +64,8 @@ public record LocalBookie(BookieId id, BookieServer server, BookieStorage storag
           DiskChecker disk = BookieResources.createDiskChecker(settings);
           LedgerDirsManager dirs =
               BookieResources.createLedgerDirsManager(settings, disk, NO_STATS);
-          BookieStorage storage = new BookieStorage(new BlobFiles(BlobFiles.folder(node)));
+          BookieStorage storage =
+              new BookieStorage(new BlobFiles(BlobFiles.folder(node)), !node.usesReplicaStore());
           // Without a manager of ledgers it deletes none: that is left to the LedgerCollector.
           storage.initialize(settings, null, dirs, dirs, NO_STATS, allocator);
           storage.recoverIndex();

@@ -8,10 +8,12 @@ import coref.cluster.bookkeeper.naming.BookieZones;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.patches.bookkeeper.BlobBookie;
+import coref.cluster.replicas.folder.LocalReplica;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
 import coref.cluster.zookeeper.MembershipCache;
 import java.io.IOException;
+import java.util.Optional;
 import java.util.concurrent.ThreadLocalRandom;
 import java.util.stream.Collectors;
 import org.apache.bookkeeper.bookie.StateManager;
@@ -37,6 +39,7 @@ final class ReplicaMaintainer implements Runnable {
 
   private final NodeConfig node;
   private final HistoryMark mark;
+  private final Optional<LocalReplica> replica;
   private final LedgerInventory inventory;
   private final LocalBookie bookie;
   private final MembershipCache membership;
@@ -59,7 +62,9 @@ final class ReplicaMaintainer implements Runnable {
       LedgerClient ledgers,
       LocalBookie bookie,
       MembershipCache membership,
-      HistoryMark mark) {
+      HistoryMark mark,
+      Optional<LocalReplica> replica) {
+    this.replica = replica;
     this.mark = mark;
     this.node = node;
     this.inventory = new LedgerInventory(ledgers);
@@ -117,7 +122,9 @@ final class ReplicaMaintainer implements Runnable {
     }
     // After a start it waits even for what seems lost: the others may be starting too.
     boolean whole = wasWhole ? repair.hasAllThatIsLeft() : repair.complete();
-    if (refilling && whole && !repair.hasCorruptCache()) {
+    if (!replica.map(LocalReplica::hasCaughtUp).orElse(true)) {
+      setRefilling(true);
+    } else if (refilling && whole && !repair.hasCorruptCache()) {
       mark.check();
       new UnloadableFiles(node).discard();
       setRefilling(false);

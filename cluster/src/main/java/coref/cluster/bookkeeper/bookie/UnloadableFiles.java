@@ -4,6 +4,7 @@ import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.naming.Bookies;
 import coref.cluster.config.NodeConfig;
+import coref.cluster.patches.bookkeeper.BlobFiles;
 import coref.cluster.process.ChildProcess;
 import coref.store.DurableFiles;
 import java.io.IOException;
@@ -82,8 +83,11 @@ final class UnloadableFiles {
     if (areKept() && inventory.countOn(node.address()) == 0) {
       mark.check();
       LOG.error("The bookie still cannot start, and no ledger needs its files. Deleting them");
-      for (String name : List.of("ledgers", "journal", "blobs")) {
+      for (String name : List.of("ledgers", "journal")) {
         DurableFiles.deleteTree(Bookies.folder(node).resolve(name));
+      }
+      if (!node.usesReplicaStore()) {
+        DurableFiles.deleteTree(BlobFiles.folder(node));
       }
       return true;
     }

@@ -28,6 +28,12 @@ public final class LedgerIds {
         | RANDOM.nextInt(1 << RANDOM_BITS);
   }
 
+  /** The blob with this number in place of the shard and the random bits. */
+  public static long blob(long epoch, long number) {
+    return epoch << (FOLDER_BITS + RANDOM_BITS)
+        | (number & ((1L << (FOLDER_BITS + RANDOM_BITS)) - 1));
+  }
+
   public static boolean isStream(long id) {
     return (id & STREAM) != 0;
   }
@@ -37,7 +43,7 @@ public final class LedgerIds {
   }
 
   /** Which folder of the {@link LedgerZnodes} holds the ledger's metadata. */
-  static int folderOf(long id) {
+  public static int folderOf(long id) {
     return isStream(id) ? STREAMS : (int) ((id >>> RANDOM_BITS) % STREAMS);
   }
 }

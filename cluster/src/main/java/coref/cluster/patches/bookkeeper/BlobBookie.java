@@ -37,6 +37,7 @@ public final class BlobBookie extends BookieImpl {
   private static final int MAX_CONCURRENT_SYNCS = 4;
 
   private final BlobFiles blobs;
+  private final boolean takesBlobs;
   private final ZooKeeper zooKeeper;
   private final Executor lookups = Executors.newSingleThreadExecutor();
   private final ReReplicationThrottle throttle;
@@ -73,6 +74,7 @@ public final class BlobBookie extends BookieImpl {
         BookieServiceInfo.NO_INFO);
     this.zooKeeper = zooKeeper;
     blobs = storage.blobs();
+    takesBlobs = storage.ownsFiles();
     throttle = new ReReplicationThrottle(blobs::freeBytes, System::nanoTime);
     storage.registerLedgerDeletionListener(begun::remove);
   }
@@ -81,7 +83,7 @@ public final class BlobBookie extends BookieImpl {
   public void addEntry(
       ByteBuf entry, boolean deferred, WriteCallback callback, Object context, byte[] key)
       throws IOException, BookieException, InterruptedException {
-    if (isOfPurgedEpoch(entry)) {
+    if (isOfRefusedBlob(entry)) {
       refuse(entry, callback, context);
       return;
     }
@@ -100,7 +102,7 @@ public final class BlobBookie extends BookieImpl {
     if (rebuiltEntries.getAndIncrement() == 0) {
       LOG.info("Taking rebuilt copies, with {} MiB of room", blobs.freeBytes() >> 20);
     }
-    if (isOfPurgedEpoch(entry)
+    if (isOfRefusedBlob(entry)
         || (BlobFiles.isOfBlob(entry) && !blobs.holds(ledger) && !throttle.admitsBlob())) {
       refuse(entry, callback, context);
       return;
@@ -152,8 +154,9 @@ public final class BlobBookie extends BookieImpl {
     firstEpoch = epoch;
   }
 
-  private boolean isOfPurgedEpoch(ByteBuf entry) {
-    return BlobFiles.isOfBlob(entry) && LedgerIds.epochOf(BlobFiles.ledgerOf(entry)) < firstEpoch;
+  private boolean isOfRefusedBlob(ByteBuf entry) {
+    return BlobFiles.isOfBlob(entry)
+        && (!takesBlobs || LedgerIds.epochOf(BlobFiles.ledgerOf(entry)) < firstEpoch);
   }
 
   private static void refuse(ByteBuf entry, WriteCallback callback, Object context) {

@@ -2,6 +2,7 @@ package coref.cluster.patches.bookkeeper;
 
 import io.netty.buffer.ByteBuf;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
@@ -13,8 +14,16 @@ public final class BookieStorage extends FailStopStorage {
   private final BlobFiles blobs;
   private final Set<Long> suspects = ConcurrentHashMap.newKeySet();
 
-  public BookieStorage(BlobFiles blobs) {
+  /** False under the replica store, to which the files belong whether they have ledgers or not. */
+  private final boolean ownsFiles;
+
+  public BookieStorage(BlobFiles blobs, boolean ownsFiles) {
     this.blobs = blobs;
+    this.ownsFiles = ownsFiles;
+  }
+
+  boolean ownsFiles() {
+    return ownsFiles;
   }
 
   public BlobFiles blobs() {
@@ -25,7 +34,7 @@ public final class BookieStorage extends FailStopStorage {
   public void recoverIndex() throws IOException {
     super.recoverIndex();
     for (long blob : blobs.list()) {
-      if (!ledgerExists(blob)) {
+      if (ownsFiles && !ledgerExists(blob)) {
         setMasterKey(blob, RawEntryReader.masterKey());
       }
     }
@@ -34,12 +43,14 @@ public final class BookieStorage extends FailStopStorage {
   @Override
   public void deleteLedger(long ledger) throws IOException {
     super.deleteLedger(ledger);
-    blobs.delete(ledger);
+    if (ownsFiles) {
+      blobs.delete(ledger);
+    }
   }
 
   /** The ledgers that have failed a read since the last call, here or in the node's servers. */
   public List<Long> takeSuspects() throws IOException {
-    List<Long> taken = blobs.takeCheckRequests();
+    List<Long> taken = ownsFiles ? blobs.takeCheckRequests() : new ArrayList<>();
     for (long ledger : suspects) {
       suspects.remove(ledger);
       taken.add(ledger);

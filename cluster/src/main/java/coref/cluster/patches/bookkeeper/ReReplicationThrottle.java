@@ -12,7 +12,7 @@ import java.util.function.LongSupplier;
  * promise less as it shrinks. So on a nearly full disk re-replication takes a fifth, and then waits
  * until those mentions have had their epoch.
  */
-final class ReReplicationThrottle {
+public final class ReReplicationThrottle {
   /** No backlog needs more. */
   static final long AMPLE_FREE_BYTES = 3L << 30;
 
@@ -30,13 +30,13 @@ final class ReReplicationThrottle {
   private long markedAt;
 
   /** The room is in bytes. The clock is monotonic, in nanoseconds. */
-  ReReplicationThrottle(LongSupplier freeBytes, LongSupplier clock) {
+  public ReReplicationThrottle(LongSupplier freeBytes, LongSupplier clock) {
     this.freeBytes = freeBytes;
     this.clock = clock;
     this.markedAt = clock.getAsLong();
   }
 
-  synchronized boolean admitsBlob() {
+  public synchronized boolean admitsBlob() {
     long left = freeBytes.getAsLong();
     long now = clock.getAsLong();
     if (left > mark || now - markedAt >= PAUSE.toNanos()) {

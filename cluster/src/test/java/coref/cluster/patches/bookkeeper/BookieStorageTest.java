@@ -57,7 +57,7 @@ class BookieStorageTest {
     settings.setProperty("dbStorage_readAheadCacheMaxSizeMb", 1);
     LedgerDirsManager dirs =
         new LedgerDirsManager(settings, settings.getLedgerDirs(), new DiskChecker(.999f, .999f));
-    storage = new BookieStorage(new BlobFiles(Files.createDirectories(dir.resolve("blobs"))));
+    storage = new BookieStorage(new BlobFiles(Files.createDirectories(dir.resolve("blobs"))), true);
     storage.initialize(
         settings, null, dirs, dirs, NullStatsLogger.INSTANCE, UnpooledByteBufAllocator.DEFAULT);
     storage.setCheckpointSource(

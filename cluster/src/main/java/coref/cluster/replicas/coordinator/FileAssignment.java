@@ -1,0 +1,117 @@
+package coref.cluster.replicas.coordinator;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.replicas.BlobFile;
+import coref.cluster.replicas.ReplicaOrders;
+import coref.cluster.replicas.ReplicaPlan;
+import coref.model.codec.Hashes;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+import java.util.stream.Stream;
+
+/** Which files belong on which nodes, in one round of the {@link ReplicaCoordinator}. */
+final class FileAssignment {
+  private static final RetainedFiles.OfShard NO_FILES = new RetainedFiles.OfShard();
+
+  private final ReplicaPlan plan;
+  private final RetainedFiles segments;
+  private final ReplicaMetadata.Registered registered;
+  private final long purged;
+  private final Map<Integer, RetainedFiles.OfShard> blobsByHome = new HashMap<>();
+  private final Map<NodeAddress, List<Integer>> shardsByOwner = new HashMap<>();
+
+  /** For each shard, the nodes other than its owners that hold any of its files. */
+  private final Map<Integer, List<NodeAddress>> otherHolders = new HashMap<>();
+
+  FileAssignment(
+      ReplicaPlan plan,
+      RetainedFiles segments,
+      ReplicaMetadata.Registered registered,
+      long purged) {
+    this.plan = plan;
+    this.segments = segments;
+    this.registered = registered;
+    this.purged = purged;
+    for (BlobFile blob : registered.complete().values()) {
+      blobsByHome
+          .computeIfAbsent(plan.homeOf(blob.id()), any -> new RetainedFiles.OfShard())
+          .add(blob, segments.isCurrent(blob.id()));
+    }
+    for (int shard = 0; shard < plan.shards(); shard++) {
+      for (NodeAddress owner : plan.owners().get(shard)) {
+        shardsByOwner.computeIfAbsent(owner, any -> new ArrayList<>()).add(shard);
+      }
+    }
+  }
+
+  ReplicaPlan plan() {
+    return plan;
+  }
+
+  /**
+   * Judges files that a node has reported, and notes it as a source of those that are needed. What
+   * it calls garbage may yet be a blob that was registered a moment ago.
+   */
+  ReplicaOrders.Verdicts judge(NodeAddress node, List<Long> strays) {
+    List<Long> garbage = new LongArrayList();
+    List<Long> spared = new LongArrayList();
+    Map<Integer, List<Long>> byShard = new TreeMap<>();
+    for (long id : strays) {
+      int shard = registered.complete().containsKey(id) ? plan.homeOf(id) : segments.shardOf(id);
+      if (shard < 0) {
+        (registered.contains(id) || segments.mayBeNamedElsewhere(id) ? spared : garbage).add(id);
+      } else if (!plan.owners().get(shard).contains(node)) {
+        byShard.computeIfAbsent(shard, any -> new LongArrayList()).add(id);
+      }
+    }
+    List<ReplicaOrders.Surplus> surplus = new ArrayList<>();
+    byShard.forEach(
+        (shard, ids) -> {
+          surplus.add(new ReplicaOrders.Surplus(plan.owners().get(shard), ids));
+          otherHolders.computeIfAbsent(shard, any -> new ArrayList<>()).add(node);
+        });
+    return new ReplicaOrders.Verdicts(garbage, surplus, spared);
+  }
+
+  /** Call it once all nodes have been judged. The lists are left out if the node has them. */
+  ReplicaOrders.Wanted wantedOn(NodeAddress node, long knownDigest) {
+    List<Integer> shards = shardsByOwner.getOrDefault(node, List.of());
+    long digest = 0;
+    for (int shard : shards) {
+      long files = segments.of(shard).digest + blobsOf(shard).digest;
+      digest = Hashes.of(digest, Hashes.of(files, sourcesOf(shard).hashCode()));
+    }
+    digest |= 1;
+    return new ReplicaOrders.Wanted(
+        segments.epoch(),
+        purged,
+        digest,
+        digest == knownDigest
+            ? Optional.empty()
+            : Optional.of(shards.stream().map(this::filesOf).toList()));
+  }
+
+  ReplicaOrders.ShardFiles filesOf(int shard) {
+    return new ReplicaOrders.ShardFiles(
+        sourcesOf(shard),
+        concat(segments.of(shard).current, blobsOf(shard).current),
+        concat(segments.of(shard).older, blobsOf(shard).older));
+  }
+
+  private RetainedFiles.OfShard blobsOf(int shard) {
+    return blobsByHome.getOrDefault(shard, NO_FILES);
+  }
+
+  private List<NodeAddress> sourcesOf(int shard) {
+    return concat(plan.owners().get(shard), otherHolders.getOrDefault(shard, List.of()));
+  }
+
+  private static <T> List<T> concat(List<T> first, List<T> second) {
+    return second.isEmpty() ? first : Stream.concat(first.stream(), second.stream()).toList();
+  }
+}

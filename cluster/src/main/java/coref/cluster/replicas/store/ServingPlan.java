@@ -1,0 +1,45 @@
+package coref.cluster.replicas.store;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.placement.PlacementController;
+import coref.cluster.replicas.ReplicaPlan;
+import coref.cluster.replicas.coordinator.OwnerPlanner;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.ClusterMembers;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+
+/** What the owners are planned from. */
+public record ServingPlan(ClusterMembers members, PlacementController.PlannedServers planned) {
+
+  /** The plan that follows the given one, with the same version. */
+  ReplicaPlan toReplicaPlan(ReplicaPlan before, boolean hasLedgers) {
+    Map<String, NodeAddress> addresses = new HashMap<>();
+    Map<NodeAddress, String> zones = new HashMap<>();
+    Map<NodeAddress, ReplicaPlan.PlannedNode> nodes = new LinkedHashMap<>();
+    for (ClusterMember member : members.all()) {
+      nodes.merge(
+          member.address(),
+          new ReplicaPlan.PlannedNode(
+              member.address(), member.zone(), member.live(), member.draining()),
+          (first, second) -> first.live() ? first : second);
+      if (planned.nodes().contains(member.id())) {
+        addresses.put(member.id(), member.address());
+        zones.put(member.address(), member.zone());
+      }
+    }
+    List<List<NodeAddress>> servers =
+        planned.byShard().stream()
+            .map(ids -> ids.stream().filter(addresses::containsKey).map(addresses::get).toList())
+            .toList();
+    List<List<NodeAddress>> owners = OwnerPlanner.plan(before.owners(), servers, zones);
+    owners.stream()
+        .flatMap(List::stream)
+        .forEach(
+            owner ->
+                nodes.putIfAbsent(owner, new ReplicaPlan.PlannedNode(owner, "", false, false)));
+    return new ReplicaPlan(before.version(), List.copyOf(nodes.values()), owners, hasLedgers);
+  }
+}
