@@ -1,5 +1,6 @@
 package coref.server.client;
 
+import java.util.function.LongPredicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
@@ -18,18 +19,23 @@ import java.util.stream.IntStream;
 
 /**
  * Sends one part of a base. It surveys the files, sorts them by name on disk, uploads the survey,
- * waits for those of the other parts, and sends the mentions in order as ordinary requests. The
+ * waits for those of the other parts, and sends the mentions in order as ordinary requests, in step with the other parts. The
  * service fits its first model to the surveys, so the load needs no refit.
  *
  * <p>Any step may be repeated, so a load that has failed is resumed by running it again.
  */
 public final class BaseClient implements Closeable {
-  private static final long RUN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 8, 64 << 20);
+  private static final long RUN_BYTES = Math.min(Runtime.getRuntime().maxMemory() / 16, 32 << 20);
 
-  /** All clients together ask for the number of surveys at most so often in a second. */
+  /** All clients together ask how far the load has come at most so often in a second. */
   private static final int POLLS_PER_SECOND = 200;
 
-  /** The least time without a further survey after which the missing parts are not waited for. */
+  private static final long MIN_POLL_MILLIS = 500;
+
+/** Full disks allow no epoch at all. The client then sends anyway, and is told to wait. */
+ private static final double MIN_EPOCH_SHARE = 1e-4;
+
+/** The least time without a further survey after which the missing parts are not waited for. */
   private static final Duration MIN_PART_TIMEOUT = Duration.ofSeconds(30);
 
   private final CorefClient client;
@@ -111,33 +117,35 @@ public final class BaseClient implements Closeable {
         .isPresent();
   }
 
-  private List<Line> linesOf(IngestBatch batch, long[] keys) {
+  private List<Line> linesOf(IngestBatch batch, PartSurvey.Places places) {
     int file = files.indexOf(batch.file(0));
-    return IntStream.range(0, keys.length)
-        .mapToObj(i -> new Line(keys[i], keys[i], file, batch.number(i), batch.lines().get(i)))
+    return IntStream.range(0, batch.lines().size())
+        .mapToObj(i -> new Line(places.positions()[i], places.nameKeys()[i], file, batch.number(i), batch.lines().get(i)))
         .toList();
   }
 
   /** Returns once every mention that was {@linkplain #read read} is acknowledged. */
   public void send() throws IOException, InterruptedException {
-    if (!survey.endCounting()) {
-      send(byName);
-      return;
+    if (survey.endCounting()) {
+      progress.accept("sampling the sources");
+      for (LineSorter.Cursor lines = byName.sorted(); lines.hasNext(); ) {
+        survey.revisit(lines.next());
+      }
     }
-    progress.accept("sampling the sources, and spreading the hot names");
-    try (LineSorter spread = new LineSorter(RUN_BYTES)) {
-      byName.drainTo(line -> spread.addAll(List.of(survey.revisit(line))));
-      byName.close();
-      send(spread);
-    }
-  }
-
-  private void send(LineSorter sorted) throws IOException, InterruptedException {
+    LineSorter.Cursor lines = byName.sorted();
     if (isEmpty(stateOf(client))) {
       announce();
     }
     progress.accept("sending the mentions");
-    ingest.send(batches -> sendInOrder(sorted, batches));
+    if (parts == 1) {
+      ingest.send(batches -> sendInOrder(lines, position -> true, batches));
+      return;
+    }
+    PartPacer pacer = new PartPacer(new PacedService());
+    while (lines.hasNext()) {
+      pacer.advance();
+      ingest.send(batches -> sendInOrder(lines, pacer::allows, batches));
+    }
   }
 
   /** Uploads the survey, and returns when the first mention may be sent. */
@@ -154,7 +162,7 @@ public final class BaseClient implements Closeable {
     // Another client may take twice as long as this one has.
     long timeout = Math.max(MIN_PART_TIMEOUT.toNanos(), System.nanoTime() - startedNanos);
     long deadline = 0;
-    for (int seen = -1; ; Thread.sleep(1000L * (1 + parts / POLLS_PER_SECOND))) {
+    for (int seen = -1; ; pause()) {
       JsonNode state = stateOf(client);
       int surveys = state.path("surveys").asInt();
       if (surveys > seen) {
@@ -168,13 +176,19 @@ public final class BaseClient implements Closeable {
     }
   }
 
+  private void pause() throws InterruptedException {
+    Thread.sleep(MIN_POLL_MILLIS + 1000L * parts / POLLS_PER_SECOND);
+  }
+
   /** Rows that replace those of earlier loads go in requests of their own. */
-  private void sendInOrder(LineSorter sorter, IngestClient.BatchConsumer batches)
+  private void sendInOrder(LineSorter.Cursor lines, LongPredicate allowed, IngestClient.BatchConsumer batches)
       throws IOException, InterruptedException {
     Request plain = new Request(files, false, batches);
     Request replacing = new Request(files, true, batches);
-    sorter.drainTo(
-        line -> (format.isReplacing(files.get(line.file())) ? replacing : plain).add(line));
+    while (lines.hasNext() && allowed.test(lines.nextPosition())) {
+      Line line = lines.next();
+      (format.isReplacing(files.get(line.file())) ? replacing : plain).add(line);
+    }
     plain.flush();
     replacing.flush();
   }
@@ -182,6 +196,28 @@ public final class BaseClient implements Closeable {
   @Override
   public void close() throws IOException {
     byName.close();
+  }
+
+  private final class PacedService implements PartPacer.Service {
+    @Override
+    public PartPacer.Progress progress() throws IOException, InterruptedException {
+      JsonNode state = stateOf(client);
+      double base = (double) Math.max(1, isEmpty(state) ? survey.estimatedBase() : state.path("fitted_to").asLong());
+      return new PartPacer.Progress(
+          state.path("epoch").asLong(),
+          (state.path("mentions").asDouble() + state.path("resolving").asDouble()) / base,
+          Math.max(MIN_EPOCH_SHARE, state.path("epoch_size").asDouble() / base));
+    }
+
+    @Override
+    public boolean lacksSent(long epoch) throws InterruptedException {
+      return ingest.isWaitingAt(epoch);
+    }
+
+    @Override
+    public void pause() throws InterruptedException {
+      BaseClient.this.pause();
+    }
   }
 
   /** The request that is being filled. */

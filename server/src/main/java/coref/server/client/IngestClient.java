@@ -262,22 +262,37 @@ public final class IngestClient {
     }
   }
 
+  /** Whether a gateway that has acknowledged mentions has some that this epoch lacks. */
+  boolean isWaitingAt(long epoch) throws InterruptedException {
+    for (AcknowledgingGateway acknowledger : acknowledgers) {
+      if (coverage(acknowledger, epoch) == Coverage.WAITING) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   private Coverage coverage(long epoch) throws InterruptedException {
     for (AcknowledgingGateway acknowledger : acknowledgers) {
-      JsonNode backlog;
-      try {
-        backlog = client.pinnedTo(acknowledger.url()).get("/v1/backlog");
-      } catch (IOException gone) {
-        return Coverage.UNKNOWN;
-      }
-      if (!backlog.path("gateway").asText().equals(acknowledger.gateway())) {
-        return Coverage.UNKNOWN;
-      }
-      if (epoch(backlog) != epoch || backlog.path("waiting").asLong() > 0) {
-        return Coverage.WAITING;
+      Coverage own = coverage(acknowledger, epoch);
+      if (own != Coverage.HELD) {
+        return own;
       }
     }
     return Coverage.HELD;
+  }
+
+  private Coverage coverage(AcknowledgingGateway acknowledger, long epoch) throws InterruptedException {
+    JsonNode backlog;
+    try {
+      backlog = client.pinnedTo(acknowledger.url()).get("/v1/backlog");
+    } catch (IOException gone) {
+      return Coverage.UNKNOWN;
+    }
+    if (!backlog.path("gateway").asText().equals(acknowledger.gateway())) {
+      return Coverage.UNKNOWN;
+    }
+    return epoch(backlog) != epoch || backlog.path("waiting").asLong() > 0 ? Coverage.WAITING : Coverage.HELD;
   }
 
   private static long epoch(JsonNode answer) {

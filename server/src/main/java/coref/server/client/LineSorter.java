@@ -36,63 +36,70 @@ final class LineSorter implements Closeable {
    * @param position what the lines are sorted by
    * @param file which of the input files has it, at the line with this {@code number}
    */
-  record Line(long position, long nameKey, int file, long number, byte[] bytes) {
-    Line at(long other) {
-      return new Line(other, nameKey, file, number, bytes);
-    }
-  }
+  record Line(long position, long nameKey, int file, long number, byte[] bytes) {}
 
-  interface LineConsumer {
-    void accept(Line line) throws IOException, InterruptedException;
-  }
+  
 
   private record Block(long offset, int storedBytes, int plainBytes) {}
 
   private final long runBytes;
   private final Path path;
   private final FileChannel spill;
-  private final List<Run> runs = new ArrayList<>();
-  private final List<Line> held = new ArrayList<>();
+  private final List<List<Block>> runs = new ArrayList<>();
+  private List<Line> held = new ArrayList<>();
   private long heldBytes;
 
-  /** It holds about so many bytes of lines in memory. */
+  /** It holds about so many bytes of lines in memory, and as many for each run being written. */
   LineSorter(long runBytes) throws IOException {
     this.runBytes = runBytes;
     this.path = Files.createTempFile("coref-base", null);
     this.spill = FileChannel.open(path, READ, WRITE, DELETE_ON_CLOSE);
   }
 
-  synchronized void addAll(List<Line> lines) throws IOException {
-    for (Line line : lines) {
-      held.add(line);
-      heldBytes += line.bytes.length + LINE_OVERHEAD;
+  /** The thread that fills a run writes it, while the others fill the next. */
+  void addAll(List<Line> lines) throws IOException {
+    List<Line> full;
+    synchronized (this) {
+      for (Line line : lines) {
+        held.add(line);
+        heldBytes += line.bytes.length + LINE_OVERHEAD;
+      }
+      if (heldBytes < runBytes) {
+        return;
+      }
+      full = takeHeld();
     }
-    if (heldBytes >= runBytes) {
-      writeRun();
-    }
+    writeRun(full);
   }
 
-  private void writeRun() throws IOException {
-    held.sort(Comparator.comparingLong(Line::position));
-    Run run = new Run();
+  private synchronized List<Line> takeHeld() {
+    List<Line> lines = held;
+    held = new ArrayList<>();
+    heldBytes = 0;
+    return lines;
+  }
+
+  private void writeRun(List<Line> lines) throws IOException {
+    lines.sort(Comparator.comparingLong(Line::position));
+    List<Block> blocks = new ArrayList<>();
     ByteWriter out = new ByteWriter(2 * BLOCK_BYTES);
-    for (int i = 0; i < held.size(); i++) {
-      Line line = held.get(i);
+    for (int i = 0; i < lines.size(); i++) {
+      Line line = lines.get(i);
       out.fixed64(line.position).fixed64(line.nameKey).varint(line.file).varint(line.number);
       out.bytes(line.bytes);
-      if (out.size() >= BLOCK_BYTES || i == held.size() - 1) {
-        run.blocks.add(write(out.toBytes()));
+      if (out.size() >= BLOCK_BYTES || i == lines.size() - 1) {
+        blocks.add(write(Zstd.compress(out.toBytes(), 1), out.size()));
         out.clear();
       }
     }
-    runs.add(run);
-    held.clear();
-    heldBytes = 0;
+    synchronized (this) {
+      runs.add(blocks);
+    }
   }
 
-  private Block write(byte[] plain) throws IOException {
-    ByteBuffer stored = ByteBuffer.wrap(Zstd.compress(plain, 1));
-    Block block = new Block(spill.position(), stored.remaining(), plain.length);
+  private synchronized Block write(byte[] compressed, int plainBytes) throws IOException {
+    ByteBuffer stored = ByteBuffer.wrap(compressed);
+    Block block = new Block(spill.position(), stored.remaining(), plainBytes);
     try {
       while (stored.hasRemaining()) {
         spill.write(stored);
@@ -106,19 +113,37 @@ final class LineSorter implements Closeable {
     return block;
   }
 
-  /** Gives all lines in order, once. */
-  synchronized void drainTo(LineConsumer consumer) throws IOException, InterruptedException {
-    writeRun();
-    PriorityQueue<Run> merging =
-        new PriorityQueue<>(Comparator.comparingLong(run -> run.current.position));
-    for (Run run : runs) {
-      if (run.advance()) {
-        merging.add(run);
-      }
+  /** All lines in order, once all are added. They can be read any number of times. */
+  Cursor sorted() throws IOException {
+    writeRun(takeHeld());
+    Cursor cursor = new Cursor();
+    for (List<Block> blocks : runs) {
+      cursor.advance(new Run(blocks));
     }
-    while (!merging.isEmpty()) {
+    return cursor;
+  }
+
+  /** Merges the runs. */
+  static final class Cursor {
+    private final PriorityQueue<Run> merging =
+        new PriorityQueue<>(Comparator.comparingLong(run -> run.current.position));
+
+    boolean hasNext() {
+      return !merging.isEmpty();
+    }
+
+    long nextPosition() {
+      return merging.element().current.position;
+    }
+
+    Line next() throws IOException {
       Run run = merging.remove();
-      consumer.accept(run.current);
+      Line line = run.current;
+      advance(run);
+      return line;
+    }
+
+    private void advance(Run run) throws IOException {
       if (run.advance()) {
         merging.add(run);
       }
@@ -126,9 +151,13 @@ final class LineSorter implements Closeable {
   }
 
   private final class Run {
-    final Deque<Block> blocks = new ArrayDeque<>();
+    final Deque<Block> blocks;
     ByteReader in = new ByteReader(new byte[0]);
     Line current;
+
+    Run(List<Block> blocks) {
+      this.blocks = new ArrayDeque<>(blocks);
+    }
 
     boolean advance() throws IOException {
       if (!in.hasMore()) {

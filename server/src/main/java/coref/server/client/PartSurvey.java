@@ -19,7 +19,7 @@ import java.util.List;
 
 /**
  * What a client learns of its part of a base, in bounded memory. While the files are read it draws
- * a sample, and counts words and names. If that shows several sources or a hot name, it needs to
+ * a sample, and counts words and names. If that shows several sources, it needs to
  * see the lines once more.
  */
 final class PartSurvey {
@@ -32,21 +32,31 @@ final class PartSurvey {
   /** A part may have this many of one name although no other part has any. */
   private static final int MIN_HOT_IN_PART = 64;
 
-  private final int part;
+  /** Of all parts together, though each has at least one. */
+ private static final int PARALLEL_UPLOADS = 8;
+
+ private final int part;
   private final int parts;
   private final TrainingSample sample = new TrainingSample(1);
   private final WordCounter words = new WordCounter();
   private final int[] names = new int[NAME_COUNTERS];
   private TrainingSampleBySource bySource;
-  private long hotCount;
+ private long counted;
+  
 
   PartSurvey(int part, int parts) {
     this.part = part;
     this.parts = parts;
   }
 
-  /** Returns the keys of their names. Several threads may call it. */
-  long[] count(List<Mention> mentions) {
+  /**
+   * For each of some mentions, the key of its name and its position in the load. They are equal,
+   * except that a name's further mentions are spread over the whole load once it has turned hot.
+   */
+  record Places(long[] nameKeys, long[] positions) {}
+
+  /** Several threads may call it. */
+  Places count(List<Mention> mentions) {
     long[] keys = new long[mentions.size()];
     ParsedName[] parsed = new ParsedName[keys.length];
     for (int i = 0; i < keys.length; i++) {
@@ -58,39 +68,46 @@ final class PartSurvey {
         keys[i] = NameOrder.UNREADABLE;
       }
     }
-    synchronized (this) {
+    long[] positions = new long[keys.length];
+ synchronized (this) {
+ long hot = Math.max(HOT_MENTIONS / parts, MIN_HOT_IN_PART) + counted / NAME_COUNTERS;
+ counted += keys.length;
       for (int i = 0; i < keys.length; i++) {
         int counter = (int) (keys[i] % NAME_COUNTERS);
         names[counter] += names[counter] < Integer.MAX_VALUE ? 1 : 0;
-        if (parsed[i] != null) {
+        positions[i] = names[counter] > hot ? spread(mentions.get(i), keys[i]) : keys[i];
+ if (parsed[i] != null) {
           words.offer(mentions.get(i), parsed[i]);
           sample.offer(mentions.get(i), parsed[i]);
         }
       }
     }
-    return keys;
+    return new Places(keys, positions);
+  }
+
+  /** Shards are ranges of the id's hash, and an epoch's mentions must not all fall on a few. */
+  private static long spread(Mention mention, long nameKey) {
+    return Hashes.of(Hashes.of(mention.id()), nameKey) >>> 1;
+  }
+
+  /** How many mentions the whole base has, if the other parts are as large as this one. */
+  synchronized long estimatedBase() {
+    return counted * parts;
   }
 
   /** Ends the counting. Returns whether all lines have to be {@linkplain #revisit revisited}. */
   boolean endCounting() {
     SourceClassifier sources = sample.sources();
     bySource = sources.count() == 1 ? null : new TrainingSampleBySource(sources, 1);
-    hotCount = Math.max(HOT_MENTIONS / parts, MIN_HOT_IN_PART) + sample.offered() / NAME_COUNTERS;
-    return bySource != null || Arrays.stream(names).anyMatch(count -> count > hotCount);
+    return bySource != null;
   }
 
-  /**
-   * Offers the line to the sample of its source, and returns it with its final position. A hot name
-   * is spread over the whole load.
-   */
-  Line revisit(Line line) {
-    if (bySource != null && line.nameKey() != NameOrder.UNREADABLE) {
+  /** Offers the line to the sample of its source. */
+  void revisit(Line line) {
+    if (line.nameKey() != NameOrder.UNREADABLE) {
       Mention mention = MentionJson.parse(line.bytes(), 0, line.bytes().length);
       bySource.samples().get(bySource.sources().of(mention)).offer(mention);
     }
-    return names[(int) (line.nameKey() % NAME_COUNTERS)] > hotCount
-        ? line.at(Hashes.of(line.bytes()) >>> 1)
-        : line;
   }
 
   /** Fails with a 409 if the service is no longer empty. */
@@ -110,14 +127,21 @@ final class PartSurvey {
     CorefClient.confirm(client.post("/v1/base/surveys", survey.toJson()), "status", "stored");
   }
 
-  private static List<Long> upload(byte[] bytes, CorefClient client)
+  private List<Long> upload(byte[] bytes, CorefClient client)
       throws IOException, InterruptedException {
-    List<Long> blobs = new ArrayList<>();
-    for (int from = 0; from < bytes.length; from += BaseEndpoints.MAX_CHUNK_BYTES) {
-      int to = Math.min(from + BaseEndpoints.MAX_CHUNK_BYTES, bytes.length);
-      byte[] chunk = Arrays.copyOfRange(bytes, from, to);
-      blobs.add(CorefClient.confirm(client.post("/v1/base/chunks", chunk), "blob").asLong());
+    int size = BaseEndpoints.MAX_CHUNK_BYTES;
+    Long[] blobs = new Long[(bytes.length + size - 1) / size];
+    try (ParallelTasks uploads = new ParallelTasks(Math.max(1, PARALLEL_UPLOADS / parts))) {
+      for (int i = 0; i < blobs.length; i++) {
+        int index = i;
+        byte[] chunk = Arrays.copyOfRange(bytes, i * size, Math.min((i + 1) * size, bytes.length));
+        uploads.start(
+            () ->
+                blobs[index] =
+                    CorefClient.confirm(client.post("/v1/base/chunks", chunk), "blob").asLong());
+      }
+      uploads.awaitAll();
     }
-    return blobs;
+    return List.of(blobs);
   }
 }

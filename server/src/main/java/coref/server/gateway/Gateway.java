@@ -104,7 +104,7 @@ public final class Gateway implements AutoCloseable {
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest, audit);
     AuditEndpoints auditEndpoints = new AuditEndpoints(access, restores, audit, uploads, blocking);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, uploads, blocking);
-    base = new BaseEndpoints(deployment.storage(), epochs, uploads, audit);
+    base = new BaseEndpoints(deployment, limits, epochs, uploads, audit);
     StaticPages pages = new StaticPages();
     routes =
         List.of(

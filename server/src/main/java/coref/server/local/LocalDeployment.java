@@ -45,7 +45,12 @@ record LocalDeployment(
 
   @Override
   public CompletableFuture<Long> backlogAllowed(long bearable, long wanted) {
-    return completedFuture(Math.min(bearable, mentionCapacity()));
+    return completedFuture(backlogThatFits(bearable));
+  }
+
+  @Override
+  public long mentionsResolving() {
+    return epochs.status().backlog();
   }
 
   @Override

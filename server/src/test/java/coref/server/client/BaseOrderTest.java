@@ -1,5 +1,6 @@
 package coref.server.client;
 
+import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.mentions.Mention;
@@ -24,7 +25,9 @@ final class BaseOrderTest {
         bytes[0] = (byte) number;
         sorter.addAll(List.of(new Line(random.nextLong(3000), 7, 1, number, bytes)));
       }
-      sorter.drainTo(sorted::add);
+      for (LineSorter.Cursor lines = sorter.sorted(); lines.hasNext(); ) {
+        sorted.add(lines.next());
+      }
     }
 
     assertThat(sorted.stream().map(Line::position).toList()).isSorted();
@@ -37,19 +40,15 @@ final class BaseOrderTest {
     List<Mention> hot = named("Wei Zhang", 3000);
     List<Mention> usual = named("Ann Lee", 1000);
     PartSurvey survey = new PartSurvey(0, 10);
-    survey.count(hot);
-    survey.count(usual);
-    assertThat(survey.endCounting()).isTrue();
+    
 
     assertThat(sixteenthsOf(hot, survey)).isEqualTo(16);
     assertThat(sixteenthsOf(usual, survey)).isOne();
   }
 
   private static long sixteenthsOf(List<Mention> mentions, PartSurvey survey) {
-    return mentions.stream()
-        .map(
-            it -> new Line(NameOrder.keyOf(it), NameOrder.keyOf(it), 0, 0, MentionJson.toBytes(it)))
-        .map(line -> survey.revisit(line).position() >>> 59)
+    return Arrays.stream(survey.count(mentions).positions())
+.map(position -> position >>> 59)
         .distinct()
         .count();
   }

@@ -473,6 +473,11 @@ final class GatewayFixture implements Deployment, AutoCloseable {
   }
 
   @Override
+  public long mentionsResolving() {
+    return 0;
+  }
+
+  @Override
   public long mentionCapacity() {
     return room;
   }

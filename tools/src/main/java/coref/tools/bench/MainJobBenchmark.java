@@ -1,5 +1,7 @@
 package coref.tools.bench;
 
+import com.google.common.collect.Iterables;
+import java.util.stream.LongStream;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
@@ -35,7 +37,10 @@ import java.util.function.Consumer;
  */
 public final class MainJobBenchmark {
   private static final int REQUEST_MENTIONS = 5000;
-  private static final long POLL_MILLIS = 25;
+  /** Between two looks at the newest snapshot, by any of the clients. */
+private static final long POLL_MILLIS = 25;
+
+private static final long MAX_POLL_MILLIS = 1000;
 
   /** How long to wait for the next epoch. */
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
@@ -82,7 +87,7 @@ public final class MainJobBenchmark {
     this.settings = settings;
     this.scratch = scratch;
     this.log = log;
-    client = service.client();
+    client = service.client(settings.part);
     parallel = Math.max(4, 2 * service.urls().size() / settings.part.count());
     snapshot = client.latest();
     CorpusSpec corpusSpec = settings.corpusSpec;
@@ -164,21 +169,31 @@ public final class MainJobBenchmark {
 
   /** The mentions are made as they are read, so only their sort needs the disk. */
   private void sendAsBase(long from, long to) throws IOException, InterruptedException {
-    IngestClient.LineFormat generated =
-        (file, lines) -> {
-          for (long next = from; next < to; next += REQUEST_MENTIONS) {
-            List<Mention> made = new ArrayList<>();
-            mentionSequence.forEach(next, Math.min(to, next + REQUEST_MENTIONS), made::add);
-            for (int i = 0; i < made.size(); i++) {
-              lines.accept(MentionJson.toBytes(made.get(i)), next + i + 1);
-            }
-          }
-        };
+    
     IngestClient ingest = new IngestClient(client, parallel);
     try (BaseClient base =
         new BaseClient(client, ingest, settings.part.index(), settings.part.count(), log)) {
-      base.read(List.of(Path.of("base")), generated);
+      base.read(List.of(Path.of("base")), (file, lines) -> generate(from, to, lines));
       base.send();
+      log.accept("all mentions are acknowledged");
+    }
+  }
+
+  /** Makes the lines on all cores, a request's worth on each at a time. */
+  private void generate(long from, long to, IngestClient.LineConsumer lines)
+      throws IOException, InterruptedException {
+    for (long next = from; next < to; ) {
+      List<List<byte[]>> made =
+          LongStream.iterate(next, first -> first < to, first -> first + REQUEST_MENTIONS)
+              .limit(Runtime.getRuntime().availableProcessors())
+              .boxed()
+              .toList()
+              .parallelStream()
+              .map(first -> mentionSequence.lines(first, Math.min(to, first + REQUEST_MENTIONS)))
+              .toList();
+      for (byte[] line : Iterables.concat(made)) {
+        lines.accept(line, ++next);
+      }
     }
   }
 
@@ -295,7 +310,7 @@ public final class MainJobBenchmark {
             "no epoch has followed %d in %d minutes; it has %,d of %,d mentions. See `coref status`."
                 .formatted(figure("epoch"), TIMEOUT.toMinutes(), figure("mentions"), mentions));
       }
-      Thread.sleep(POLL_MILLIS);
+      Thread.sleep(Math.min(MAX_POLL_MILLIS, POLL_MILLIS * settings.part.count()));
       long epoch = figure("epoch");
       snapshot = client.latest();
       since = figure("epoch") == epoch ? since : System.nanoTime();

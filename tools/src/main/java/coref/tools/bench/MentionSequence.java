@@ -1,5 +1,7 @@
 package coref.tools.bench;
 
+import java.util.ArrayList;
+import java.util.List;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.tools.corpus.SyntheticCorpus;
@@ -32,6 +34,12 @@ record MentionSequence(SyntheticCorpus corpus) {
   Mention get(long number) {
     int day = dayOf(number + 1);
     return corpus.mention(day, day == 0 ? number : number - through(day - 1)).mention();
+  }
+
+  List<byte[]> lines(long from, long to) {
+    List<byte[]> lines = new ArrayList<>();
+    forEach(from, to, mention -> lines.add(MentionJson.toBytes(mention)));
+    return lines;
   }
 
   byte[] ndjson(long from, long to) {

@@ -1,5 +1,8 @@
 package coref.tools.bench;
 
+import coref.tools.corpus.CorpusPart;
+import java.util.Collections;
+import java.util.ArrayList;
 import coref.server.client.CorefClient;
 import java.net.URI;
 import java.time.Duration;
@@ -15,7 +18,18 @@ import java.util.function.Supplier;
 public record ServiceUnderTest(List<URI> urls, String token, int cores, Supplier<Duration> cpu) {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
+  /** One of several clients can go on with two of its gateways lost. */
+  private static final int MIN_GATEWAYS = 3;
+
   CorefClient client() {
-    return new CorefClient(urls, token, TIMEOUT);
+    return client(CorpusPart.WHOLE);
+  }
+
+  /** A client of this part's share of the gateways, so that none is connected to every client. */
+  CorefClient client(CorpusPart part) {
+    List<URI> own = new ArrayList<>(urls);
+    Collections.rotate(own, (int) -part.from(urls.size()));
+    long share = Math.max(MIN_GATEWAYS, part.to(urls.size()) - part.from(urls.size()));
+    return new CorefClient(own.stream().limit(share).toList(), token, TIMEOUT);
   }
 }

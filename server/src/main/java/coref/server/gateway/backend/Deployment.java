@@ -34,6 +34,14 @@ public interface Deployment {
    */
   CompletableFuture<Long> backlogAllowed(long bearable, long wanted);
 
+  /** How much of that backlog the disks of all gateways have room for, if they are like this one's. */
+  default long backlogThatFits(long bearable) {
+    return Math.min(bearable, mentionCapacity());
+  }
+
+  /** How many mentions the epoch under way has taken up, or 0. May block. */
+  long mentionsResolving() throws IOException;
+
   /** How many mentions this node's disk can see through an epoch, and still fit a rebuild. */
   long mentionCapacity();
 

@@ -1,5 +1,7 @@
 package coref.server.gateway.base;
 
+import coref.server.gateway.http.GatewayLimits;
+import coref.server.gateway.backend.Deployment;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.schema.ResolutionState;
@@ -26,15 +28,22 @@ import java.util.concurrent.CompletableFuture;
 public final class BaseEndpoints implements AutoCloseable {
   public static final int MAX_CHUNK_BYTES = 1 << 20;
 
-  private final Storage storage;
+  /** The backlog holds the epoch under way and the next, whose sizes vary a little. */
+private static final double EPOCH_SHARE = 0.48;
+
+private final Deployment deployment;
+private final GatewayLimits limits;
+private final Storage storage;
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
   private final AuditTrail audit;
   private final BoundedThreadPool pool = BoundedThreadPool.lowPriority("base", 4);
 
   public BaseEndpoints(
-      Storage storage, SnapshotSelector epochs, RequestBodyReceiver uploads, AuditTrail audit) {
-    this.storage = storage;
+      Deployment deployment, GatewayLimits limits, SnapshotSelector epochs, RequestBodyReceiver uploads, AuditTrail audit) {
+    this.deployment = deployment;
+this.limits = limits;
+this.storage = deployment.storage();
     this.epochs = epochs;
     this.uploads = uploads;
     this.audit = audit;
@@ -42,20 +51,23 @@ public final class BaseEndpoints implements AutoCloseable {
 
   public CompletableFuture<ApiResponse> state(ApiRequest request) {
     return epochs.readLatest(
-        snapshot ->
-            snapshot.isEmpty()
-                ? pool.call(() -> describe(snapshot, StagedSurveys.countStored(storage.blobs())))
-                : completedFuture(describe(snapshot, 0)));
+        snapshot -> pool.call(() -> describe(snapshot)));
   }
 
-  private static ApiResponse describe(Manifest snapshot, int surveys) {
+  private ApiResponse describe(Manifest snapshot) throws IOException {
+    long resolving = deployment.mentionsResolving();
+    int surveys = snapshot.isEmpty() ? StagedSurveys.countStored(storage.blobs()) : 0;
+    long backlog = deployment.backlogThatFits(limits.backlogPerShard() * snapshot.sharding().shards());
     ResolutionState held = snapshot.resolution();
     return ApiResponse.object(
         json -> {
-          json.writeBooleanField("empty", snapshot.isEmpty());
+          json.writeNumberField("epoch", snapshot.epoch());
+json.writeBooleanField("empty", snapshot.isEmpty());
           json.writeNumberField("surveys", surveys);
           json.writeNumberField("mentions", held.mentions());
           json.writeNumberField("fitted_to", held.model() == null ? 0 : held.model().corpusSize());
+ json.writeNumberField("resolving", resolving);
+ json.writeNumberField("epoch_size", (long) (EPOCH_SHARE * backlog));
         });
   }
 

@@ -1,0 +1,68 @@
+package coref.server.client;
+
+import java.io.IOException;
+
+/**
+ * Keeps the clients of a base at the same place in the order of names, so that all parts' mentions
+ * of a name meet in one epoch. They never talk to each other: each sends as far as the share of the
+ * base that the distributor has taken up, and one epoch more.
+ *
+ * <p>A part that is missing or slow holds that share back. So a client also goes on, by one epoch,
+ * whenever all that it has sent is published. See journal/clients-in-step.md.
+ */
+final class PartPacer {
+  /** A shorter advance than this share of an epoch is not worth the epoch's stages. */
+  private static final double MIN_ADVANCE = 0.25;
+
+  /** The last epoch may be larger by this share, so that no small one follows it. */
+  private static final double MAX_REMAINDER = 0.1;
+
+  /**
+   * How far the load has come. The sizes are shares of the whole base.
+   *
+   * @param takenUp what the newest snapshot holds, with the epoch under way
+   * @param epochSize what fills an epoch
+   */
+  record Progress(long epoch, double takenUp, double epochSize) {}
+
+  /** What a client can learn of the service. */
+  interface Service {
+    Progress progress() throws IOException, InterruptedException;
+
+    /** Whether this epoch is known to lack some of what this client has sent. */
+    boolean lacksSent(long epoch) throws InterruptedException;
+
+    /** Waits between two looks at the progress. */
+    void pause() throws InterruptedException;
+  }
+
+  private final Service service;
+  private double limit;
+
+  PartPacer(Service service) {
+    this.service = service;
+  }
+
+  /** Whether a line at this position in the order may be sent now. */
+  boolean allows(long position) {
+    return limit >= 1 || position * 0x1p-63 < limit;
+  }
+
+  /** Waits until the limit moves on. All that was sent has to be acknowledged by now. */
+  void advance() throws IOException, InterruptedException {
+    Progress now = service.progress();
+    long surelyPublished = now.epoch + 2;
+    while (!hasMovedOn(now) && now.epoch < surelyPublished && service.lacksSent(now.epoch)) {
+      service.pause();
+      now = service.progress();
+    }
+    limit = (hasMovedOn(now) ? now.takenUp : limit) + now.epochSize;
+    if (limit + MAX_REMAINDER * now.epochSize >= 1) {
+      limit = 1;
+    }
+  }
+
+  private boolean hasMovedOn(Progress now) {
+    return now.takenUp + now.epochSize >= limit + MIN_ADVANCE * now.epochSize;
+  }
+}

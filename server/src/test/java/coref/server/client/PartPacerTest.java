@@ -1,0 +1,112 @@
+package coref.server.client;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.SplittableRandom;
+import java.util.stream.Stream;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
+
+/** Clients of unequal speeds and a distributor, which take turns in one thread. */
+final class PartPacerTest {
+  private static final int PARTS = 1000;
+
+  /** Each part has one mention of each name. */
+  private static final int NAMES = 512;
+
+  private static final int EPOCHS = 16;
+  private static final int TICKS_PER_EPOCH = 60;
+  private static final int QUIET_TICKS = 3;
+
+  /** The names of the mentions in each cut. */
+  private final List<List<Integer>> cuts = new ArrayList<>();
+
+  private List<Integer> waiting = new ArrayList<>();
+  private long published;
+  private long takenUp;
+
+  @ParameterizedTest
+  @ValueSource(longs = {1, 2, 3})
+  void allMentionsOfANameMeetInOneEpoch(long seed) throws Exception {
+    load(PARTS, seed);
+    assertThat(takenUp).isEqualTo(PARTS * NAMES);
+    assertThat(cuts).hasSize(EPOCHS);
+    assertThat(cuts.stream().mapToInt(cut -> new HashSet<>(cut).size()).sum()).isEqualTo(NAMES);
+  }
+
+  @ParameterizedTest
+  @ValueSource(ints = {1, 500, 800, 999})
+  void thePartsThatAreLeftFinishInFewEpochs(int alive) throws Exception {
+    load(alive, alive);
+    assertThat(takenUp).isEqualTo(alive * (long) NAMES);
+    assertThat(cuts).hasSizeLessThanOrEqualTo(2 * EPOCHS);
+  }
+
+  private void load(int parts, long seed) throws Exception {
+    SplittableRandom random = new SplittableRandom(seed);
+    List<Client> clients =
+        Stream.generate(() -> new Client(random.nextInt(1, 20))).limit(parts).toList();
+    int busy = 0;
+    int quiet = 0;
+    for (int tick = 0; tick < 5 * EPOCHS * TICKS_PER_EPOCH; tick++) {
+      int before = waiting.size();
+      for (Client client : clients) {
+        client.tick();
+      }
+      quiet = waiting.size() == before ? quiet + 1 : 0;
+      boolean ended = busy > 0 && --busy == 0;
+      published += ended ? 1 : 0;
+      if (busy == 0 && !waiting.isEmpty() && (ended || quiet >= QUIET_TICKS)) {
+        cuts.add(waiting);
+        takenUp += waiting.size();
+        waiting = new ArrayList<>();
+        busy = TICKS_PER_EPOCH;
+      }
+    }
+  }
+
+  private final class Client implements PartPacer.Service {
+    private final InterruptedException endOfTurn = new InterruptedException();
+
+    private final PartPacer pacer = new PartPacer(this);
+    private final int speed;
+    private int next;
+    private long epochOfLastSent;
+
+    Client(int speed) {
+      this.speed = speed;
+    }
+
+    void tick() throws Exception {
+      for (int sent = 0; sent < speed && next < NAMES; sent++) {
+        try {
+          while (!pacer.allows(Long.MAX_VALUE / (2 * NAMES) * (2 * next + 1))) {
+            pacer.advance();
+          }
+        } catch (InterruptedException paused) {
+          return;
+        }
+        waiting.add(next++);
+        epochOfLastSent = cuts.size() + 1L;
+      }
+    }
+
+    @Override
+    public PartPacer.Progress progress() {
+      return new PartPacer.Progress(published, (double) takenUp / PARTS / NAMES, 1.0 / EPOCHS);
+    }
+
+    @Override
+    public boolean lacksSent(long epoch) {
+      return epoch < epochOfLastSent;
+    }
+
+    @Override
+    public void pause() throws InterruptedException {
+      throw endOfTurn;
+    }
+  }
+}
