@@ -47,15 +47,16 @@ record BaseLoad(BaseSurvey survey) {
           ? Optional.of(new BaseLoad(null))
           : Optional.empty();
     }
-    return failures < MAX_FAILURES && isExpected(base, storage)
-            && isSorted(cut, storage.log())
+    return failures < MAX_FAILURES && isExpected(base, storage) && isSorted(cut, storage.log())
         ? StagedSurveys.newest(storage.blobs()).map(BaseLoad::new)
         : Optional.empty();
   }
 
   /** Whether a base has been announced, and some of it is still to come. */
   static boolean isExpected(Manifest published, Storage storage) throws IOException {
-    return published.isEmpty() ? StagedSurveys.countStored(storage.blobs()) > 0 : awaitsMore(published.resolution());
+    return published.isEmpty()
+        ? StagedSurveys.countStored(storage.blobs()) > 0
+        : awaitsMore(published.resolution());
   }
 
   private static boolean awaitsMore(ResolutionState held) {

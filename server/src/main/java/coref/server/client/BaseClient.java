@@ -1,6 +1,5 @@
 package coref.server.client;
 
-import java.util.function.LongPredicate;
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
@@ -15,12 +14,14 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
+import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
 
 /**
  * Sends one part of a base. It surveys the files, sorts them by name on disk, uploads the survey,
- * waits for those of the other parts, and sends the mentions in order as ordinary requests, in step with the other parts. The
- * service fits its first model to the surveys, so the load needs no refit.
+ * waits for those of the other parts, and sends the mentions in order as ordinary requests, in step
+ * with the other parts. The service fits its first model to the surveys, so the load needs no
+ * refit.
  *
  * <p>Any step may be repeated, so a load that has failed is resumed by running it again.
  */
@@ -32,10 +33,10 @@ public final class BaseClient implements Closeable {
 
   private static final long MIN_POLL_MILLIS = 500;
 
-/** Full disks allow no epoch at all. The client then sends anyway, and is told to wait. */
- private static final double MIN_EPOCH_SHARE = 1e-4;
+  /** Full disks allow no epoch at all. The client then sends anyway, and is told to wait. */
+  private static final double MIN_EPOCH_SHARE = 1e-4;
 
-/** The least time without a further survey after which the missing parts are not waited for. */
+  /** The least time without a further survey after which the missing parts are not waited for. */
   private static final Duration MIN_PART_TIMEOUT = Duration.ofSeconds(30);
 
   private final CorefClient client;
@@ -120,7 +121,14 @@ public final class BaseClient implements Closeable {
   private List<Line> linesOf(IngestBatch batch, PartSurvey.Places places) {
     int file = files.indexOf(batch.file(0));
     return IntStream.range(0, batch.lines().size())
-        .mapToObj(i -> new Line(places.positions()[i], places.nameKeys()[i], file, batch.number(i), batch.lines().get(i)))
+        .mapToObj(
+            i ->
+                new Line(
+                    places.positions()[i],
+                    places.nameKeys()[i],
+                    file,
+                    batch.number(i),
+                    batch.lines().get(i)))
         .toList();
   }
 
@@ -181,7 +189,8 @@ public final class BaseClient implements Closeable {
   }
 
   /** Rows that replace those of earlier loads go in requests of their own. */
-  private void sendInOrder(LineSorter.Cursor lines, LongPredicate allowed, IngestClient.BatchConsumer batches)
+  private void sendInOrder(
+      LineSorter.Cursor lines, LongPredicate allowed, IngestClient.BatchConsumer batches)
       throws IOException, InterruptedException {
     Request plain = new Request(files, false, batches);
     Request replacing = new Request(files, true, batches);
@@ -202,7 +211,10 @@ public final class BaseClient implements Closeable {
     @Override
     public PartPacer.Progress progress() throws IOException, InterruptedException {
       JsonNode state = stateOf(client);
-      double base = (double) Math.max(1, isEmpty(state) ? survey.estimatedBase() : state.path("fitted_to").asLong());
+      double base =
+          (double)
+              Math.max(
+                  1, isEmpty(state) ? survey.estimatedBase() : state.path("fitted_to").asLong());
       return new PartPacer.Progress(
           state.path("epoch").asLong(),
           (state.path("mentions").asDouble() + state.path("resolving").asDouble()) / base,

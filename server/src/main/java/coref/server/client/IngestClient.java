@@ -282,7 +282,8 @@ public final class IngestClient {
     return Coverage.HELD;
   }
 
-  private Coverage coverage(AcknowledgingGateway acknowledger, long epoch) throws InterruptedException {
+  private Coverage coverage(AcknowledgingGateway acknowledger, long epoch)
+      throws InterruptedException {
     JsonNode backlog;
     try {
       backlog = client.pinnedTo(acknowledger.url()).get("/v1/backlog");
@@ -292,7 +293,9 @@ public final class IngestClient {
     if (!backlog.path("gateway").asText().equals(acknowledger.gateway())) {
       return Coverage.UNKNOWN;
     }
-    return epoch(backlog) != epoch || backlog.path("waiting").asLong() > 0 ? Coverage.WAITING : Coverage.HELD;
+    return epoch(backlog) != epoch || backlog.path("waiting").asLong() > 0
+        ? Coverage.WAITING
+        : Coverage.HELD;
   }
 
   private static long epoch(JsonNode answer) {

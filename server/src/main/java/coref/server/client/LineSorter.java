@@ -38,8 +38,6 @@ final class LineSorter implements Closeable {
    */
   record Line(long position, long nameKey, int file, long number, byte[] bytes) {}
 
-  
-
   private record Block(long offset, int storedBytes, int plainBytes) {}
 
   private final long runBytes;

@@ -19,8 +19,8 @@ import java.util.List;
 
 /**
  * What a client learns of its part of a base, in bounded memory. While the files are read it draws
- * a sample, and counts words and names. If that shows several sources, it needs to
- * see the lines once more.
+ * a sample, and counts words and names. If that shows several sources, it needs to see the lines
+ * once more.
  */
 final class PartSurvey {
   /** Names share a counter if their keys end in the same bits. */
@@ -33,16 +33,15 @@ final class PartSurvey {
   private static final int MIN_HOT_IN_PART = 64;
 
   /** Of all parts together, though each has at least one. */
- private static final int PARALLEL_UPLOADS = 8;
+  private static final int PARALLEL_UPLOADS = 8;
 
- private final int part;
+  private final int part;
   private final int parts;
   private final TrainingSample sample = new TrainingSample(1);
   private final WordCounter words = new WordCounter();
   private final int[] names = new int[NAME_COUNTERS];
   private TrainingSampleBySource bySource;
- private long counted;
-  
+  private long counted;
 
   PartSurvey(int part, int parts) {
     this.part = part;
@@ -69,14 +68,14 @@ final class PartSurvey {
       }
     }
     long[] positions = new long[keys.length];
- synchronized (this) {
- long hot = Math.max(HOT_MENTIONS / parts, MIN_HOT_IN_PART) + counted / NAME_COUNTERS;
- counted += keys.length;
+    synchronized (this) {
+      long hot = Math.max(HOT_MENTIONS / parts, MIN_HOT_IN_PART) + counted / NAME_COUNTERS;
+      counted += keys.length;
       for (int i = 0; i < keys.length; i++) {
         int counter = (int) (keys[i] % NAME_COUNTERS);
         names[counter] += names[counter] < Integer.MAX_VALUE ? 1 : 0;
         positions[i] = names[counter] > hot ? spread(mentions.get(i), keys[i]) : keys[i];
- if (parsed[i] != null) {
+        if (parsed[i] != null) {
           words.offer(mentions.get(i), parsed[i]);
           sample.offer(mentions.get(i), parsed[i]);
         }

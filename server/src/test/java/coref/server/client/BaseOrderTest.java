@@ -1,13 +1,11 @@
 package coref.server.client;
 
-import java.util.Arrays;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.mentions.Mention;
-import coref.model.mentions.MentionJson;
 import coref.server.client.LineSorter.Line;
-import coref.store.base.NameOrder;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Map;
 import java.util.SplittableRandom;
@@ -40,7 +38,6 @@ final class BaseOrderTest {
     List<Mention> hot = named("Wei Zhang", 3000);
     List<Mention> usual = named("Ann Lee", 1000);
     PartSurvey survey = new PartSurvey(0, 10);
-    
 
     assertThat(sixteenthsOf(hot, survey)).isEqualTo(16);
     assertThat(sixteenthsOf(usual, survey)).isOne();
@@ -48,7 +45,7 @@ final class BaseOrderTest {
 
   private static long sixteenthsOf(List<Mention> mentions, PartSurvey survey) {
     return Arrays.stream(survey.count(mentions).positions())
-.map(position -> position >>> 59)
+        .map(position -> position >>> 59)
         .distinct()
         .count();
   }

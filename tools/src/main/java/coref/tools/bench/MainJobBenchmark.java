@@ -1,11 +1,8 @@
 package coref.tools.bench;
 
-import com.google.common.collect.Iterables;
-import java.util.stream.LongStream;
 import com.fasterxml.jackson.databind.JsonNode;
+import com.google.common.collect.Iterables;
 import coref.model.mentions.BadInputException;
-import coref.model.mentions.Mention;
-import coref.model.mentions.MentionJson;
 import coref.server.client.BaseClient;
 import coref.server.client.CorefClient;
 import coref.server.client.ErrorResponseException;
@@ -30,6 +27,7 @@ import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
 import java.util.function.Consumer;
+import java.util.stream.LongStream;
 
 /**
  * One run of the overnight catch-up, through the public API alone. A service that holds the base
@@ -37,10 +35,11 @@ import java.util.function.Consumer;
  */
 public final class MainJobBenchmark {
   private static final int REQUEST_MENTIONS = 5000;
-  /** Between two looks at the newest snapshot, by any of the clients. */
-private static final long POLL_MILLIS = 25;
 
-private static final long MAX_POLL_MILLIS = 1000;
+  /** Between two looks at the newest snapshot, by any of the clients. */
+  private static final long POLL_MILLIS = 25;
+
+  private static final long MAX_POLL_MILLIS = 1000;
 
   /** How long to wait for the next epoch. */
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
@@ -169,7 +168,7 @@ private static final long MAX_POLL_MILLIS = 1000;
 
   /** The mentions are made as they are read, so only their sort needs the disk. */
   private void sendAsBase(long from, long to) throws IOException, InterruptedException {
-    
+
     IngestClient ingest = new IngestClient(client, parallel);
     try (BaseClient base =
         new BaseClient(client, ingest, settings.part.index(), settings.part.count(), log)) {

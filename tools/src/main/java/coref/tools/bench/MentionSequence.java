@@ -1,11 +1,11 @@
 package coref.tools.bench;
 
-import java.util.ArrayList;
-import java.util.List;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.tools.corpus.SyntheticCorpus;
 import java.io.ByteArrayOutputStream;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.function.Consumer;
 
 /** A corpus as one sequence of mentions: the base, then each day. */

@@ -1,11 +1,11 @@
 package coref.tools.bench;
 
-import coref.tools.corpus.CorpusPart;
-import java.util.Collections;
-import java.util.ArrayList;
 import coref.server.client.CorefClient;
+import coref.tools.corpus.CorpusPart;
 import java.net.URI;
 import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Collections;
 import java.util.List;
 import java.util.function.Supplier;
 

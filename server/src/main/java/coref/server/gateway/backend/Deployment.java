@@ -34,7 +34,9 @@ public interface Deployment {
    */
   CompletableFuture<Long> backlogAllowed(long bearable, long wanted);
 
-  /** How much of that backlog the disks of all gateways have room for, if they are like this one's. */
+  /**
+   * How much of that backlog the disks of all gateways have room for, if they are like this one's.
+   */
   default long backlogThatFits(long bearable) {
     return Math.min(bearable, mentionCapacity());
   }

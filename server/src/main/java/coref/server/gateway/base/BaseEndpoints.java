@@ -1,15 +1,13 @@
 package coref.server.gateway.base;
 
-import coref.server.gateway.http.GatewayLimits;
-import coref.server.gateway.backend.Deployment;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-
 import coref.inference.schema.ResolutionState;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
+import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ProblemException;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.BlobStore;
@@ -29,45 +27,49 @@ public final class BaseEndpoints implements AutoCloseable {
   public static final int MAX_CHUNK_BYTES = 1 << 20;
 
   /** The backlog holds the epoch under way and the next, whose sizes vary a little. */
-private static final double EPOCH_SHARE = 0.48;
+  private static final double EPOCH_SHARE = 0.48;
 
-private final Deployment deployment;
-private final GatewayLimits limits;
-private final Storage storage;
+  private final Deployment deployment;
+  private final GatewayLimits limits;
+  private final Storage storage;
   private final SnapshotSelector epochs;
   private final RequestBodyReceiver uploads;
   private final AuditTrail audit;
   private final BoundedThreadPool pool = BoundedThreadPool.lowPriority("base", 4);
 
   public BaseEndpoints(
-      Deployment deployment, GatewayLimits limits, SnapshotSelector epochs, RequestBodyReceiver uploads, AuditTrail audit) {
+      Deployment deployment,
+      GatewayLimits limits,
+      SnapshotSelector epochs,
+      RequestBodyReceiver uploads,
+      AuditTrail audit) {
     this.deployment = deployment;
-this.limits = limits;
-this.storage = deployment.storage();
+    this.limits = limits;
+    this.storage = deployment.storage();
     this.epochs = epochs;
     this.uploads = uploads;
     this.audit = audit;
   }
 
   public CompletableFuture<ApiResponse> state(ApiRequest request) {
-    return epochs.readLatest(
-        snapshot -> pool.call(() -> describe(snapshot)));
+    return epochs.readLatest(snapshot -> pool.call(() -> describe(snapshot)));
   }
 
   private ApiResponse describe(Manifest snapshot) throws IOException {
     long resolving = deployment.mentionsResolving();
     int surveys = snapshot.isEmpty() ? StagedSurveys.countStored(storage.blobs()) : 0;
-    long backlog = deployment.backlogThatFits(limits.backlogPerShard() * snapshot.sharding().shards());
+    long backlog =
+        deployment.backlogThatFits(limits.backlogPerShard() * snapshot.sharding().shards());
     ResolutionState held = snapshot.resolution();
     return ApiResponse.object(
         json -> {
           json.writeNumberField("epoch", snapshot.epoch());
-json.writeBooleanField("empty", snapshot.isEmpty());
+          json.writeBooleanField("empty", snapshot.isEmpty());
           json.writeNumberField("surveys", surveys);
           json.writeNumberField("mentions", held.mentions());
           json.writeNumberField("fitted_to", held.model() == null ? 0 : held.model().corpusSize());
- json.writeNumberField("resolving", resolving);
- json.writeNumberField("epoch_size", (long) (EPOCH_SHARE * backlog));
+          json.writeNumberField("resolving", resolving);
+          json.writeNumberField("epoch_size", (long) (EPOCH_SHARE * backlog));
         });
   }
 
