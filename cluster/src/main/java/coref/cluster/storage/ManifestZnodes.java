@@ -1,5 +1,12 @@
 package coref.cluster.storage;
 
+import coref.store.snapshot.Manifest;
+import coref.cluster.manifests.ManifestPageWriter;
+import coref.store.snapshot.SegmentStacks;
+import coref.store.snapshot.Segment;
+import java.util.concurrent.Callable;
+import org.apache.zookeeper.ZooKeeper;
+import coref.cluster.manifests.ManifestPageReader;
 import static coref.cluster.storage.EpochPointerState.MANIFESTS;
 import static coref.cluster.storage.EpochPointerState.manifestZnode;
 import static coref.cluster.storage.EpochPointerState.outlineZnode;
@@ -10,6 +17,8 @@ import coref.model.codec.Hashes;
 import coref.store.BlobStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
+import java.lang.ref.SoftReference;
+import coref.cluster.manifests.PageIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
@@ -18,33 +27,26 @@ import org.apache.zookeeper.Op;
 
 /**
  * Where a retained manifest's bytes are, so that neither their size nor their number can overflow
- * ZooKeeper. The two znodes of an epoch hold one of these:
+ * ZooKeeper. An epoch has two znodes. One holds its outline, or the id of its <em>archive</em>: a
+ * blob with the outline and the segments. The other holds one of these:
  *
  * <ul>
- *   <li>the manifest and its outline;
- *   <li>the name of the manifest's <em>parts</em>, which are znodes too, and its outline;
- *   <li>the id of an <em>archive</em>: a blob with both.
+ *   <li>the digest of its stacks, which are in {@linkplain PageIndex pages};
+ *   <li>the whole manifest, as for epoch 0 and for the epochs of earlier releases;
+ *   <li>the name of such a manifest's <em>parts</em>, which are znodes too, or its archive's id.
  * </ul>
  *
- * <p>The newest epochs are never archived. A manifest that is lost with three bookies would take
- * with it all that a salvage could have saved.
+ * <p>Nothing that the newest epochs need is archived. A manifest that is lost with three bookies
+ * would take with it all that a salvage could have saved.
  */
 final class ManifestZnodes {
   static final String PARTS = "/coref/manifest-parts";
-
-  /** No transaction is larger, so none keeps the voters from the others for long. */
-  static final int PART_BYTES = 1 << 20;
-
-  /** What the manifests that are not archived may take of a voter's heap. */
-  private static final long BUDGET_BYTES = 16 << 20;
-
-  /** Readers go on reading the one before while the newest is staged. */
-  private static final int MIN_UNARCHIVED = 2;
 
   /** First bytes. That of a manifest or an outline is gzip's. */
   private static final byte IN_PARTS = 1;
 
   private static final byte ARCHIVED = 2;
+  private static final byte IN_PAGES = 3;
 
   /** Fails if there is no such znode. */
   interface ZnodeReader {
@@ -53,25 +55,22 @@ final class ManifestZnodes {
 
   private final ZnodeReader znodes;
   private final BlobStore blobs;
+  private final ManifestPageReader pages;
 
-  ManifestZnodes(ZnodeReader znodes, BlobStore blobs) {
+  /** The sessions supplied are those that the reader has last used. */
+  ManifestZnodes(ZnodeReader znodes, Callable<ZooKeeper> sessions, BlobStore blobs) {
     this.znodes = znodes;
     this.blobs = blobs;
+    this.pages = new ManifestPageReader(sessions, blobs);
   }
 
-  /** What the manifest's znode holds at first. */
-  static byte[] valueOf(byte[] manifest) {
-    return manifest.length <= PART_BYTES
-        ? manifest
-        : new ByteWriter()
-            .varint(IN_PARTS)
-            .fixed64(Hashes.of(manifest))
-            .varint((manifest.length + PART_BYTES - 1) / PART_BYTES)
-            .toBytes();
+  /** What the znode of a manifest holds whose stacks are in pages. */
+  static byte[] valueOf(Manifest manifest) {
+    return new ByteWriter().varint(IN_PAGES).fixed64(manifest.stacks().digest()).toBytes();
   }
 
   /** The znodes of its parts, in order. None if the value is the manifest itself. */
-  static List<String> partsOf(long epoch, byte[] value) {
+  private static List<String> partsOf(long epoch, byte[] value) {
     List<String> parts = new ArrayList<>();
     if (value[0] == IN_PARTS) {
       ByteReader in = afterKind(value);
@@ -83,22 +82,42 @@ final class ManifestZnodes {
     return parts;
   }
 
-  static byte[] part(byte[] manifest, int index) {
-    int from = index * PART_BYTES;
-    return Arrays.copyOfRange(manifest, from, Math.min(manifest.length, from + PART_BYTES));
-  }
-
   static long epochOfPart(String name) {
     return Long.parseLong(name.substring(0, name.indexOf('_')));
   }
 
-  /** How many epochs of this size stay in ZooKeeper. */
-  static long unarchivedEpochs(long bytesOfEach) {
-    return Math.max(MIN_UNARCHIVED, BUDGET_BYTES / bytesOfEach);
+  SegmentStacks.SegmentFetcher segmentsOf(long epoch) {
+    return new SegmentStacks.SegmentFetcher() {
+      @Override
+      public SegmentStacks fetch() throws IOException {
+        byte[] value = znodes.read(manifestZnode(epoch));
+        return value[0] == IN_PAGES
+            ? pages.stacks(epoch, afterKind(value).fixed64())
+            : parseWhole(value);
+      }
+
+      @Override
+      public List<Segment> fetch(int shard, long digest) throws IOException {
+        return znodes.read(manifestZnode(epoch))[0] == IN_PAGES
+            ? pages.stack(epoch, digest, shard)
+            : SegmentStacks.SegmentFetcher.super.fetch(shard, digest);
+      }
+
+      /** A server asks for one shard after another. */
+      private SoftReference<SegmentStacks> parsed = new SoftReference<>(null);
+
+      private synchronized SegmentStacks parseWhole(byte[] value) throws IOException {
+        SegmentStacks stacks = parsed.get();
+        if (stacks == null) {
+          stacks = Manifest.fromBytes(whole(epoch, value)).stacks();
+          parsed = new SoftReference<>(stacks);
+        }
+        return stacks;
+      }
+    };
   }
 
-  byte[] manifest(long epoch) throws IOException {
-    byte[] value = znodes.read(manifestZnode(epoch));
+  private byte[] whole(long epoch, byte[] value) throws IOException {
     if (value[0] == IN_PARTS) {
       try {
         ByteArrayOutputStream whole = new ByteArrayOutputStream();
@@ -138,17 +157,26 @@ final class ManifestZnodes {
    * @param next the epoch that is published with its use. Until then the collector spares it
    */
   long storeArchive(long epoch, long next) throws IOException {
-    return blobs.write(
-        new ByteWriter().bytes(outline(epoch)).bytes(manifest(epoch)).toBytes(), next);
+    ByteWriter archive = new ByteWriter().bytes(outline(epoch));
+    byte[] value = znodes.read(manifestZnode(epoch));
+    if (value[0] == IN_PAGES) {
+      pages.appendPages(epoch, archive);
+    } else {
+      archive.bytes(whole(epoch, value));
+    }
+    return blobs.write(archive.toBytes(), next);
   }
 
   /** The changes that put in use the archive of the first epoch that has none. */
-  static List<Op> useArchive(long epoch, long blob) {
+  static List<Op> useArchive(long epoch, long blob, ManifestPageWriter pages) throws IOException {
     byte[] value = new ByteWriter().varint(ARCHIVED).fixed64(blob).toBytes();
-    return List.of(
-        Op.setData(manifestZnode(epoch), value, -1),
-        Op.setData(outlineZnode(epoch), value, -1),
-        Op.setData(MANIFESTS, new ByteWriter().varint(epoch + 1).toBytes(), -1));
+    List<Op> changes = new ArrayList<>(pages.useArchive(epoch, blob));
+    if (changes.isEmpty()) {
+      changes.add(Op.setData(manifestZnode(epoch), value, -1));
+    }
+    changes.add(Op.setData(outlineZnode(epoch), value, -1));
+    changes.add(Op.setData(MANIFESTS, new ByteWriter().varint(epoch + 1).toBytes(), -1));
+    return changes;
   }
 
   /** The blob of an epoch that is archived. */

@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import coref.cluster.manifests.PageIndex;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
@@ -126,7 +127,7 @@ class ClusterStorageTest extends StorageContract {
         ClusterStorage reader = ClusterStorage.open(fixture.node(1), curator)) {
       Manifest before = storage.pointer().latest();
       List<Manifest> published = new ArrayList<>();
-      for (int segments : List.of(600_000, 250_000, 250_000, 1)) {
+      for (int segments : List.of(600_000, 200_000, 200_000, 1)) {
         List<List<Segment>> stacks = new ArrayList<>(before.segments());
         stacks.set(0, Stream.generate(() -> randomSegment(random)).limit(segments).toList());
         long epoch = before.epoch() + published.size() + 1;
@@ -139,8 +140,8 @@ class ClusterStorageTest extends StorageContract {
         storage.pointer().publish(published.get(published.size() - 1));
       }
       assertThat(published.get(0).toBytes().length).isGreaterThan(16 << 20);
-      assertThat(curator.getChildren().forPath(ManifestZnodes.PARTS))
-          .noneMatch(part -> ManifestZnodes.epochOfPart(part) == published.get(0).epoch());
+      assertThat(curator.getChildren().forPath(PageIndex.ROOT + "/" + published.get(0).epoch()))
+          .isEmpty();
       assertThat(storage.pointer().manifestBlobs()).hasSize(1);
       for (Manifest manifest : published) {
         Manifest read = reader.pointer().at(manifest.epoch()).orElseThrow();
@@ -149,6 +150,77 @@ class ClusterStorageTest extends StorageContract {
 
       storage.pointer().retireBefore(published.get(3).epoch());
       assertThat(storage.pointer().manifestBlobs()).isEmpty();
+    }
+  }
+
+  @Test
+  void aSmallEpochStoresLittleAndEveryRetainedOneKeepsItsChain() throws Exception {
+    Random random = new Random(2);
+    try (Storage storage = open()) {
+      EpochPointer pointer = storage.pointer();
+      Manifest before = pointer.latest();
+      List<List<Segment>> stacks = new ArrayList<>();
+      for (int shard = 0; shard < 130; shard++) {
+        stacks.add(Stream.generate(() -> randomSegment(random)).limit(20).toList());
+      }
+      List<Manifest> published = new ArrayList<>();
+      for (int i = 0; i < 150; i++) {
+        stacks.set(random.nextInt(stacks.size()), List.of(randomSegment(random)));
+        published.add(after(pointer.latest()).withSegments(stacks));
+        pointer.publish(published.get(i));
+      }
+      long stored = 0;
+      for (Manifest manifest : published) {
+        String folder = PageIndex.ROOT + "/" + manifest.epoch();
+        for (String part : curator.getChildren().forPath(folder)) {
+          stored += curator.checkExists().forPath(folder + "/" + part).getDataLength();
+        }
+      }
+      assertThat(stored).isLessThan(5L * published.get(0).toBytes().length);
+
+      Manifest held = published.get(70);
+      pointer.retireBefore(published.get(145).epoch(), Set.of(held.epoch()));
+      EpochPointer reader = fixture.storage(1).pointer();
+      for (int retained : List.of(70, 149, 145, 146)) {
+        Manifest manifest = published.get(retained);
+        Manifest read = reader.at(manifest.epoch()).orElseThrow();
+        assertThat(read.stacks().stack(129)).isEqualTo(manifest.segments().get(129));
+        assertThat(read.segments()).isEqualTo(manifest.segments());
+      }
+      pointer.retireBefore(published.get(149).epoch());
+      assertThat(curator.getChildren().forPath(PageIndex.ROOT)).hasSizeBetween(2, 64);
+
+      Manifest next = after(pointer.latest());
+      ErasureState purged = new ErasureState(1, 1, 1, 1, 1, next.epoch(), 0, false, 1, null, 0);
+      pointer.publish(next.with(next.provenance().with(purged)));
+      pointer.retireBefore(next.epoch());
+      assertThat(curator.getChildren().forPath(PageIndex.ROOT)).hasSize(1);
+      pointer.publish(after(next).withSegments(before.segments()));
+    }
+  }
+
+  @Test
+  void anArchiveOutlastsItsEpochWhileARetainedOneBuildsOnIt() throws Exception {
+    Random random = new Random(3);
+    try (Storage storage = open()) {
+      EpochPointer pointer = storage.pointer();
+      Manifest before = pointer.latest();
+      List<Segment> large = Stream.generate(() -> randomSegment(random)).limit(600_000).toList();
+      Manifest base = after(before).withSegments(List.of(large, List.of(), List.of()));
+      Manifest built = after(base).withSegments(List.of(large, large.subList(0, 1), List.of()));
+      pointer.publish(base);
+      pointer.retireBefore(base.epoch());
+      pointer.publish(built);
+      for (int i = 0; i < 2; i++) {
+        pointer.publish(after(pointer.latest()).withSegments(before.segments()));
+      }
+      pointer.retireBefore(built.epoch());
+
+      assertThat(pointer.manifestBlobs()).hasSize(1);
+      Manifest read = fixture.storage(1).pointer().at(built.epoch()).orElseThrow();
+      assertThat(read.stacks().stack(1)).containsExactly(large.get(0));
+      pointer.retireBefore(built.epoch() + 1);
+      assertThat(pointer.manifestBlobs()).isEmpty();
     }
   }
 

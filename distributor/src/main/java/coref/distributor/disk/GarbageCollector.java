@@ -358,20 +358,29 @@ public final class GarbageCollector implements AutoCloseable {
       indexed = epoch;
     }
     unread.headSet(oldest).clear();
+    // A manifest is cheapest after the one before it. Past a failure, the newest matter most.
+    if (!readUntilFailure(unread, latest)) {
+      readUntilFailure(unread.tailSet(unread.first(), false).descendingSet(), latest);
+    }
+    referenced.retireBefore(oldest);
+    retainedSince =
+        oldest >= latest.erasures().purgedEpoch() ? latest.erasures().rewrittenEpoch() : 0;
+  }
+
+  /** Takes these epochs off the unread in their order, and returns whether that was all. */
+  private boolean readUntilFailure(NavigableSet<Long> epochs, Manifest latest) {
     try {
-      for (; !unread.isEmpty(); unread.pollLast()) {
-        long epoch = unread.last();
+      for (; !epochs.isEmpty(); epochs.pollFirst()) {
+        long epoch = epochs.first();
         referenced.add(
             epoch == latest.epoch()
                 ? latest
                 : storage.pointer().at(epoch).orElseThrow(() -> new IOException("It is retired")));
       }
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("Epoch {} cannot be read, so all older blobs stay: {}", unread.last(), e.toString());
+      LOG.warn("Epoch {} cannot be read, so all older blobs stay: {}", epochs.first(), e.toString());
     }
-    referenced.retireBefore(oldest);
-    retainedSince =
-        oldest >= latest.erasures().purgedEpoch() ? latest.erasures().rewrittenEpoch() : 0;
+    return epochs.isEmpty();
   }
 
   /** A manifest that cannot be read may name any blob of its own epoch or an earlier one. */

@@ -1,5 +1,9 @@
 package coref.server.node;
 
+import coref.store.snapshot.SegmentStacks;
+import coref.server.shards.ShardLoadRequest;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.List;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.cluster.config.NodeConfig;
@@ -28,6 +32,8 @@ public final class NodeClients implements SegmentLoadClient {
 
   private final RpcClient rpcClient;
   private final Supplier<ClusterMembers> members;
+  private SegmentStacks newest = new SegmentStacks(List.of());
+  private SegmentStacks previous = newest;
 
   public NodeClients(EventLoop loop, NodeConfig self, Supplier<ClusterMembers> members)
       throws IOException {
@@ -37,15 +43,32 @@ public final class NodeClients implements SegmentLoadClient {
 
   @Override
   public CompletableFuture<Void> load(String node, Set<Integer> shards, Manifest manifest) {
+    SegmentStacks stacks = manifest.stacks();
+    SegmentStacks before = loadedBefore(stacks);
     return CompletableFuture.allOf(
         shards.stream()
             .map(
-                shard -> {
-                  ByteWriter segments = new ByteWriter();
-                  Segment.write(manifest.segments().get(shard), segments);
-                  return call(node, RpcMethod.LOAD, segments.toBytes());
-                })
+                shard ->
+                    load(node, ShardLoadRequest.between(before, stacks, shard))
+                        .thenCompose(
+                            followed ->
+                                followed
+                                    ? completedFuture(true)
+                                    : load(node, ShardLoadRequest.whole(stacks, shard))))
             .toArray(CompletableFuture[]::new));
+  }
+
+  /** The stacks that most servers have open while these are being loaded. */
+  private synchronized SegmentStacks loadedBefore(SegmentStacks stacks) {
+    if (!stacks.equals(newest)) {
+      previous = newest;
+      newest = stacks;
+    }
+    return previous;
+  }
+
+  private CompletableFuture<Boolean> load(String node, ShardLoadRequest request) {
+    return call(node, RpcMethod.LOAD, request.toBytes()).thenApply(reply -> reply[0] == 1);
   }
 
   CompletableFuture<byte[]> call(String node, RpcMethod call, byte[] payload) {

@@ -10,7 +10,7 @@ import coref.store.snapshot.SegmentStacks;
  * server has no idea of the current epoch that could be wrong: whatever its disk holds, and however
  * long it was away, it gives the one right answer or none.
  *
- * @param stack the segments' {@linkplain SegmentStacks#nameOf name}. A server that does not know it
+ * @param stack the segments' {@linkplain SegmentStacks#name name}. A server that does not know it
  *     looks the segments up by the epoch and the shard
  * @param generation which of the two sets of tables the snapshot uses
  * @param bulk whether it is part of a stream, and so reads only the record and must not delay

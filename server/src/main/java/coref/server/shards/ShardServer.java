@@ -1,7 +1,12 @@
 package coref.server.shards;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
+import com.google.common.cache.Cache;
+import com.google.common.cache.CacheBuilder;
 import coref.query.shard.ShardQueryHandler;
 import coref.server.BoundedThreadPool;
 import coref.store.lsm.SegmentCache;
@@ -33,9 +38,16 @@ public final class ShardServer implements AutoCloseable {
   private static final Duration IDLE_VIEW_TIMEOUT = Duration.ofSeconds(20);
   private static final long TIGHT_DISK_BYTES = 1L << 30;
 
+  private static final int MAX_NAMES = 1 << 16;
+
   private final SegmentCache folder;
   private final EpochPointer pointer;
   private final Map<Key, OpenView> views = new HashMap<>();
+
+  /** The hash of each stack by its names. One that an epoch has not changed keeps its view. */
+  private final Cache<Long, Long> hashes = CacheBuilder.newBuilder().maximumSize(MAX_NAMES).build();
+
+  private final Map<Long, CompletableFuture<List<Segment>>> lookUps = new ConcurrentHashMap<>();
   private final BoundedThreadPool loading = BoundedThreadPool.lowPriority("load", 8);
   private final BoundedThreadPool queries =
       new BoundedThreadPool("query", Math.max(BoundedThreadPool.CORES, 4));
@@ -45,7 +57,7 @@ public final class ShardServer implements AutoCloseable {
   private final ScheduledExecutorService sweeper =
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("views"));
 
-  /** A stack by its name: all of it, or only the record. */
+  /** A stack by its hash: all of it, or only the record. */
   private record Key(long stack, boolean record) {}
 
   /** Guarded by the server's lock. */
@@ -82,7 +94,8 @@ public final class ShardServer implements AutoCloseable {
 
   private CompletableFuture<byte[]> answer(ShardReadRequest read, Thread mayBlock) {
     return using(
-        new Key(read.stack(), read.bulk()),
+        read.stack(),
+        read.bulk(),
         () -> stackOf(read),
         view -> {
           Callable<byte[]> work =
@@ -104,25 +117,75 @@ public final class ShardServer implements AutoCloseable {
         .at(read.epoch())
         .filter(snapshot -> snapshot.stacks().name(read.shard()) == read.stack())
         .orElseThrow(() -> new IOException("epoch " + read.epoch() + " is not retained"))
-        .segments()
-        .get(read.shard());
+        .stacks()
+        .stack(read.shard());
   }
 
-  /** Completes once these segments can be read, and keeps them for a while. */
-  public CompletableFuture<Void> load(List<Segment> segments) {
-    return load(SegmentStacks.nameOf(segments), () -> segments);
+  /**
+   * Completes once the segments can be read, and keeps them for a while. It gives false at once if
+   * the stack that the request builds on is not open here.
+   */
+  public CompletableFuture<Boolean> load(ShardLoadRequest request) {
+    Optional<List<Segment>> stack =
+        openStack(request.base())
+            .map(request.changes()::applyTo)
+            .filter(segments -> SegmentStacks.hashOf(segments) == request.hash());
+    if (stack.isEmpty()) {
+      return completedFuture(false);
+    }
+    hashes.put(request.name(), request.hash());
+    return load(request.name(), stack::get).thenApply(loaded -> true);
   }
 
-  /** The same for these shards of a snapshot. */
+  private synchronized Optional<List<Segment>> openStack(long hash) {
+    if (hash == SegmentStacks.EMPTY) {
+      return Optional.of(List.of());
+    }
+    return Optional.ofNullable(views.get(new Key(hash, false)))
+        .filter(opened -> !opened.stack.isCompletedExceptionally())
+        .map(opened -> opened.stack.getNow(null));
+  }
+
+  /** Completes once these shards of a snapshot can be read, and keeps them for a while. */
   public CompletableFuture<Void> load(Manifest snapshot, Collection<Integer> shards) {
     return CompletableFuture.allOf(
         shards.stream()
-            .map(shard -> load(snapshot.stacks().name(shard), () -> snapshot.segments().get(shard)))
+            .map(shard -> load(snapshot.stacks().name(shard), () -> snapshot.stacks().stack(shard)))
             .toArray(CompletableFuture[]::new));
   }
 
   private CompletableFuture<Void> load(long name, Callable<List<Segment>> stack) {
-    return using(new Key(name, false), stack, view -> CompletableFuture.completedFuture(null));
+    return using(name, /* record= */ false, stack, view -> completedFuture(null));
+  }
+
+  private <T> CompletableFuture<T> using(
+      long name,
+      boolean record,
+      Callable<List<Segment>> stack,
+      Function<ShardView, CompletableFuture<T>> work) {
+    Long hash = hashes.getIfPresent(name);
+    if (hash != null) {
+      return using(new Key(hash, record), stack, work);
+    }
+    return lookUp(name, stack)
+        .thenCompose(
+            segments ->
+                using(new Key(SegmentStacks.hashOf(segments), record), () -> segments, work));
+  }
+
+  /** Learns which stack has this name. Those who ask meanwhile share the look-up. */
+  private CompletableFuture<List<Segment>> lookUp(long name, Callable<List<Segment>> stack) {
+    CompletableFuture<List<Segment>> found =
+        lookUps.computeIfAbsent(
+            name,
+            absent ->
+                loading.call(
+                    () -> {
+                      List<Segment> segments = stack.call();
+                      hashes.put(name, SegmentStacks.hashOf(segments));
+                      return segments;
+                    }));
+    return found.whenComplete((segments, failure) -> lookUps.remove(name, found));
   }
 
   private <T> CompletableFuture<T> using(

@@ -25,9 +25,6 @@ public record Manifest(
     EpochReport report,
     Provenance provenance) {
 
-  /** Among so many consecutive {@linkplain #toDelta deltas}, each shard is once written in full. */
-  public static final int DELTA_CYCLE = 64;
-
   /** Unless the provenance has the number of key parts, it is what the shards call for. */
   public Manifest {
     if (provenance.keyParts() == 0) {
@@ -105,7 +102,7 @@ public record Manifest(
     return provenance.epochBefore(epoch);
   }
 
-  /** Each shard's stack. It may wait for the storage: see {@link SegmentStacks}. */
+  /** Each shard's stack. It may wait for the storage, and takes the memory of a distributor: a server asks for {@linkplain SegmentStacks#stack one}. */
   public List<List<Segment>> segments() {
     return stacks.segments();
   }
@@ -127,34 +124,18 @@ public record Manifest(
     return ManifestCodec.whole(this);
   }
 
-  /** The same with only the name of each stack. */
+  /** The same without the segments, which a cluster stores as {@link ManifestPage}s. */
   public byte[] toOutline() {
     return ManifestCodec.outline(this);
   }
 
-  /**
-   * The same with only the changes to each stack. It is whole after a restore or a change in the
-   * number of shards.
-   */
-  public byte[] toDelta(Manifest previous) {
-    return ManifestCodec.delta(this, previous);
-  }
-
   public static Manifest fromBytes(byte[] bytes) throws IOException {
-    return ManifestCodec.read(List.of(bytes));
+    return ManifestCodec.readWhole(bytes);
   }
 
   /** A manifest whose segments are fetched when they are first asked for. */
   public static Manifest fromOutline(byte[] bytes, SegmentStacks.SegmentFetcher segments)
       throws IOException {
     return ManifestCodec.readOutline(bytes, segments);
-  }
-
-  /**
-   * The manifest of the last of these consecutive epochs. It takes {@link #DELTA_CYCLE} deltas, or
-   * a whole manifest and the deltas since.
-   */
-  public static Manifest fromDeltas(List<byte[]> oldestFirst) throws IOException {
-    return ManifestCodec.read(oldestFirst);
   }
 }

@@ -1,5 +1,7 @@
 package coref.store.snapshot;
 
+import java.util.BitSet;
+import java.util.stream.Stream;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
@@ -31,7 +33,7 @@ import java.util.zip.GZIPOutputStream;
  * docs/storage-format.md has the details.
  */
 final class ManifestCodec {
-  private static final int VERSION = 5;
+  private static final int VERSION = 6;
 
   /** The last without a form, a digest and sizes. Its reader has to know which form to expect. */
   private static final int UNLABELLED_VERSION = 4;
@@ -45,8 +47,9 @@ final class ManifestCodec {
   /** What is written for each shard. The order gives the codes. */
   private enum Form {
     WHOLE,
-    OUTLINE,
-    DELTA
+    /** The outline before version 6, with the hash of each stack. */
+    HASHES,
+    OUTLINE
   }
 
   /** All but the segments, which are too many for JSON. */
@@ -86,22 +89,10 @@ final class ManifestCodec {
   }
 
   static byte[] outline(Manifest manifest) {
-    return pack(manifest, Form.OUTLINE, (out, shard) -> out.fixed64(manifest.stacks().name(shard)));
-  }
-
-  static byte[] delta(Manifest manifest, Manifest previous) {
-    if (previous.epoch() != manifest.epoch() - 1
-        || previous.stacks().shards() != manifest.stacks().shards()) {
-      return whole(manifest);
-    }
     return pack(
         manifest,
-        Form.DELTA,
-        (out, shard) -> {
-          boolean inFull = (shard + manifest.epoch()) % Manifest.DELTA_CYCLE == 0;
-          List<Segment> before = inFull ? List.of() : previous.segments().get(shard);
-          StackDelta.between(before, manifest.segments().get(shard)).writeTo(out);
-        });
+        Form.OUTLINE,
+        (out, shard) -> out.varint(manifest.stacks().name(shard) == SegmentStacks.EMPTY ? 0 : 1));
   }
 
   private static byte[] pack(Manifest manifest, Form form, ObjIntConsumer<ByteWriter> ofShard) {
@@ -135,50 +126,33 @@ final class ManifestCodec {
 
   static Manifest readOutline(byte[] bytes, SegmentStacks.SegmentFetcher segments)
       throws IOException {
-    Opened outline = open(bytes, Form.OUTLINE);
-    if (outline.form != Form.OUTLINE) {
+    Opened outline = open(bytes, Form.HASHES);
+    if (outline.form == Form.WHOLE) {
       throw new IOException("expected the outline of epoch " + outline.head.epoch);
     }
-    long[] names = LongStream.generate(outline.in::fixed64).limit(outline.shards).toArray();
-    return outline.with(new SegmentStacks(names, outline.familyBytes, segments));
+    long[] byShard =
+        LongStream.generate(outline.form == Form.HASHES ? outline.in::fixed64 : outline.in::varint)
+            .limit(outline.shards)
+            .toArray();
+    BitSet empty = new BitSet();
+    for (int shard = 0; shard < outline.shards; shard++) {
+      empty.set(shard, byShard[shard] == 0);
+    }
+    long digest = outline.digest.orElseGet(() -> SegmentStacks.digestOf(byShard));
+    return outline.with(
+        new SegmentStacks(
+            new SegmentStacks.Outline(outline.shards, digest, empty, outline.familyBytes),
+            segments));
   }
 
-  /** The last of some consecutive manifests, each of which is whole or a delta. */
-  static Manifest read(List<byte[]> chain) throws IOException {
-    Opened last = null;
-    List<List<Segment>> stacks = List.of();
-    for (byte[] bytes : chain) {
-      Opened next = open(bytes, Form.WHOLE);
-      boolean follows =
-          last != null && last.head.epoch + 1 == next.head.epoch && last.shards == next.shards;
-      List<List<Segment>> nextStacks = new ArrayList<>();
-      for (int shard = 0; shard < next.shards; shard++) {
-        nextStacks.add(readStack(next, follows ? stacks.get(shard) : null));
-      }
-      last = next;
-      stacks = nextStacks;
+  static Manifest readWhole(byte[] bytes) throws IOException {
+    Opened whole = open(bytes, Form.WHOLE);
+    if (whole.form != Form.WHOLE) {
+      throw new IOException("an outline has no segments");
     }
-    if (stacks.contains(null)) {
-      throw new IOException(
-          "the manifest of epoch %d is a delta, and needs the %d before it"
-              .formatted(last.head.epoch, Manifest.DELTA_CYCLE - 1));
-    }
-    return last.with(new SegmentStacks(stacks));
-  }
-
-  /** Null stands for a stack that is not known yet. */
-  private static List<Segment> readStack(Opened manifest, List<Segment> before) throws IOException {
-    return switch (manifest.form) {
-      case WHOLE -> Segment.read(manifest.in);
-      case OUTLINE -> throw new IOException("an outline has no segments");
-      case DELTA -> {
-        StackDelta delta = StackDelta.read(manifest.in);
-        if (before != null) {
-          yield delta.applyTo(before);
-        }
-        yield delta.isSelfContained() ? delta.applyTo(List.of()) : null;
-      }
-    };
+    return whole.with(
+        new SegmentStacks(
+            Stream.generate(() -> Segment.read(whole.in)).limit(whole.shards).toList()));
   }
 
   private static Opened open(byte[] bytes, Form ifUnlabelled) throws IOException {

@@ -74,7 +74,7 @@ public record Segment(
 
   /**
    * An entry without a salt or replicas has the bytes that it had in version 4 of the manifest, so
-   * the stacks in an older outline keep their {@linkplain SegmentStacks#nameOf names}.
+   * the stacks in an older outline keep their {@linkplain SegmentStacks#hashOf hashes}.
    */
   public static void write(List<Segment> stack, ByteWriter out) {
     out.varint(stack.size());

@@ -14,11 +14,11 @@ import java.util.Map;
  * delta = steps(varint) (new-entries first-copied(varint) copied(varint))*
  * </pre>
  */
-record StackDelta(List<Step> steps) {
+public record StackDelta(List<Step> steps) {
   /** Some new entries, and then a run of the earlier stack's. */
   private record Step(List<Segment> added, int firstCopied, int copied) {}
 
-  static StackDelta between(List<Segment> before, List<Segment> after) {
+  public static StackDelta between(List<Segment> before, List<Segment> after) {
     Map<Segment, Integer> places = new HashMap<>();
     for (int place = 0; place < before.size(); place++) {
       places.put(before.get(place), place);
@@ -41,12 +41,7 @@ record StackDelta(List<Step> steps) {
     return new StackDelta(steps);
   }
 
-  /** Whether it copies nothing, and so applies to any stack. */
-  boolean isSelfContained() {
-    return steps.stream().allMatch(step -> step.copied == 0);
-  }
-
-  List<Segment> applyTo(List<Segment> before) {
+  public List<Segment> applyTo(List<Segment> before) {
     List<Segment> after = new ArrayList<>();
     for (Step step : steps) {
       after.addAll(step.added);
@@ -55,7 +50,7 @@ record StackDelta(List<Step> steps) {
     return List.copyOf(after);
   }
 
-  void writeTo(ByteWriter out) {
+  public void writeTo(ByteWriter out) {
     out.varint(steps.size());
     for (Step step : steps) {
       Segment.write(step.added, out);
@@ -63,7 +58,7 @@ record StackDelta(List<Step> steps) {
     }
   }
 
-  static StackDelta read(ByteReader in) {
+  public static StackDelta read(ByteReader in) {
     List<Step> steps = new ArrayList<>();
     for (int left = in.count(); left > 0; left--) {
       steps.add(new Step(Segment.read(in), in.count(), in.count()));

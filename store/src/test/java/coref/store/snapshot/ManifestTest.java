@@ -41,7 +41,7 @@ class ManifestTest {
 
     assertThat(outline).isEqualTo(whole);
     assertThat(outline.stacks().name(0)).isEqualTo(SegmentStacks.EMPTY);
-    assertThat(outline.stacks().name(1)).isEqualTo(SegmentStacks.nameOf(whole.segments().get(1)));
+    assertThat(outline.stacks().name(1)).isEqualTo(whole.stacks().name(1));
     assertThat(outline.stacks().bytes(TableFamily.RECORD)).isEqualTo(100);
     assertThat(outline.stacks().bytes(TableFamily.DIRECTORY)).isZero();
     assertThat(fetches).hasValue(0);
@@ -99,40 +99,34 @@ class ManifestTest {
   }
 
   @Test
-  void anyCycleOfDeltasGivesItsLastManifestAndSoDoesAWholeOneWithTheDeltasSince()
-      throws IOException {
+  void anOutlineDoesNotGrowWithTheShards() {
     Random random = new Random(1);
+    Manifest large = of(1, Stream.generate(() -> List.of(segment(random))).limit(4000).toList());
+    assertThat(large.toOutline()).hasSizeLessThan(whole.toOutline().length + 100);
+  }
+
+  @Test
+  void aPageInFullAndTheChangesSinceGiveItsStacks() throws IOException {
+    Random random = new Random(1);
+    ManifestPage page = ManifestPage.of(69);
     List<Segment> first = Stream.generate(() -> segment(random)).limit(40).toList();
-    Manifest manifest = of(0, Collections.nCopies(70, first));
-    List<byte[]> chain = new ArrayList<>(List.of(manifest.toBytes()));
-    while (chain.size() < Manifest.DELTA_CYCLE + 10) {
-      Manifest previous = manifest;
-      manifest =
-          of(chain.size(), previous.segments().stream().map(it -> changed(it, random)).toList());
-      chain.add(manifest.toDelta(previous));
+    SegmentStacks stacks = new SegmentStacks(Collections.nCopies(70, first));
+    List<byte[]> chain = new ArrayList<>(List.of(page.write(ManifestPage.NO_STACKS, stacks)));
+    while (chain.size() < ManifestPage.CYCLE) {
+      List<List<Segment>> before = stacks.segments();
+      stacks = new SegmentStacks(before.stream().map(it -> changed(it, random)).toList());
+      chain.add(page.write(page.among(before), stacks));
 
-      List<byte[]> newest =
-          chain.subList(Math.max(0, chain.size() - Manifest.DELTA_CYCLE), chain.size());
-      assertThat(Manifest.fromDeltas(newest).segments()).isEqualTo(manifest.segments());
+      assertThat(ManifestPage.read(ManifestPage.NO_STACKS, chain))
+          .isEqualTo(stacks.segments().subList(64, 70));
     }
-    assertThat(chain.get(chain.size() - 1)).hasSizeLessThan(manifest.toBytes().length / 4);
-    assertThatThrownBy(() -> Manifest.fromBytes(chain.get(5))).hasMessageContaining("is a delta");
-    assertThatThrownBy(() -> Manifest.fromDeltas(List.of(chain.get(0), chain.get(2))))
-        .hasMessageContaining("is a delta");
-  }
-
-  @Test
-  void aDeltaRefusesAnotherManifestOfItsPreviousEpoch() {
-    byte[] delta = of(2, whole.segments()).toDelta(whole);
-
-    assertThatThrownBy(() -> Manifest.fromDeltas(List.of(withChecksum(2).toBytes(), delta)))
-        .hasMessageContaining("the stacks are not those");
-  }
-
-  @Test
-  void aDeltaIsWholeAfterARestoreOrADivision() throws IOException {
-    for (Manifest next : List.of(of(9, whole.segments()), of(2, whole.segments().subList(1, 2)))) {
-      assertThat(Manifest.fromBytes(next.toDelta(whole))).isEqualTo(next);
+    assertThat(chain.get(chain.size() - 1))
+        .hasSizeLessThan(page.write(ManifestPage.NO_STACKS, stacks).length / 4);
+    for (int missing : List.of(0, 30, 62)) {
+      List<byte[]> broken = new ArrayList<>(chain);
+      broken.remove(missing);
+      assertThatThrownBy(() -> ManifestPage.read(ManifestPage.NO_STACKS, broken))
+          .isInstanceOf(IOException.class);
     }
   }
 

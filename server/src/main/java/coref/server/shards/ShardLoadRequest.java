@@ -1,0 +1,42 @@
+package coref.server.shards;
+
+import coref.store.snapshot.StackDelta;
+import java.util.List;
+import coref.store.snapshot.SegmentStacks;
+import coref.model.codec.ByteWriter;
+import coref.model.codec.ByteReader;
+/**
+ * Tells a shard server a stack that it is about to be asked for, as the changes to one that it is
+ * likely to have open.
+ *
+ * @param name see {@link SegmentStacks#name}
+ * @param hash of the stack
+ * @param base the hash of the stack to which the changes apply
+ */
+public record ShardLoadRequest(long name, long hash, long base, StackDelta changes) {
+  /** One that any server can follow. */
+  public static ShardLoadRequest whole(SegmentStacks stacks, int shard) {
+    StackDelta all = StackDelta.between(List.of(), stacks.segments().get(shard));
+    return new ShardLoadRequest(stacks.name(shard), stacks.hash(shard), SegmentStacks.EMPTY, all);
+  }
+
+  public static ShardLoadRequest between(SegmentStacks before, SegmentStacks after, int shard) {
+    if (before.shards() != after.shards()) {
+      return whole(after, shard);
+    }
+    StackDelta changes =
+        StackDelta.between(before.segments().get(shard), after.segments().get(shard));
+    return new ShardLoadRequest(after.name(shard), after.hash(shard), before.hash(shard), changes);
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter().fixed64(name).fixed64(hash).fixed64(base);
+    changes.writeTo(out);
+    return out.toBytes();
+  }
+
+  public static ShardLoadRequest fromBytes(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new ShardLoadRequest(in.fixed64(), in.fixed64(), in.fixed64(), StackDelta.read(in));
+  }
+}
