@@ -1,5 +1,6 @@
 package coref.cluster.bookkeeper;
 
+import java.util.OptionalLong;
 import static coref.cluster.bookkeeper.naming.LedgerZnodes.BOOKIES;
 import static coref.cluster.bookkeeper.naming.LedgerZnodes.ROOT;
 import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
@@ -278,7 +279,12 @@ public final class LedgerClient implements AutoCloseable {
    * may have lost their disks meanwhile, and the write with them.
    */
   public void confirmDurable(ReadBack readBack) throws IOException {
-    awaitThreeDisks();
+    confirmDurable(OptionalLong.empty(), readBack);
+  }
+
+  /** The same for a write that has {@linkplain ThreeDisks#barrier brought its barrier}. */
+  public void confirmDurable(OptionalLong barrier, ReadBack readBack) throws IOException {
+    disks.await(zooKeeper, barrier);
     if (!readBack.findsWrite()) {
       throw ThreeDisks.lost();
     }

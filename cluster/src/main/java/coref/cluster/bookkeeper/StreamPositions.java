@@ -1,5 +1,7 @@
 package coref.cluster.bookkeeper;
 
+import java.util.OptionalLong;
+import coref.cluster.zookeeper.ThreeDisks;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
@@ -63,34 +65,53 @@ public final class StreamPositions {
 
   public CompletableFuture<StreamState> create(long id) {
     StreamState stream = new StreamState(id, StreamPosition.START, false, 0);
-    return compareAndSet(
-        stream, Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT));
+    return compareAndSet(stream, Op.create(path(id), stream.toBytes(), OPEN_ACL_UNSAFE, PERSISTENT))
+        .thenApply(results -> stream);
   }
 
+  /** A stream that has advanced, and the {@linkplain ThreeDisks#barrierIn barrier} that went along. */
+  public record Advance(StreamState stream, OptionalLong barrier) {}
+
   /** Records entries that are durable. Fails if the stream has changed, as by being sealed. */
-  public CompletableFuture<StreamState> advance(StreamState stream, StreamPosition to) {
+  public CompletableFuture<Advance> advance(StreamState stream, StreamPosition to) {
     StreamState next = new StreamState(stream.id(), to, false, stream.version() + 1);
     return compareAndSet(
-        next,
-        Op.setData(path(stream.id()), next.toBytes(), stream.version()),
-        Op.setData(ROOT, EMPTY, -1));
+            next,
+            Op.setData(path(stream.id()), next.toBytes(), stream.version()),
+            Op.setData(ROOT, EMPTY, -1),
+            ThreeDisks.barrier())
+        .thenApply(results -> new Advance(next, ThreeDisks.barrierIn(results)));
   }
 
   /**
    * A request that is retried after a lost connection may be refused because its first attempt
-   * succeeded.
+   * succeeded. It has no results then.
    */
-  private CompletableFuture<StreamState> compareAndSet(StreamState next, Op... ops) {
+  private CompletableFuture<List<OpResult>> compareAndSet(StreamState next, Op... ops) {
     return commit(ops)
-        .thenApply(done -> next)
         .exceptionallyCompose(
             refusal ->
                 read(next.id())
                     .thenCompose(
                         found ->
                             found.equals(Optional.of(next))
-                                ? completedFuture(next)
+                                ? completedFuture(List.of())
                                 : failedFuture(refusal)));
+  }
+
+  /**
+   * Runs the action, later, if a stream that has existed is gone. Another session may have begun it,
+   * so its absence is believed only after a round of the quorum.
+   */
+  public void ifTrimmed(long id, Runnable action) {
+    var unused =
+        read(id)
+            .thenCompose(
+                found ->
+                    found.isPresent()
+                        ? completedFuture(found)
+                        : commit(Op.check(ROOT, -1)).thenCompose(confirmed -> read(id)))
+            .thenAccept(found -> found.ifPresentOrElse(stream -> {}, action));
   }
 
   /** The stream as it will stay, unless it is gone. */
@@ -180,13 +201,13 @@ public final class StreamPositions {
     }
   }
 
-  private CompletableFuture<Void> commit(Op... ops) {
-    CompletableFuture<Void> result = new CompletableFuture<>();
+  private CompletableFuture<List<OpResult>> commit(Op... ops) {
+    CompletableFuture<List<OpResult>> result = new CompletableFuture<>();
     zooKeeper.multi(
         List.of(ops),
         (code, path, context, results) -> {
           if (Code.get(code) == Code.OK) {
-            result.complete(null);
+            result.complete(results);
           } else {
             result.completeExceptionally(KeeperException.create(Code.get(code), ops[0].getPath()));
           }

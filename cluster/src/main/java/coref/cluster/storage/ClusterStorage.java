@@ -1,6 +1,7 @@
 package coref.cluster.storage;
 
 import com.google.common.collect.Sets;
+import coref.cluster.log.StreamAppender;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
@@ -128,6 +129,11 @@ public final class ClusterStorage implements Storage {
   @Override
   public IngestLog log() {
     return log;
+  }
+
+  /** An appender of the log that can also store for other gateways. */
+  public StreamAppender streamAppender() {
+    return log.appender();
   }
 
   @Override

@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import coref.cluster.log.StreamAppender;
 import com.github.luben.zstd.Zstd;
 import coref.cluster.bookkeeper.StreamPositions;
 import coref.cluster.bookkeeper.StreamPositions.StreamState;
@@ -43,7 +44,7 @@ final class LedgerIngestLog implements IngestLog {
   }
 
   @Override
-  public Appender appender() {
+  public StreamAppender appender() {
     return new LedgerAppender(ledgers);
   }
 

@@ -1,5 +1,7 @@
 package coref.cluster.zookeeper;
 
+import com.google.common.collect.Iterables;
+import java.util.OptionalLong;
 import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -37,7 +39,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
  */
 public final class ThreeDisks {
   /** Is written to learn the number of a transaction that follows all committed ones. */
-  private static final String BARRIER = "/coref/barrier";
+  public static final String BARRIER = "/coref/barrier";
 
   /** Enough for an election. */
   private static final Duration TIMEOUT = Duration.ofSeconds(4);
@@ -61,11 +63,16 @@ public final class ThreeDisks {
    * @return the number (zxid) of a transaction up to which that holds
    */
   public long await(ZooKeeper session) throws IOException {
+    return await(session, OptionalLong.empty());
+  }
+
+  /** Given a barrier of this session's, it writes none, and waits only for all up to that one. */
+  public long await(ZooKeeper session, OptionalLong barrier) throws IOException {
     long deadline = System.nanoTime() + TIMEOUT.toNanos() * node.timeoutFactor();
     return ZooKeeperClients.call(
         () -> {
           try {
-            long zxid = writeBarrier(session).get(deadline - System.nanoTime(), NANOSECONDS);
+            long zxid = barrier.isPresent() ? barrier.getAsLong() : writeBarrier(session).get(deadline - System.nanoTime(), NANOSECONDS);
             for (long pause = 1;
                 !isOnThree(session, zxid).get(deadline - System.nanoTime(), NANOSECONDS);
                 pause = Math.min(2 * pause, MAX_PAUSE_MILLIS)) {
@@ -113,8 +120,20 @@ public final class ThreeDisks {
     return new IOException("the write was lost with two voters' disks before a third had it");
   }
 
+  /** As the last part of a transaction, it spares the wait for three disks one of its own. */
+  public static Op barrier() {
+    return Op.setData(BARRIER, EMPTY, -1);
+  }
+
+  /** The number of a transaction that ended with a {@link #barrier}, unless its reply was lost. */
+  public static OptionalLong barrierIn(List<OpResult> results) {
+    return results.isEmpty()
+        ? OptionalLong.empty()
+        : OptionalLong.of(((OpResult.SetDataResult) Iterables.getLast(results)).getStat().getMzxid());
+  }
+
   private static CompletableFuture<Long> writeBarrier(ZooKeeper session) {
-    Op write = Op.setData(BARRIER, EMPTY, -1);
+    Op write = barrier();
     return send(session, write)
         .exceptionallyCompose(
             failure ->
@@ -123,7 +142,7 @@ public final class ThreeDisks {
                         .handle((created, anotherWasQuicker) -> write)
                         .thenCompose(again -> send(session, again))
                     : failedFuture(failure))
-        .thenApply(results -> ((OpResult.SetDataResult) results.get(0)).getStat().getMzxid());
+        .thenApply(results -> barrierIn(results).orElseThrow());
   }
 
   /**

@@ -42,6 +42,11 @@ public record LogEntry(int mentions, byte[] bytes) {
     return new LogEntry(1, out.toBytes());
   }
 
+  /** False for a decision event. The bytes of entries that have mentions may be joined. */
+  public boolean hasMentions() {
+    return bytes.length > 0 && bytes[0] != 0;
+  }
+
   public void forEach(Consumer<Mention> consumer, Consumer<DecisionEvent> decisions) {
     if (bytes.length > 0 && bytes[0] == 0) {
       decisions.accept(

@@ -1,5 +1,7 @@
 package coref.cluster.bookkeeper.bookie;
 
+import org.apache.zookeeper.KeeperException;
+import coref.cluster.zookeeper.ThreeDisks;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
@@ -80,17 +82,21 @@ final class HistoryMark {
    */
   synchronized void advance() throws IOException {
     ZooKeeper session = ledgers.zooKeeper();
-    LedgerZnodes.awaitQuorum(session);
-    long last = numberIn(read(List.of()).get(0));
-    ZooKeeperClients.call(
-        () -> {
-          LedgerClient.createIfAbsent(session, ROOT, EMPTY);
-          return session.multi(
-              List.of(
-                  last == 0 ? create(znode) : Op.delete(znode + "/" + last, -1),
-                  create(znode + "/" + (last + 1))));
-        });
-    ledgers.confirmDurable(() -> numberIn(read(List.of()).get(0)) > last);
+    long last = reached;
+    List<OpResult> results = seemsUnchanged() ? tryReplace(last) : List.of();
+    if (results.isEmpty()) {
+      LedgerZnodes.awaitQuorum(session);
+      last = numberIn(read(List.of()).get(0));
+      List<Op> replacement = replacing(last);
+      ZooKeeperClients.call(
+          () -> {
+            LedgerClient.createIfAbsent(session, ROOT, EMPTY);
+            return session.multi(replacement);
+          });
+    }
+    long replaced = last;
+    ledgers.confirmDurable(
+        ThreeDisks.barrierIn(results), () -> numberIn(read(List.of()).get(0)) > replaced);
     reached = last + 1;
     try {
       DurableFiles.replaceChecked(file, znode.substring(ROOT.length() + 1) + " " + reached + "\n");
@@ -98,6 +104,40 @@ final class HistoryMark {
       // A full disk must still be able to delete.
       LOG.warn("Could not save {}: {}", file, e.toString());
     }
+  }
+
+  /**
+   * Whether this session's voter shows the very mark that this disk last left. That costs no
+   * transaction, and proves nothing: the voter may lag.
+   */
+  synchronized boolean seemsUnchanged() throws IOException {
+    return !inDoubt
+        && (read(List.of()).get(0) instanceof OpResult.GetChildrenResult found
+            ? found.getChildren().equals(List.of(Long.toString(reached)))
+            : reached == 0);
+  }
+
+  /**
+   * One transaction is the round of the quorum, the new mark and the barrier. A tree that lacks the
+   * mark refuses it, and there are no results then.
+   */
+  private List<OpResult> tryReplace(long last) throws IOException {
+    List<Op> changes = new ArrayList<>(replacing(last));
+    changes.add(ThreeDisks.barrier());
+    return ZooKeeperClients.call(
+        () -> {
+          try {
+            return ledgers.zooKeeper().multi(changes);
+          } catch (KeeperException.NoNodeException | KeeperException.NodeExistsException e) {
+            return List.of();
+          }
+        });
+  }
+
+  private List<Op> replacing(long last) {
+    return List.of(
+        last == 0 ? create(znode) : Op.delete(znode + "/" + last, -1),
+        create(znode + "/" + (last + 1)));
   }
 
   /** Those of the ledgers that are absent from a tree that shows the mark in the same answer. */

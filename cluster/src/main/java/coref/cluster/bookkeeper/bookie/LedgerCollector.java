@@ -44,8 +44,9 @@ final class LedgerCollector implements Runnable {
     try {
       for (long step = 0; ; step++) {
         try {
-          markNewLedgers();
-          if (step % STEPS_PER_LOOK == 0) {
+          boolean looks = step % STEPS_PER_LOOK == 0;
+          markIfNeeded(/* deletes= */ looks && !absentAtLastLook.isEmpty());
+          if (looks) {
             look();
           }
         } catch (IOException e) {
@@ -61,10 +62,10 @@ final class LedgerCollector implements Runnable {
     }
   }
 
-  /** A tree that goes back to before a ledger was made must also be seen to lack a mark. */
-  private void markNewLedgers() throws IOException {
+  /** A tree that goes back to before a ledger was made, or deleted here, must also be seen to lack a mark. */
+  private void markIfNeeded(boolean deletes) throws IOException {
     Set<Long> held = Set.copyOf(bookie.ledgers());
-    if (!marked.containsAll(held)) {
+    if (deletes || !marked.containsAll(held)) {
       mark.advance();
     }
     marked = held;
@@ -72,15 +73,20 @@ final class LedgerCollector implements Runnable {
 
   private void look() throws IOException {
     if (!absentAtLastLook.isEmpty()) {
-      mark.advance();
       List<Long> deleted = mark.deletedAmong(absentAtLastLook);
       PlanZnode.requireSameStore(node, ledgers.zooKeeper());
       for (long id : deleted) {
         bookie.storage().deleteLedger(id);
       }
     }
-    mark.check();
     List<Long> held = bookie.ledgers().stream().filter(marked::contains).toList();
-    absentAtLastLook = mark.deletedAmong(LedgerZnodes.perhapsDeleted(ledgers.zooKeeper(), held));
+    List<Long> unlisted = LedgerZnodes.perhapsDeleted(ledgers.zooKeeper(), held);
+    // While nothing seems amiss, no round of the quorum is needed to confirm it.
+    if (!mark.seemsUnchanged() || LedgerZnodes.anySeemsAbsent(ledgers.zooKeeper(), unlisted)) {
+      mark.check();
+      absentAtLastLook = mark.deletedAmong(unlisted);
+    } else {
+      absentAtLastLook = List.of();
+    }
   }
 }

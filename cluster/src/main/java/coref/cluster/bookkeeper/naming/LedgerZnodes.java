@@ -81,6 +81,16 @@ public final class LedgerZnodes {
     return List.copyOf(left);
   }
 
+  /** By the word of this session's voter, which may lag. */
+  public static boolean anySeemsAbsent(ZooKeeper zooKeeper, List<Long> ids) throws IOException {
+    for (List<Long> some : Lists.partition(ids, LEDGER_BATCH_SIZE)) {
+      if (describe(zooKeeper, some).size() < some.size()) {
+        return true;
+      }
+    }
+    return false;
+  }
+
   /** The list takes eight bytes a ledger. */
   public static List<Long> list(ZooKeeper zooKeeper, List<Integer> folders) throws IOException {
     awaitQuorum(zooKeeper);

@@ -1,5 +1,6 @@
 package coref.server.gateway.backend;
 
+import coref.store.log.IngestLog;
 import coref.query.shard.ShardTransport;
 import coref.store.AccessStore;
 import coref.store.Storage;
@@ -16,6 +17,11 @@ public interface Deployment {
   Storage storage();
 
   AccessStore access();
+
+  /** The gateway's end of the log, which the gateway closes. */
+  default IngestLog.Appender appender() throws IOException {
+    return storage().log().appender();
+  }
 
   /**
    * The shards of a published snapshot.

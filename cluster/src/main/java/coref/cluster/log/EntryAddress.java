@@ -1,0 +1,15 @@
+package coref.cluster.log;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+/** Where an entry of the ingest log is stored. */
+public record EntryAddress(long stream, long entry) {
+  byte[] toBytes() {
+    return new ByteWriter().fixed64(stream).varint(entry).toBytes();
+  }
+
+  static EntryAddress fromBytes(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new EntryAddress(in.fixed64(), in.varint());
+  }
+}
