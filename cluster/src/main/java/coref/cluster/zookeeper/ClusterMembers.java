@@ -1,5 +1,8 @@
 package coref.cluster.zookeeper;
 
+import java.util.Comparator;
+import java.util.Collections;
+import com.google.common.collect.Lists;
 import static java.util.stream.Collectors.toMap;
 
 import coref.cluster.config.NodeAddress;
@@ -16,8 +19,13 @@ import java.util.Optional;
 public record ClusterMembers(List<ClusterMember> all, List<NodeAddress> voters) {
   static final ClusterMembers NONE = new ClusterMembers(List.of(), List.of());
 
+  public ClusterMembers {
+    all = all.stream().sorted(Comparator.comparing(ClusterMember::id)).toList();
+  }
+
   public Optional<ClusterMember> get(String id) {
-    return all.stream().filter(member -> member.id().equals(id)).findAny();
+    int place = Collections.binarySearch(Lists.transform(all, ClusterMember::id), id);
+    return place < 0 ? Optional.empty() : Optional.of(all.get(place));
   }
 
   /** The zone of each, which is empty for one that names none. */

@@ -46,13 +46,9 @@ public final class MembershipCache implements AutoCloseable {
       Executors.newSingleThreadScheduledExecutor(ThreadUtils.newGenericThreadFactory("members"));
   private final List<Consumer<ClusterMembers>> listeners = new CopyOnWriteArrayList<>();
   private final AtomicBoolean scheduled = new AtomicBoolean();
-  private final Watcher watcher = this::changed;
-  private final Map<String, List<String>> listed = new HashMap<>();
+  private final Watcher watcher = event -> refreshSoon();
+  private final Map<String, FolderWatch> folders = new HashMap<>();
 
-  /** The folders whose listing is current: each has a watch that has not fired. */
-  private final Set<String> watched = ConcurrentHashMap.newKeySet();
-
-  private long watchingSession;
   private volatile VoterEnsemble ensemble = VoterEnsemble.parse("");
   private volatile ClusterMembers members = ClusterMembers.NONE;
 
@@ -152,13 +148,6 @@ public final class MembershipCache implements AutoCloseable {
     setDraining(member.id(), false);
   }
 
-  private void changed(WatchedEvent event) {
-    if (event.getPath() != null) {
-      watched.remove(event.getPath());
-    }
-    refreshSoon();
-  }
-
   private void refreshSoon() {
     if (!thread.isShutdown() && scheduled.compareAndSet(false, true)) {
       long spread =
@@ -182,12 +171,9 @@ public final class MembershipCache implements AutoCloseable {
   }
 
   private ClusterMembers read() throws IOException {
-    long session =
-        ZooKeeperClients.call(() -> curator.getZookeeperClient().getZooKeeper().getSessionId());
-    if (session != watchingSession) {
-      watched.clear();
-      watchingSession = session;
-    }
+    // First, since a call of Curator's waits a little for a connection, and fails soon without one.
+    byte[] config =
+        ZooKeeperClients.call(() -> curator.getConfig().usingWatcher(watcher).forEnsemble());
     Set<String> live = Set.copyOf(listing(LIVE));
     Set<String> draining = Set.copyOf(listing(DRAINING));
     Map<String, ClusterMember> all = new TreeMap<>();
@@ -195,34 +181,23 @@ public final class MembershipCache implements AutoCloseable {
       ClusterMember member = ClusterMember.parse(znode, live, draining);
       all.put(member.id(), member);
     }
-    byte[] config =
-        ZooKeeperClients.call(() -> curator.getConfig().usingWatcher(watcher).forEnsemble());
     ensemble = VoterEnsemble.parse(new String(config, UTF_8));
     return new ClusterMembers(List.copyOf(all.values()), ensemble.voters());
   }
 
   private List<String> listing(String folder) throws IOException {
-    if (watched.add(folder)) {
-      try {
-        listed.put(folder, watch(folder));
-      } catch (IOException | RuntimeException e) {
-        watched.remove(folder);
+    FolderWatch watch =
+        folders.computeIfAbsent(folder, absent -> new FolderWatch(folder, this::refreshSoon));
+    ZooKeeper session = ZooKeeperClients.call(curator.getZookeeperClient()::getZooKeeper);
+    try {
+      return watch.children(session);
+    } catch (IOException e) {
+      if (!(e.getCause() instanceof KeeperException.NoNodeException)) {
         throw e;
       }
+      ZooKeeperClients.ensure(curator, folder);
+      return watch.children(session);
     }
-    return listed.get(folder);
-  }
-
-  private List<String> watch(String folder) throws IOException {
-    return ZooKeeperClients.call(
-        () -> {
-          try {
-            return curator.getChildren().usingWatcher(watcher).forPath(folder);
-          } catch (KeeperException.NoNodeException e) {
-            ZooKeeperClients.ensure(curator, folder);
-            return curator.getChildren().usingWatcher(watcher).forPath(folder);
-          }
-        });
   }
 
   @Override

@@ -1,5 +1,6 @@
 package coref.server.node;
 
+import java.time.Duration;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorStatus;
 import coref.cluster.placement.PlacementCache;
@@ -38,10 +39,14 @@ final class ClusterView {
       boolean voter,
       long shards) {}
 
+  private static final Duration STATUS_AGE_PER_NODE = Duration.ofMillis(5);
+
   private final String self;
   private final CuratorFramework curator;
   private final MembershipCache membership;
   private final PlacementCache placements;
+  private long backlog;
+  private long backlogExpires = System.nanoTime();
 
   ClusterView(String self, CuratorFramework curator) {
     this.self = self;
@@ -57,6 +62,18 @@ final class ClusterView {
   /** Empty while nobody leads. May block. */
   Optional<DistributorStatus> distributor() throws IOException {
     return DistributorStatus.read(curator);
+  }
+
+  /**
+   * How many mentions the epoch under way has taken up. The status names every node, so the more
+   * there are, the less often each reads it. May block.
+   */
+  synchronized long recentBacklog() throws IOException {
+    if (System.nanoTime() - backlogExpires >= 0) {
+      backlog = distributor().map(DistributorStatus::backlog).orElse(0L);
+      backlogExpires = System.nanoTime() + members().all().size() * STATUS_AGE_PER_NODE.toNanos();
+    }
+    return backlog;
   }
 
   List<String> gateways() {

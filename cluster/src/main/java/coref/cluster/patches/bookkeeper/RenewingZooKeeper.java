@@ -9,6 +9,7 @@ import org.apache.bookkeeper.stats.NullStatsLogger;
 import org.apache.bookkeeper.zookeeper.RetryPolicy;
 import org.apache.bookkeeper.zookeeper.ZooKeeperClient;
 import org.apache.bookkeeper.zookeeper.ZooKeeperWatcherBase;
+import org.apache.zookeeper.AsyncCallback.Children2Callback;
 import org.apache.zookeeper.AsyncCallback.DataCallback;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
@@ -29,6 +30,7 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
 
   private final NodeConfig node;
   private final ZooKeeperWatcherBase watchers;
+  private final BookieListWatch bookies = new BookieListWatch();
   private volatile ZooKeeper session;
   private volatile boolean closed;
 
@@ -139,6 +141,27 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
     } else {
       super.getData(znode, watcher, callback, context);
     }
+  }
+
+  @Override
+  public void getChildren(String znode, Watcher watcher, Children2Callback callback, Object context) {
+    if (watcher == null || !znode.startsWith(LedgerZnodes.BOOKIES)) {
+      super.getChildren(znode, watcher, callback, context);
+      return;
+    }
+    Children2Callback versioned = bookies.versioned(callback);
+    var unused =
+        bookies
+            .list(session, znode, watcher)
+            .whenComplete(
+                (names, failure) -> {
+                  if (failure == null) {
+                    versioned.processResult(Code.OK.intValue(), znode, context, names, null);
+                  } else {
+                    // It is repeated until there is a session again.
+                    super.getChildren(znode, watcher, versioned, context);
+                  }
+                });
   }
 
   /** Else the superclass would go on connecting after it was closed. */
