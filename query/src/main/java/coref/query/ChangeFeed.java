@@ -4,6 +4,7 @@ import static coref.query.index.EntityChange.KINDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.codec.ByteReader;
+import coref.query.index.ChangeDirectory;
 import coref.query.index.ChangeHistory;
 import coref.query.index.EntityChange;
 import coref.query.index.EntityChange.Kind;
@@ -14,15 +15,20 @@ import coref.query.shard.ShardClient;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
 /**
  * Reads the {@link ChangeHistory} epoch by epoch, in each kind by kind, and in each shard by shard.
- * Any later snapshot has the same history, so a cursor outlives its epoch.
+ * Any later snapshot has the same history, so a cursor outlives its epoch. It passes over the lists
+ * that the {@link ChangeDirectory} shows to be empty.
  */
 public final class ChangeFeed {
   /** How many lists a page looks at before it ends short. */
   private static final int MAX_LISTS = 1024;
+
+  /** Directories are fetched one after another, so each counts as so many lists. */
+  private static final int LISTS_PER_DIRECTORY = 8;
 
   /** A page ends with the change that brings its shares to this many. */
   static final int MAX_PAGE_SHARES = 10 * ChangeHistory.MAX_SHARES;
@@ -112,6 +118,9 @@ public final class ChangeFeed {
         KINDS.stream().filter(k -> (kinds >> k.code() & 1) == 1).toList();
     private final List<EntityChange> found = new ArrayList<>();
     private int shares;
+    private int listsRead;
+    private long directoryEpoch = -1;
+    private Optional<ChangeDirectory> directory = Optional.empty();
 
     PageReader(ShardClient client, long firstEpoch, int limit) {
       this.firstEpoch = firstEpoch;
@@ -125,22 +134,53 @@ public final class ChangeFeed {
      * long.
      */
     CompletableFuture<ResultPage<EntityChange>> from(FeedPosition position, int lists) {
-      long end = (to + 1 - firstEpoch) * wanted.size() * shards;
-      if (position.list >= end) {
+      if (position.list >= endOf(to)) {
         return completedFuture(new ResultPage<>(found, null));
       }
-      if (isFull() || position.list - start.list >= MAX_LISTS) {
+      if (skipEmpty(position.list) > position.list) {
+        return from(new FeedPosition(skipEmpty(position.list), 0, 0), lists);
+      }
+      if (isFull() || listsRead >= MAX_LISTS) {
         return completedFuture(new ResultPage<>(found, cursorAt(position)));
       }
+      boolean hasDirectories = ChangeDirectory.isKept(client.sharding());
+      if (hasDirectories && directoryEpoch != epochOf(position.list)) {
+        return readDirectory(epochOf(position.list)).thenCompose(read -> from(position, lists));
+      }
+      long end = endOf(hasDirectories ? directoryEpoch : to);
+      int most = directory.isPresent() ? Math.min(lists, limit - found.size()) : lists;
       List<ChangeHistoryQuery> rows = new ArrayList<>();
-      for (long list = position.list; list < Math.min(end, position.list + lists); list++) {
+      for (long list = position.list;
+          list < end && rows.size() < most;
+          list = skipEmpty(list + 1)) {
         int row = list == position.list ? position.row : 0;
-        int shard = (int) (list % shards);
         rows.add(
             new ChangeHistoryQuery(
-                ChangeHistory.keyOf(client.sharding(), shard, epochOf(list), kindOf(list), row)));
+                ChangeHistory.keyOf(
+                    client.sharding(), shardOf(list), epochOf(list), kindOf(list), row)));
       }
       return client.queryAll(rows).thenCompose(answers -> take(position, answers));
+    }
+
+    private CompletableFuture<Void> readDirectory(long epoch) {
+      return client
+          .query(new ChangeHistoryQuery(ChangeDirectory.keyOf(client.sharding(), epoch)))
+          .thenAccept(
+              answer -> {
+                directory = ChangeDirectory.fromRow(client.sharding(), answer.row());
+                directoryEpoch = epoch;
+                listsRead += LISTS_PER_DIRECTORY;
+              });
+    }
+
+    /** The first list from this one on that is not known to be empty. */
+    private long skipEmpty(long list) {
+      while (directory.isPresent()
+          && epochOf(list) == directoryEpoch
+          && !directory.get().has(client.sharding(), kindOf(list), shardOf(list))) {
+        list++;
+      }
+      return list;
     }
 
     private CompletableFuture<ResultPage<EntityChange>> take(
@@ -161,13 +201,23 @@ public final class ChangeFeed {
         if (answer.more()) {
           return from(new FeedPosition(position.list, position.row + 1, 0), 1);
         }
-        position = new FeedPosition(position.list + 1, 0, 0);
+        listsRead++;
+        position = new FeedPosition(skipEmpty(position.list + 1), 0, 0);
       }
       return from(position, 4 * answers.size());
     }
 
     private boolean isFull() {
       return found.size() == limit || shares >= MAX_PAGE_SHARES;
+    }
+
+    /** The first list after those of an epoch. */
+    private long endOf(long epoch) {
+      return (epoch + 1 - firstEpoch) * wanted.size() * shards;
+    }
+
+    private int shardOf(long list) {
+      return (int) (list % shards);
     }
 
     private long epochOf(long list) {

@@ -416,7 +416,7 @@ class SnapshotReaderTest {
     return lines;
   }
 
-  private static Mention person(String id, String name) {
+  static Mention person(String id, String name) {
     return new Mention(id, null, Mention.Type.PERSON, name, Map.of(), null);
   }
 }

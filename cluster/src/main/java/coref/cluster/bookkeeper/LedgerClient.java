@@ -1,6 +1,5 @@
 package coref.cluster.bookkeeper;
 
-import java.util.OptionalLong;
 import static coref.cluster.bookkeeper.naming.LedgerZnodes.BOOKIES;
 import static coref.cluster.bookkeeper.naming.LedgerZnodes.ROOT;
 import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
@@ -33,6 +32,7 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;

@@ -1,13 +1,12 @@
 package coref.cluster.bookkeeper;
 
-import java.util.OptionalLong;
-import coref.cluster.zookeeper.ThreeDisks;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
 import com.google.common.collect.Lists;
+import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
@@ -16,6 +15,7 @@ import java.io.IOException;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
 import java.util.concurrent.CompletableFuture;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
@@ -69,7 +69,9 @@ public final class StreamPositions {
         .thenApply(results -> stream);
   }
 
-  /** A stream that has advanced, and the {@linkplain ThreeDisks#barrierIn barrier} that went along. */
+  /**
+   * A stream that has advanced, and the {@linkplain ThreeDisks#barrierIn barrier} that went along.
+   */
   public record Advance(StreamState stream, OptionalLong barrier) {}
 
   /** Records entries that are durable. Fails if the stream has changed, as by being sealed. */
@@ -100,8 +102,8 @@ public final class StreamPositions {
   }
 
   /**
-   * Runs the action, later, if a stream that has existed is gone. Another session may have begun it,
-   * so its absence is believed only after a round of the quorum.
+   * Runs the action, later, if a stream that has existed is gone. Another session may have begun
+   * it, so its absence is believed only after a round of the quorum.
    */
   public void ifTrimmed(long id, Runnable action) {
     var unused =

@@ -2,6 +2,7 @@ package coref.cluster.log;
 
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+
 /** Where an entry of the ingest log is stored. */
 public record EntryAddress(long stream, long entry) {
   byte[] toBytes() {

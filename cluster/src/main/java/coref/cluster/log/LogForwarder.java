@@ -1,19 +1,20 @@
 package coref.cluster.log;
 
+import coref.cluster.workers.protocol.Scheduler;
+import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
-import java.util.function.Supplier;
+import coref.model.codec.Hashes;
+import coref.store.log.Cut;
 import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
-import coref.model.codec.Hashes;
 import java.time.Duration;
 import java.util.Comparator;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.TimeoutException;
-import java.util.Optional;
-import coref.store.log.Cut;
-import coref.cluster.workers.protocol.Scheduler;
-import coref.cluster.zookeeper.ClusterMember;
+import java.util.function.Supplier;
+
 /**
  * A gateway's end of the log. It hands an occasional small request to one of a few {@link
  * LogWriter}s, and writes all else to its own stream.
@@ -68,8 +69,8 @@ public final class LogForwarder implements IngestLog.Appender {
   }
 
   /**
-   * Empty for a writer itself. Gateways need not agree on the writers. Voters are chosen last, since
-   * one of them is the distributor.
+   * Empty for a writer itself. Gateways need not agree on the writers. Voters are chosen last,
+   * since one of them is the distributor.
    */
   public static Optional<String> writerOf(String gateway, ClusterMembers members) {
     List<String> writers =

@@ -1,13 +1,15 @@
 package coref.cluster.log;
 
-import java.time.Duration;
-import coref.model.codec.ByteWriter;
-import coref.cluster.rpc.BusyException;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import java.util.concurrent.CompletableFuture;
+
+import coref.cluster.rpc.BusyException;
 import coref.cluster.workers.protocol.Scheduler;
 import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.store.log.LogEntry;
+import java.time.Duration;
+import java.util.concurrent.CompletableFuture;
+
 /**
  * Stores the mentions that other gateways {@linkplain LogForwarder forward}. All that arrive within
  * an interval become one entry, and so one transaction. Used on the event loop only.

@@ -1,8 +1,9 @@
 package coref.cluster.log;
 
 import coref.store.log.IngestLog;
-import java.util.concurrent.CompletableFuture;
 import coref.store.log.LogEntry;
+import java.util.concurrent.CompletableFuture;
+
 /** An appender with a stream of its own, which may store an entry that another one counts. */
 public interface StreamAppender extends IngestLog.Appender {
   /** Appends without counting the mentions in this appender's backlog. */

@@ -1,12 +1,13 @@
 package coref.cluster.log;
 
-import java.util.List;
-import java.util.HashMap;
-import java.util.Optional;
-import java.util.Map;
-import java.util.TreeMap;
 import coref.store.log.Cut;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.NavigableMap;
+import java.util.Optional;
+import java.util.TreeMap;
+
 /** What a gateway has acknowledged, and no published cut was seen to hold. Thread-safe. */
 public final class UnpublishedAppends {
   /** By stream and entry. */

@@ -1,27 +1,27 @@
 package coref.cluster.manifests;
 
-import java.util.concurrent.ExecutionException;
-import com.google.common.primitives.Bytes;
-import org.apache.zookeeper.Op;
-import java.io.IOException;
-import coref.cluster.zookeeper.ZooKeeperClients;
-import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.OpResult;
-import coref.store.snapshot.ManifestPage;
-import java.util.List;
-import coref.store.snapshot.SegmentStacks;
-import java.util.stream.LongStream;
-import coref.store.snapshot.Segment;
-import coref.model.codec.ByteReader;
-import coref.store.BlobStore;
-import java.util.concurrent.Callable;
-import java.util.Iterator;
-import java.util.Arrays;
-import java.util.ArrayList;
-import coref.model.codec.ByteWriter;
 import com.google.common.cache.Cache;
 import com.google.common.cache.CacheBuilder;
 import com.google.common.collect.Iterables;
+import com.google.common.primitives.Bytes;
+import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.BlobStore;
+import coref.store.snapshot.ManifestPage;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.SegmentStacks;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.Iterator;
+import java.util.List;
+import java.util.concurrent.Callable;
+import java.util.concurrent.ExecutionException;
+import java.util.stream.LongStream;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
 
 /** Reads an epoch's stacks from the pages of its chain: see {@link PageIndex}. Thread-safe. */
 public final class ManifestPageReader {
@@ -125,7 +125,8 @@ public final class ManifestPageReader {
   }
 
   private List<byte[]> bytesOf(ManifestPage page, List<PageIndex> epochs) throws IOException {
-    List<Op> reads = epochs.stream().flatMap(it -> it.partsOf(page).stream()).map(Op::getData).toList();
+    List<Op> reads =
+        epochs.stream().flatMap(it -> it.partsOf(page).stream()).map(Op::getData).toList();
     List<OpResult> results = ZooKeeperClients.readAll(session(), reads, PARTS_AT_ONCE);
     if (!results.stream().allMatch(OpResult.GetDataResult.class::isInstance)) {
       // One of the epochs may have been archived since its index was read.

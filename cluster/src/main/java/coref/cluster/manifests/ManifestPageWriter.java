@@ -1,24 +1,26 @@
 package coref.cluster.manifests;
 
-import coref.store.snapshot.Manifest;
-import java.util.NavigableSet;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
-import org.apache.zookeeper.Op;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
+
 import com.google.common.collect.Iterables;
-import java.io.IOException;
 import coref.cluster.zookeeper.ZooKeeperClients;
-import org.apache.zookeeper.ZooKeeper;
-import java.util.TreeSet;
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.ManifestPage;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.Optional;
 import java.util.OptionalLong;
 import java.util.Set;
+import java.util.TreeSet;
+import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
-import java.nio.ByteBuffer;
-import coref.store.snapshot.Segment;
-import java.util.ArrayList;
-import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
-import java.util.Optional;
+import org.apache.zookeeper.ZooKeeper;
+
 /**
  * Works out the transactions that store, archive and delete the pages of manifests. The leader
  * commits them. Its session must be up to date.

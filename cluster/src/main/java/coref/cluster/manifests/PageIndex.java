@@ -1,19 +1,20 @@
 package coref.cluster.manifests;
 
-import org.apache.zookeeper.Op;
-import java.util.stream.IntStream;
-import java.io.IOException;
 import coref.cluster.zookeeper.ZooKeeperClients;
-import org.apache.zookeeper.ZooKeeper;
-import org.apache.zookeeper.OpResult;
-import coref.store.snapshot.ManifestPage;
-import java.util.List;
-import java.util.OptionalLong;
-import java.util.stream.Stream;
 import coref.model.codec.ByteReader;
-import java.util.ArrayList;
 import coref.model.codec.ByteWriter;
+import coref.store.snapshot.ManifestPage;
+import java.io.IOException;
+import java.util.ArrayList;
+import java.util.List;
 import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.OpResult;
+import org.apache.zookeeper.ZooKeeper;
+
 /**
  * Says where the {@link ManifestPage}s of an epoch are. It is the data of a znode whose children
  * hold the pages, until those move to a blob. It outlasts the epoch's retention for as long as a

@@ -1,7 +1,6 @@
 package coref.cluster.storage;
 
 import com.google.common.collect.Sets;
-import coref.cluster.log.StreamAppender;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
@@ -12,6 +11,7 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;
 import coref.cluster.config.NodePort;
+import coref.cluster.log.StreamAppender;
 import coref.cluster.patches.zookeeper.RecoveryQuorum;
 import coref.cluster.replicas.store.PlanZnode;
 import coref.cluster.replicas.store.ReplicaCensus;

@@ -1,10 +1,10 @@
 package coref.cluster.storage;
 
-import coref.cluster.log.StreamAppender;
 import com.github.luben.zstd.Zstd;
 import coref.cluster.bookkeeper.StreamPositions;
 import coref.cluster.bookkeeper.StreamPositions.StreamState;
 import coref.cluster.bookkeeper.UnreadableLedgerDetector;
+import coref.cluster.log.StreamAppender;
 import coref.cluster.zookeeper.FailureDetector;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;

@@ -1,29 +1,28 @@
 package coref.cluster.storage;
 
-import coref.store.snapshot.Manifest;
-import coref.cluster.manifests.ManifestPageWriter;
-import coref.store.snapshot.SegmentStacks;
-import coref.store.snapshot.Segment;
-import java.util.concurrent.Callable;
-import org.apache.zookeeper.ZooKeeper;
-import coref.cluster.manifests.ManifestPageReader;
 import static coref.cluster.storage.EpochPointerState.MANIFESTS;
 import static coref.cluster.storage.EpochPointerState.manifestZnode;
 import static coref.cluster.storage.EpochPointerState.outlineZnode;
 
+import coref.cluster.manifests.ManifestPageReader;
+import coref.cluster.manifests.ManifestPageWriter;
+import coref.cluster.manifests.PageIndex;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
-import coref.model.codec.Hashes;
 import coref.store.BlobStore;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.SegmentStacks;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.lang.ref.SoftReference;
-import coref.cluster.manifests.PageIndex;
 import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.List;
 import java.util.OptionalLong;
+import java.util.concurrent.Callable;
 import org.apache.zookeeper.Op;
+import org.apache.zookeeper.ZooKeeper;
 
 /**
  * Where a retained manifest's bytes are, so that neither their size nor their number can overflow

@@ -1,11 +1,11 @@
 package coref.cluster.zookeeper;
 
-import java.util.Comparator;
-import java.util.Collections;
-import com.google.common.collect.Lists;
 import static java.util.stream.Collectors.toMap;
 
+import com.google.common.collect.Lists;
 import coref.cluster.config.NodeAddress;
+import java.util.Collections;
+import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;

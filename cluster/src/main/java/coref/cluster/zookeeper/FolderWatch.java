@@ -1,23 +1,24 @@
 package coref.cluster.zookeeper;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
 import java.io.IOException;
-import java.util.concurrent.ThreadLocalRandom;
 import java.time.Duration;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ThreadLocalRandom;
+import org.apache.curator.utils.ZKPaths;
+import org.apache.zookeeper.AddWatchMode;
+import org.apache.zookeeper.AsyncCallback;
 import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.WatchedEvent;
 import org.apache.zookeeper.Watcher;
-import java.util.Set;
-import java.util.List;
-import java.util.HashSet;
-import static java.util.concurrent.TimeUnit.NANOSECONDS;
+import org.apache.zookeeper.ZooKeeper;
 import org.apache.zookeeper.data.Stat;
-import static java.util.concurrent.TimeUnit.SECONDS;
-import java.util.concurrent.CompletableFuture;
-import org.apache.curator.utils.ZKPaths;
-import org.apache.zookeeper.AsyncCallback;
-import org.apache.zookeeper.KeeperException.Code;
-import org.apache.zookeeper.AddWatchMode;
 
 /**
  * The children of a znode, kept up to date from ZooKeeper's events. A change costs a message with

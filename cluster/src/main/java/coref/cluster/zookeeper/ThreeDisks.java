@@ -1,7 +1,5 @@
 package coref.cluster.zookeeper;
 
-import com.google.common.collect.Iterables;
-import java.util.OptionalLong;
 import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.completedFuture;
@@ -11,6 +9,7 @@ import static org.apache.zookeeper.CreateMode.EPHEMERAL;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 
+import com.google.common.collect.Iterables;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodePort;
 import coref.cluster.rpc.RpcMethod;
@@ -18,6 +17,7 @@ import coref.cluster.rpc.StatusClient;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.List;
+import java.util.OptionalLong;
 import java.util.UUID;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
@@ -72,7 +72,10 @@ public final class ThreeDisks {
     return ZooKeeperClients.call(
         () -> {
           try {
-            long zxid = barrier.isPresent() ? barrier.getAsLong() : writeBarrier(session).get(deadline - System.nanoTime(), NANOSECONDS);
+            long zxid =
+                barrier.isPresent()
+                    ? barrier.getAsLong()
+                    : writeBarrier(session).get(deadline - System.nanoTime(), NANOSECONDS);
             for (long pause = 1;
                 !isOnThree(session, zxid).get(deadline - System.nanoTime(), NANOSECONDS);
                 pause = Math.min(2 * pause, MAX_PAUSE_MILLIS)) {
@@ -129,7 +132,8 @@ public final class ThreeDisks {
   public static OptionalLong barrierIn(List<OpResult> results) {
     return results.isEmpty()
         ? OptionalLong.empty()
-        : OptionalLong.of(((OpResult.SetDataResult) Iterables.getLast(results)).getStat().getMzxid());
+        : OptionalLong.of(
+            ((OpResult.SetDataResult) Iterables.getLast(results)).getStat().getMzxid());
   }
 
   private static CompletableFuture<Long> writeBarrier(ZooKeeper session) {

@@ -1,31 +1,33 @@
 package coref.cluster.log;
 
-import java.util.PriorityQueue;
-import coref.cluster.zookeeper.ClusterMembers;
-import coref.store.log.LogEntry;
-import java.util.Set;
-import java.util.SortedMap;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.util.Comparator;
-import java.util.List;
-import java.util.Random;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.stream.IntStream;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.params.provider.ValueSource;
-import java.util.ArrayList;
-import java.time.Duration;
-import java.util.concurrent.CompletableFuture;
-import java.util.HashMap;
+
 import coref.cluster.config.NodeAddress;
-import java.util.Optional;
+import coref.cluster.workers.protocol.Scheduler;
+import coref.cluster.zookeeper.ClusterMember;
+import coref.cluster.zookeeper.ClusterMembers;
 import coref.model.mentions.Mention;
 import coref.store.log.Cut;
-import coref.cluster.workers.protocol.Scheduler;
+import coref.store.log.LogEntry;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.PriorityQueue;
+import java.util.Random;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
-import coref.cluster.zookeeper.ClusterMember;
+import org.junit.jupiter.params.provider.ValueSource;
+
 /** Gateways and their writers in one process, with a simulated clock, network and log. */
 class LogForwarderTest {
   private static final Duration TIMEOUT = Duration.ofMillis(500);
@@ -148,7 +150,9 @@ class LogForwarderTest {
   private void start(int nodes) {
     List<ClusterMember> all = new ArrayList<>();
     for (int node = 0; node < nodes; node++) {
-      all.add(new ClusterMember("n%04d".formatted(node), NodeAddress.parse("h" + node + ":7700"), "", true, false));
+      all.add(
+          new ClusterMember(
+              "n%04d".formatted(node), NodeAddress.parse("h" + node + ":7700"), "", true, false));
     }
     ClusterMembers members = new ClusterMembers(all, List.of(all.get(0).address()));
     Map<String, LogWriter> writers = new HashMap<>();
@@ -182,7 +186,9 @@ class LogForwarderTest {
 
   private static LogEntry mentions(int first, int count) {
     return LogEntry.of(
-            IntStream.range(first, first + count).mapToObj(i -> Mention.tombstone("m" + i)).toList())
+            IntStream.range(first, first + count)
+                .mapToObj(i -> Mention.tombstone("m" + i))
+                .toList())
         .get(0);
   }
 
@@ -211,7 +217,8 @@ class LogForwarderTest {
 
   private Cut cutBeforeLast(int entries) {
     SortedMap<Long, Cut.StreamPosition> positions = new TreeMap<>();
-    streams.forEach((id, all) -> positions.put(id, new Cut.StreamPosition(all.size() - entries, 0)));
+    streams.forEach(
+        (id, all) -> positions.put(id, new Cut.StreamPosition(all.size() - entries, 0)));
     return new Cut(positions);
   }
 }

@@ -1,32 +1,33 @@
 package coref.cluster.zookeeper;
 
-import java.io.IOException;
-import org.junit.jupiter.api.AfterEach;
+import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
-import org.apache.zookeeper.ZooKeeper;
-import java.util.concurrent.Semaphore;
-import org.junit.jupiter.api.BeforeEach;
-import java.net.InetSocketAddress;
+import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.apache.zookeeper.Watcher;
-import java.util.Set;
-import org.junit.jupiter.api.Timeout;
-import org.apache.zookeeper.client.ZKClientConfig;
-import org.apache.zookeeper.server.ZooKeeperServer;
-import java.util.List;
-import org.apache.zookeeper.Op;
+
+import java.io.IOException;
+import java.net.InetSocketAddress;
+import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.HashSet;
-import org.apache.zookeeper.AsyncCallback;
-import java.nio.file.Path;
-import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
-import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.io.TempDir;
-import static java.util.concurrent.TimeUnit.SECONDS;
+import java.util.List;
+import java.util.Set;
+import java.util.concurrent.Semaphore;
 import java.util.concurrent.atomic.AtomicInteger;
+import org.apache.zookeeper.AsyncCallback;
+import org.apache.zookeeper.Op;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.client.ZKClientConfig;
 import org.apache.zookeeper.server.NIOServerCnxnFactory;
-import org.apache.zookeeper.server.ServerCnxnFactory;
 import org.apache.zookeeper.server.ServerCnxn;
+import org.apache.zookeeper.server.ServerCnxnFactory;
+import org.apache.zookeeper.server.ZooKeeperServer;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
 
 /** Against a ZooKeeper server in this process. */
 @Timeout(120)

@@ -378,7 +378,8 @@ public final class GarbageCollector implements AutoCloseable {
                 : storage.pointer().at(epoch).orElseThrow(() -> new IOException("It is retired")));
       }
     } catch (IOException | UncheckedIOException e) {
-      LOG.warn("Epoch {} cannot be read, so all older blobs stay: {}", epochs.first(), e.toString());
+      LOG.warn(
+          "Epoch {} cannot be read, so all older blobs stay: {}", epochs.first(), e.toString());
     }
     return epochs.isEmpty();
   }

@@ -32,7 +32,8 @@ import java.util.TreeMap;
  * good.
  *
  * <p>A row is a run of {@link EntityChange}s of one kind. Its key is the shard's first, plus the
- * epoch, the kind and the row's number. The rows of {@link MentionErasures} lie above all others.
+ * epoch, the kind and the row's number. The rows of {@link MentionErasures} lie above those of
+ * entities.
  */
 public final class ChangeHistory {
 
@@ -47,6 +48,9 @@ public final class ChangeHistory {
 
   /** Above an epoch's 28 bits, the two of an entity's kinds and the row's, and within a bucket. */
   private static final long MENTION_ROWS = 1L << 46;
+
+  /** Above those, the rows of the {@link ChangeDirectory}. */
+  static final long DIRECTORY_ROWS = MENTION_ROWS + MENTION_ROWS / 2;
 
   private final Shard shard;
   private final MentionFlows flows = new MentionFlows();

@@ -55,8 +55,20 @@ public final class QueryIndex {
       update = update.then(new MultiPassChanges.SendMentionFlowsStage(resolution));
       last = last.then(new MultiPassChanges.WriteHistoryStage(epoch));
     }
-    workers.run(update);
-    workers.defer(last);
+    if (!ChangeDirectory.isKept(workers.sharding())
+        || position == PassPosition.EARLIER
+        || position == PassPosition.REBUILD) {
+      workers.run(update);
+      workers.defer(last);
+    } else if (position == PassPosition.ONLY) {
+      workers.run(update.then(new ChangeDirectory.ReportListsStage(epoch)));
+      workers.defer(last.then(new ChangeDirectory.WriteDirectoryStage(epoch)));
+    } else {
+      // After several passes, only the last stage writes the history.
+      workers.run(update);
+      workers.run(last.then(new ChangeDirectory.ReportListsStage(epoch)));
+      workers.defer(new ChangeDirectory.WriteDirectoryStage(epoch));
+    }
     return behind;
   }
 

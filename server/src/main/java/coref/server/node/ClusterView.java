@@ -1,6 +1,5 @@
 package coref.server.node;
 
-import java.time.Duration;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorStatus;
 import coref.cluster.placement.PlacementCache;
@@ -15,6 +14,7 @@ import coref.cluster.zookeeper.LostNodes;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.server.gateway.backend.ClusterHealth;
 import java.io.IOException;
+import java.time.Duration;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.HashSet;

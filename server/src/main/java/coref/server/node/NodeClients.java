@@ -1,9 +1,6 @@
 package coref.server.node;
 
-import coref.store.snapshot.SegmentStacks;
-import coref.server.shards.ShardLoadRequest;
 import static java.util.concurrent.CompletableFuture.completedFuture;
-import java.util.List;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import coref.cluster.config.NodeConfig;
@@ -14,11 +11,12 @@ import coref.cluster.rpc.RpcClient;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
-import coref.model.codec.ByteWriter;
+import coref.server.shards.ShardLoadRequest;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.Segment;
+import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;

@@ -1,10 +1,11 @@
 package coref.server.shards;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.snapshot.SegmentStacks;
 import coref.store.snapshot.StackDelta;
 import java.util.List;
-import coref.store.snapshot.SegmentStacks;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.ByteReader;
+
 /**
  * Tells a shard server a stack that it is about to be asked for, as the changes to one that it is
  * likely to have open.

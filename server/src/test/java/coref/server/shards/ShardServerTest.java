@@ -1,20 +1,22 @@
 package coref.server.shards;
 
-import org.junit.jupiter.api.io.TempDir;
-import org.junit.jupiter.api.AfterEach;
-import java.io.IOException;
 import static org.assertj.core.api.Assertions.assertThat;
-import java.nio.file.Path;
-import coref.store.snapshot.Segment;
-import java.util.List;
-import coref.store.snapshot.Manifest;
-import coref.store.snapshot.TableFamily;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.CopyOnWriteArrayList;
-import coref.store.lsm.SegmentCache;
+
 import coref.store.local.LocalStorage;
+import coref.store.lsm.SegmentCache;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
 import coref.store.snapshot.SegmentStacks;
+import coref.store.snapshot.TableFamily;
+import java.io.IOException;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.concurrent.CopyOnWriteArrayList;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+
 class ShardServerTest {
   @TempDir Path dir;
   private LocalStorage storage;

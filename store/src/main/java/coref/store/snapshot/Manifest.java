@@ -102,7 +102,10 @@ public record Manifest(
     return provenance.epochBefore(epoch);
   }
 
-  /** Each shard's stack. It may wait for the storage, and takes the memory of a distributor: a server asks for {@linkplain SegmentStacks#stack one}. */
+  /**
+   * Each shard's stack. It may wait for the storage, and takes the memory of a distributor: a
+   * server asks for {@linkplain SegmentStacks#stack one}.
+   */
   public List<List<Segment>> segments() {
     return stacks.segments();
   }

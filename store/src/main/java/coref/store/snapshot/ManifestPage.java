@@ -1,18 +1,19 @@
 package coref.store.snapshot;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import java.io.ByteArrayInputStream;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
-import java.util.Collections;
-import java.io.ByteArrayOutputStream;
-import java.util.stream.IntStream;
-import java.io.IOException;
-import java.util.zip.GZIPOutputStream;
-import java.util.zip.GZIPInputStream;
-import java.util.List;
-import coref.model.codec.ByteReader;
-import java.io.ByteArrayInputStream;
 import java.util.Arrays;
-import coref.model.codec.ByteWriter;
+import java.util.Collections;
+import java.util.List;
+import java.util.stream.IntStream;
+import java.util.zip.GZIPInputStream;
+import java.util.zip.GZIPOutputStream;
+
 /**
  * The stacks of up to {@value #SHARDS} neighbouring shards, written as the changes since the epoch
  * before. In every {@value #CYCLE}th epoch a page is written in full, and the pages take turns at

@@ -1,6 +1,5 @@
 package coref.store.snapshot;
 
-import java.util.BitSet;
 import static java.util.stream.Collectors.groupingBy;
 
 import coref.model.codec.ByteWriter;
@@ -8,6 +7,7 @@ import coref.model.codec.Hashes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.Arrays;
+import java.util.BitSet;
 import java.util.List;
 import java.util.Map;
 

@@ -62,7 +62,10 @@ final class LedgerCollector implements Runnable {
     }
   }
 
-  /** A tree that goes back to before a ledger was made, or deleted here, must also be seen to lack a mark. */
+  /**
+   * A tree that goes back to before a ledger was made, or deleted here, must also be seen to lack a
+   * mark.
+   */
   private void markIfNeeded(boolean deletes) throws IOException {
     Set<Long> held = Set.copyOf(bookie.ledgers());
     if (deletes || !marked.containsAll(held)) {

@@ -1,23 +1,24 @@
 package coref.cluster.patches.bookkeeper;
 
-import java.io.IOException;
 import static java.util.concurrent.CompletableFuture.failedFuture;
-import java.util.concurrent.ConcurrentHashMap;
-import org.apache.zookeeper.data.Stat;
+
+import com.google.common.util.concurrent.MoreExecutors;
+import coref.cluster.zookeeper.FolderWatch;
+import coref.store.ThreadPools;
+import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
-import org.apache.zookeeper.ZooKeeper;
-import coref.store.ThreadPools;
-import org.apache.zookeeper.WatchedEvent;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
-import org.apache.zookeeper.Watcher;
 import java.util.concurrent.Executors;
 import java.util.concurrent.atomic.AtomicInteger;
-import java.util.List;
-import coref.cluster.zookeeper.FolderWatch;
-import com.google.common.util.concurrent.MoreExecutors;
 import org.apache.zookeeper.AsyncCallback.Children2Callback;
+import org.apache.zookeeper.WatchedEvent;
+import org.apache.zookeeper.Watcher;
+import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * Serves BookKeeper's watch of the bookies from a {@link FolderWatch}. Each of its clients would

@@ -144,7 +144,8 @@ public final class RenewingZooKeeper extends ZooKeeperClient {
   }
 
   @Override
-  public void getChildren(String znode, Watcher watcher, Children2Callback callback, Object context) {
+  public void getChildren(
+      String znode, Watcher watcher, Children2Callback callback, Object context) {
     if (watcher == null || !znode.startsWith(LedgerZnodes.BOOKIES)) {
       super.getChildren(znode, watcher, callback, context);
       return;

@@ -1,9 +1,9 @@
 package coref.server.gateway.backend;
 
-import coref.store.log.IngestLog;
 import coref.query.shard.ShardTransport;
 import coref.store.AccessStore;
 import coref.store.Storage;
+import coref.store.log.IngestLog;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;

@@ -1,0 +1,84 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.IndexTables;
+import coref.inference.schema.MessageChannels;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.query.index.EntityChange.Kind;
+import java.util.BitSet;
+import java.util.Optional;
+
+/**
+ * Which shards have changes of each kind in one epoch's {@link ChangeHistory}, so that the feed
+ * asks only those. It is one row of that table. Without it, as for the epochs of earlier releases,
+ * the feed asks them all.
+ *
+ * <pre>
+ * row = shards(varint) (a bit for each shard, for each kind)
+ * </pre>
+ */
+public record ChangeDirectory(BitSet lists) {
+  /** With fewer shards, asking them all fits one page of the feed several times over. */
+  private static final int MIN_SHARDS = 65;
+
+  public static boolean isKept(Sharding sharding) {
+    return sharding.shards() >= MIN_SHARDS;
+  }
+
+  /** The shards take turns. */
+  public static long keyOf(Sharding sharding, long epoch) {
+    int shard = (int) (epoch % sharding.shards());
+    return sharding.firstKey(shard) + ChangeHistory.DIRECTORY_ROWS + epoch;
+  }
+
+  /** Empty if the row is, or if it is of another number of shards. */
+  public static Optional<ChangeDirectory> fromRow(Sharding sharding, byte[] row) {
+    ByteReader in = new ByteReader(row);
+    return in.hasMore() && in.count() == sharding.shards()
+        ? Optional.of(new ChangeDirectory(BitSet.valueOf(in.bytes())))
+        : Optional.empty();
+  }
+
+  public boolean has(Sharding sharding, Kind kind, int shard) {
+    return lists.get(bitOf(sharding, kind, shard));
+  }
+
+  private static int bitOf(Sharding sharding, Kind kind, int shard) {
+    return kind.code() * sharding.shards() + shard;
+  }
+
+  /** Reports the lists that the epoch has left on the shard, in whichever pass. */
+  record ReportListsStage(long epoch) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      Sharding sharding = shard.sharding();
+      for (Kind kind : EntityChange.KINDS) {
+        long firstRow = ChangeHistory.keyOf(sharding, shard.index(), epoch, kind, 0);
+        if (shard.get(IndexTables.HISTORY, firstRow) != null) {
+          exchange
+              .send(MessageChannels.CHANGE_LISTS, keyOf(sharding, epoch))
+              .varint(bitOf(sharding, kind, shard.index()));
+        }
+      }
+    }
+  }
+
+  /** An epoch without changes has a row too. */
+  record WriteDirectoryStage(long epoch) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      long key = keyOf(shard.sharding(), epoch);
+      if (shard.sharding().shardOf(key) == shard.index()) {
+        BitSet lists = new BitSet();
+        exchange.forEach(MessageChannels.CHANGE_LISTS, (same, in) -> lists.set(in.count()));
+        ByteWriter row = new ByteWriter().varint(shard.sharding().shards());
+        shard.put(IndexTables.HISTORY, key, row.bytes(lists.toByteArray()).toBytes());
+      }
+    }
+  }
+}
