@@ -104,6 +104,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private LongSupplier freeBytes;
   private DiskBudget.Allowance allowance;
 
+  /** Null once the first pass has begun: later passes follow work that is worth keeping. */
+  private TentativeCut tentative;
+
   /**
    * What a task needed for an item that could not be divided, such as a decision on a very large
    * entity. Later passes may hold as much besides their budget. Or else they would all be halved
@@ -144,7 +147,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     void runIn(BuildAttempt attempt) throws InterruptedIOException;
   }
 
-  Manifest build(Prelude prelude) throws IOException {
+  Manifest build(Prelude prelude, Optional<TentativeCut> tentativeCut) throws IOException {
+    tentative = tentativeCut.orElse(null);
     long start = System.nanoTime();
     prelude.runIn(this);
     new PassPlanner(this, attempts)
@@ -384,6 +388,10 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   }
 
   private FusingWorkers beginPass(Workers workers) {
+    if (tentative != null) {
+      workers = tentative.confirmingAfterFirstStage(workers);
+      tentative = null;
+    }
     FreeSpaceMeasuringWorkers measuring = new FreeSpaceMeasuringWorkers(workers);
     FusingWorkers pipeline = new FusingWorkers(measuring);
     freeBytes = () -> measuring.forEachShard(pipeline);

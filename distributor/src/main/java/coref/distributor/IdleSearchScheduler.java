@@ -47,7 +47,7 @@ final class IdleSearchScheduler {
   private static final int FEED_SLICES_PER_SLICE = 8;
 
   /** More waiting mentions than this share of the corpus are a day or a load, and not a feed. */
-  private static final double BURST_SHARE = 0.01;
+  static final double BURST_SHARE = 0.01;
 
   private static final int MAX_FAILURES = 3;
   private static final int MAX_SLICES = 1 << 12;

@@ -62,6 +62,20 @@ class CutDebouncerTest {
   }
 
   @Test
+  void aDayIsCutTentativelyAtItsFirstPausesAndThenWaitedOut() throws Exception {
+    CutDebouncer debouncer =
+        over(LongStream.of(40_000, 0, 5_000, 0, 5_000, 0, 5_000, 0, 0, 0, 6_000, 0, 0, 0, 0));
+    Cut cut = debouncer.awaitCut(Cut.EMPTY, 1_000_000, cutAt(0), 32, true);
+    for (int tried = 0; tried < CutDebouncer.MAX_TENTATIVE_CUTS; tried++) {
+      assertThat(cut).isEqualTo(cutAt(40_000 + 5_000L * tried));
+      assertThat(debouncer.takeTentative()).isPresent();
+      cut = debouncer.awaitLaterCut(Cut.EMPTY, 1_000_000, cut, 32);
+    }
+    assertThat(cut).isEqualTo(cutAt(61_000));
+    assertThat(debouncer.takeTentative()).isEmpty();
+  }
+
+  @Test
   void whereEpochsAreCheapOnlyADayThatFindsTheServiceIdleWaits() throws Exception {
     CutDebouncer debouncer =
         new CutDebouncer(
@@ -136,7 +150,7 @@ class CutDebouncerTest {
     IngestLog log = new GrowingLog(LongStream.of(90_000, 0).iterator());
     CutDebouncer debouncer =
         new CutDebouncer(log, WINDOW, InferenceSettings.STANDARD.withFullMentions(2000));
-    assertThat(debouncer.awaitCut(Cut.EMPTY, 5000, cutAt(128_000), 32)).isEqualTo(cutAt(218_000));
+    assertThat(debouncer.awaitCut(Cut.EMPTY, 5000, cutAt(128_000), 32, true)).isEqualTo(cutAt(218_000));
   }
 
   @ParameterizedTest
@@ -180,7 +194,7 @@ class CutDebouncerTest {
   }
 
   private static long taken(CutDebouncer debouncer, long waiting) throws Exception {
-    return debouncer.awaitCut(Cut.EMPTY, 1_000_000, cutAt(waiting), 32).mentionsSince(Cut.EMPTY);
+    return debouncer.awaitCut(Cut.EMPTY, 1_000_000, cutAt(waiting), 32, false).mentionsSince(Cut.EMPTY);
   }
 
   private static Cut cutAt(long mentions) {

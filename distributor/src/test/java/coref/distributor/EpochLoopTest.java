@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import java.io.UncheckedIOException;
 import static coref.store.StorageContract.batch;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -194,6 +195,38 @@ final class EpochLoopTest {
 
   private void append(String... ids) throws IOException {
     local.storage.log().appender().append(batch(ids)).join();
+  }
+
+  private void appendNumbered(int from, int to) {
+    try {
+      append(IntStream.range(from, to).mapToObj(i -> "m" + i).toArray(String[]::new));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  @Test
+  void aDayThatGoesOnDuringItsFirstStageIsStillOneEpochAndNoFailure() throws Exception {
+    appendNumbered(0, 6000);
+    Duration window = Duration.ofMillis(1);
+    start(next -> {}, new EpochLoop.Settings(Duration.ofHours(1), window, window));
+    await(() -> pointer().latest().resolution().mentions() == 6000);
+    long epoch = awaitIdle().epoch();
+    List<Integer> failures = new CopyOnWriteArrayList<>();
+    publisher =
+        next -> {
+          failures.add(pointer().progress().attempts().failures());
+          pointer().publish(next);
+        };
+    duringAnEpoch =
+        () -> {
+          duringAnEpoch = () -> {};
+          appendNumbered(10_000, 11_000);
+        };
+    appendNumbered(6000, 10_000);
+    await(() -> pointer().latest().resolution().mentions() == 11_000);
+    assertThat(pointer().latest().epoch()).isEqualTo(epoch + 1);
+    assertThat(failures).containsExactly(0);
   }
 
   private static void await(Callable<Boolean> condition) throws Exception {
