@@ -1,5 +1,6 @@
 package coref.store;
 
+import java.util.concurrent.Semaphore;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.lang.management.ManagementFactory;
@@ -66,6 +67,16 @@ public final class ThreadPools {
       throw new CancellationException("interrupted");
     } catch (ExecutionException e) {
       throw failureOf(e);
+    }
+  }
+
+  /** Takes permits for a task, which an interrupt cancels. */
+  public static void acquire(Semaphore semaphore, int permits) {
+    try {
+      semaphore.acquire(permits);
+    } catch (InterruptedException e) {
+      Thread.currentThread().interrupt();
+      throw new CancellationException("interrupted");
     }
   }
 

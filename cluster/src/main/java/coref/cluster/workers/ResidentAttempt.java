@@ -78,7 +78,7 @@ final class ResidentAttempt implements EpochWorkers {
   @Override
   public Counters run(Stage stage) {
     long began = scheduler.nanoTime();
-    byte[] code = ObjectCodec.write(stage);
+    byte[] code = encode(stage);
     StageFailures failures = new StageFailures(registry, runners, stage.name());
     while (true) {
       Outcome outcome = viewChanged ? announce() : new Outcome();
@@ -103,6 +103,14 @@ final class ResidentAttempt implements EpochWorkers {
     }
   }
 
+  /** A worker has to know whether a stage waits before it has deserialized it. */
+  private static byte[] encode(Stage stage) {
+    return new ByteWriter()
+        .varint(stage.waitsForStorage() ? 1 : 0)
+        .bytes(ObjectCodec.write(stage))
+        .toBytes();
+  }
+
   private Counters finish(Stage stage, byte[] code, Outcome outcome, long began) {
     if (outcome.bytesReceived != bytesSent) {
       String message = "it got %d bytes of mail, of %d".formatted(outcome.bytesReceived, bytesSent);
@@ -113,7 +121,9 @@ final class ResidentAttempt implements EpochWorkers {
     past.add(new PastStage(code, outcome.digest, report(stage, outcome, began)));
     IntFunction<String> runnerOf = shard -> registry.nameOf(runners.runner(shard));
     outcome.times.log(stage.name(), scheduler.since(began).toMillis(), runnerOf);
-    registry.speeds.record(outcome.times, runnerOf);
+    if (!stage.waitsForStorage()) {
+      registry.speeds.record(outcome.times, runnerOf);
+    }
     stragglers.afterStage(view, outcome).ifPresent(this::removeAsSlow);
     return outcome.counters();
   }
@@ -196,7 +206,8 @@ final class ResidentAttempt implements EpochWorkers {
    */
   private Outcome order(
       int stage, byte[] code, BitSet busy, BitSet recipients, long patienceMillis) {
-    ByteWriter run = view.message(0).varint(stage).bytes(recipients.toByteArray()).bytes(code);
+    ByteWriter run = view.message(0).varint(stage).bytes(recipients.toByteArray());
+    run.raw(code, 0, code.length);
     byte[] order =
         view.message(0).bytes(busy.toByteArray()).varint(patienceMillis).bytes(run).toBytes();
     return ask(busy.stream().map(view::rowOf).distinct(), RpcMethod.ROW_RUN, row -> order);

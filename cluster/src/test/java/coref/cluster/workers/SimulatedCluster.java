@@ -190,6 +190,11 @@ final class SimulatedCluster {
     }
 
     @Override
+    public Executor spareThreads() {
+      return process.thread(() -> taskNanos * slowness);
+    }
+
+    @Override
     public Executor mailThread() {
       return mailThread;
     }

@@ -91,6 +91,21 @@ class StragglersTest {
   }
 
   @Test
+  void tasksThatWaitForTheStorageShareACoreIfTheirMemoryAllows() {
+    assertThat(millisOfAWaitingStage()).isLessThan(2 * 200);
+    cluster.nodes.forEach(node -> node.heapBytes = 1 << 20);
+    assertThat(millisOfAWaitingStage()).isGreaterThanOrEqualTo(4 * 200);
+  }
+
+  private long millisOfAWaitingStage() {
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      attempt.run(new Scatter(0, 100, 1000, true, false));
+      attempt.run(new Scatter.ListRows());
+      return attempt.reports().get(1).millis();
+    }
+  }
+
+  @Test
   void aTaskThatFailsOnItsBorrowerRunsOnItsRunner() {
     int[] loans = {0};
     stageWithASlowNode(

@@ -1,5 +1,6 @@
 package coref.store.lsm;
 
+import java.util.concurrent.Semaphore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -44,6 +45,13 @@ import org.slf4j.LoggerFactory;
 public final class SegmentCache implements AutoCloseable {
   private static final Logger LOG = LoggerFactory.getLogger(SegmentCache.class);
   private static final int SWEEP_SECONDS = 10;
+  private static final int CORES = Math.min(256, Runtime.getRuntime().availableProcessors());
+
+  /** With more being stored at once, a busy disk misses its deadlines and is taken for dead. */
+  private static final int LARGE_FILES_PER_CORE = 4;
+
+  /** A store has about so much of one file on its way. Smaller files count by their size. */
+  private static final int FILE_BYTES_IN_FLIGHT = 1 << 20;
 
   /** An executor opens the same files for every task, and should not check them anew each time. */
   private static final int SWEEPS_UNTIL_CLOSED = 3;
@@ -71,6 +79,15 @@ public final class SegmentCache implements AutoCloseable {
   private final ScheduledExecutorService timer;
   private final Map<Path, CacheEntry> uses = new HashMap<>();
   private final Set<Path> writing = new HashSet<>();
+
+  /**
+   * Segments are filled a few at a time, so that the first are being stored while the next are
+   * filled, and queries have few threads to compete with. One may be waiting for the disk.
+   */
+  private final Semaphore filling = new Semaphore(CORES + 1);
+
+  private final Semaphore bytesInFlight =
+      new Semaphore(LARGE_FILES_PER_CORE * FILE_BYTES_IN_FLIGHT * CORES, /* fair= */ true);
 
   /** A process that has just started does not know yet which of the files it will want. */
   private boolean everOpened;
@@ -164,6 +181,7 @@ public final class SegmentCache implements AutoCloseable {
     try {
       int salt = Salt.draw();
       int checksum;
+      ThreadPools.acquire(filling, 1);
       try (OutputStream out = DiskReserve.guard(folder, Files.newOutputStream(file))) {
         SegmentWriter writer = new SegmentWriter(out, true, salt);
         if (family == TableFamily.RECORD) {
@@ -174,8 +192,10 @@ public final class SegmentCache implements AutoCloseable {
           return Optional.empty();
         }
         checksum = writer.finish();
+      } finally {
+        filling.release();
       }
-      BlobStore.StoredSegment stored = blobs.putSegment(file, checksum, epoch, shard, firstKey);
+      BlobStore.StoredSegment stored = store(file, checksum, epoch, shard, firstKey);
       Segment segment =
           new Segment(
               family,
@@ -195,6 +215,17 @@ public final class SegmentCache implements AutoCloseable {
         writing.remove(file);
       }
       Files.deleteIfExists(file);
+    }
+  }
+
+  private BlobStore.StoredSegment store(Path file, int checksum, long epoch, int shard, long firstKey)
+      throws IOException {
+    int bytes = (int) Math.min(FILE_BYTES_IN_FLIGHT, Files.size(file));
+    ThreadPools.acquire(bytesInFlight, bytes);
+    try {
+      return blobs.putSegment(file, checksum, epoch, shard, firstKey);
+    } finally {
+      bytesInFlight.release(bytes);
     }
   }
 

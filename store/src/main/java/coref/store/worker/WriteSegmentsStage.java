@@ -64,6 +64,11 @@ public record WriteSegmentsStage(
     counters.addPayload(note.toBytes());
   }
 
+  @Override
+  public boolean waitsForStorage() {
+    return true;
+  }
+
   private List<Callable<Compactor.Result>> byFamily(EpochShard rows, ExecutorService writers) {
     SegmentCache folder = TaskEnvironment.current().segments();
     List<Layer> written = rows.takeWritten();

@@ -1,5 +1,6 @@
 package coref.cluster.workers.executor;
 
+import java.util.concurrent.Executor;
 import coref.cluster.workers.protocol.Outcome;
 import coref.cluster.workers.protocol.OutcomeCollector;
 import coref.cluster.workers.protocol.Scheduler;
@@ -32,6 +33,14 @@ final class Lender {
 
   private static final int TIMEOUT_FACTOR = 4;
   private static final Duration MIN_TIMEOUT = Duration.ofSeconds(1);
+
+  private static final int OVERLAPPED_TASKS_PER_CORE = 6;
+
+  /** Tasks overlap only if together they hold no more of the heap than one for each core may. */
+  private static final int OVERLAP_HEAP_DIVISOR = 4;
+
+  /** Mail takes up to about so many times its bytes, once it is decoded and applied. */
+  private static final int MAIL_EXPANSION = 8;
 
   private record Task(ResidentShard shard, CompletableFuture<Outcome> outcome) {}
 
@@ -77,13 +86,30 @@ final class Lender {
       all.expect(task.outcome);
     }
     for (int core = 0; core < Math.min(machine.coreCount(), shards.size()); core++) {
-      machine.cores().execute(this::runNext);
+      machine.cores().execute(() -> runNext(machine.cores()));
     }
     return all.close();
   }
 
+  /**
+   * Has several tasks share each core, so that one computes while others wait for the storage.
+   * Called on the mail thread, after {@link #run}.
+   */
+  void overlap(Collection<ResidentShard> shards) {
+    long bytes =
+        shards.stream()
+            .mapToLong(shard -> shard.writtenBytes() + MAIL_EXPANSION * shard.mailBytes(stage))
+            .sum();
+    if (bytes <= machine.heapBytes() / OVERLAP_HEAP_DIVISOR) {
+      int threads = Math.min(shards.size(), OVERLAPPED_TASKS_PER_CORE * machine.coreCount());
+      for (int thread = machine.coreCount(); thread < threads; thread++) {
+        machine.spareThreads().execute(() -> runNext(machine.spareThreads()));
+      }
+    }
+  }
+
   /** The shard with the most mail goes first, so that the others can be lent while it runs. */
-  private void runNext() {
+  private void runNext(Executor threads) {
     List<Task> candidates = waiting();
     candidates.sort(Comparator.comparing(mailOf(candidates)::get, Comparator.reverseOrder()));
     for (Task task : candidates) {
@@ -93,7 +119,7 @@ final class Lender {
       }
     }
     if (!waiting().isEmpty()) {
-      machine.cores().execute(this::runNext);
+      threads.execute(() -> runNext(threads));
     }
   }
 

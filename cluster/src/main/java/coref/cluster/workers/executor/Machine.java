@@ -16,6 +16,11 @@ public interface Machine {
     return 1;
   }
 
+  /** Runs further tasks at once, of a stage that mostly waits for the storage. */
+  default Executor spareThreads() {
+    return cores();
+  }
+
   /** One thread, which moves mail into and out of buffers that may be on the disk. */
   Executor mailThread();
 

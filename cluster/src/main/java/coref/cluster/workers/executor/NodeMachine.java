@@ -27,6 +27,7 @@ final class NodeMachine implements Machine {
   private final WorkerWarmup warmup;
   private final Executor cores;
   private final int coreCount;
+  private final Executor spareThreads = Executors.newCachedThreadPool(ThreadPools.daemons("task"));
   private final Executor mail = Executors.newSingleThreadExecutor(ThreadPools.background("mail"));
   private final Thread mailThread =
       CompletableFuture.supplyAsync(Thread::currentThread, mail).join();
@@ -51,6 +52,11 @@ final class NodeMachine implements Machine {
   @Override
   public int coreCount() {
     return coreCount;
+  }
+
+  @Override
+  public Executor spareThreads() {
+    return spareThreads;
   }
 
   @Override

@@ -125,7 +125,9 @@ final class Participant {
   private CompletableFuture<Outcome> run(ByteReader in) {
     int number = in.count();
     BitSet recipients = BitSet.valueOf(in.bytes());
+    boolean waitsForStorage = in.count() == 1;
     byte[] code = in.bytes();
+    long began = loop.nanoTime();
     Supplier<Stage> stage = Suppliers.memoize(() -> ObjectCodec.read(code, Stage.class));
     Outbox out = new Outbox(peers, number, recipients, delivery(number), machine.mailThread());
     outbox = out;
@@ -140,6 +142,11 @@ final class Participant {
             machine,
             shard -> run(shard, number, stage, out, cpu));
     CompletableFuture<Outcome> ran = lender.run(shards.values());
+    if (waitsForStorage) {
+      Lender current = lender;
+      machine.mailThread().execute(() -> current.overlap(shards.values()));
+      ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
+    }
     stopBorrowing();
     if (recipients.isEmpty()) {
       borrower = new Borrower(peers, machine, opener, number, stage);
@@ -174,6 +181,11 @@ final class Participant {
     cpu.addAndGet(cpuNanos);
     outcome.times.add(shard.index, outcome.taskNanos + outcome.exchangeNanos, cpuNanos);
     return outcome;
+  }
+
+  private Outcome countingOverlapsOnce(Outcome own, long began) {
+    own.taskNanos = Math.min(own.taskNanos, machine.coreCount() * (loop.nanoTime() - began));
+    return own;
   }
 
   private CompletableFuture<Outcome> lend(ByteReader in) {

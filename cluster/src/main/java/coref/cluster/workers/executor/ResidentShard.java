@@ -197,6 +197,10 @@ final class ResidentShard {
     return inbox == null ? 0 : inbox.chunks.bytes() + inbox.last.size();
   }
 
+  long writtenBytes() {
+    return writes.bytes();
+  }
+
   /** All that another holder needs to run a stage; nothing if it has begun, or if that is more. */
   synchronized Optional<Loan> copyTask(int stage, long maxBytes) {
     if (stage < nextStage || writes.bytes() + mailBytes(stage) > maxBytes) {
