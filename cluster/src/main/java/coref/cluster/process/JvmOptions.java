@@ -20,6 +20,13 @@ public final class JvmOptions {
   /** For a JVM that mostly moves bytes: the optimizing compiler would cost more than it saves. */
   public static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
+  /**
+   * The optimizing compiler shares the core. With these it does a third of its usual work, and the
+   * code is hardly slower. See journal/a-day-on-a-cluster.md.
+   */
+  public static final List<String> FRUGAL_COMPILER =
+      List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500", "-XX:LoopUnrollLimit=0");
+
   /** Loading a base or fitting a model fills a heap. Then the shards' pages need the memory. */
   public static final List<String> SHRINK_HEAP_AT_ONCE =
       List.of("-XX:-ShrinkHeapInSteps", "-XX:MaxHeapFreeRatio=55");
@@ -64,6 +71,16 @@ public final class JvmOptions {
     options.add("-Djava.io.tmpdir=" + scratch(node, name));
     logging(node, name).forEach((key, value) -> options.add("-D" + key + "=" + value));
     return options;
+  }
+
+  /** Asks for huge pages for the heap, where Linux gives them only on request. */
+  public static List<String> hugePages() {
+    try {
+      String mode = Files.readString(Path.of("/sys/kernel/mm/transparent_hugepage/enabled"));
+      return mode.contains("[madvise]") ? List.of("-XX:+UseTransparentHugePages") : List.of();
+    } catch (IOException notOffered) {
+      return List.of();
+    }
   }
 
   /** Those of the setting {@code NAME-java-options}. They come last. */

@@ -56,8 +56,8 @@ public final class WorkerMain {
     List<String> options = new ArrayList<>(JvmOptions.SHRINK_HEAP_AT_ONCE);
     // A heap that starts small is collected in full, again and again, on its way up.
     options.addAll(List.of("-Xms" + heapMb * 2 / 5 + "m", "-Xmn" + heapMb / 5 + "m"));
-    // Less inlining halves the compiler's work, which shares the core, and the code is no slower.
-    options.addAll(List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=1000"));
+    options.addAll(JvmOptions.FRUGAL_COMPILER);
+    options.addAll(JvmOptions.hugePages());
     return ChildSpec.everywhere(NAME, WorkerMain.class, heapMb, options.toArray(String[]::new));
   }
 
