@@ -150,7 +150,8 @@ class CutDebouncerTest {
     IngestLog log = new GrowingLog(LongStream.of(90_000, 0).iterator());
     CutDebouncer debouncer =
         new CutDebouncer(log, WINDOW, InferenceSettings.STANDARD.withFullMentions(2000));
-    assertThat(debouncer.awaitCut(Cut.EMPTY, 5000, cutAt(128_000), 32, true)).isEqualTo(cutAt(218_000));
+    assertThat(debouncer.awaitCut(Cut.EMPTY, 5000, cutAt(128_000), 32, true))
+        .isEqualTo(cutAt(218_000));
   }
 
   @ParameterizedTest
@@ -194,7 +195,9 @@ class CutDebouncerTest {
   }
 
   private static long taken(CutDebouncer debouncer, long waiting) throws Exception {
-    return debouncer.awaitCut(Cut.EMPTY, 1_000_000, cutAt(waiting), 32, false).mentionsSince(Cut.EMPTY);
+    return debouncer
+        .awaitCut(Cut.EMPTY, 1_000_000, cutAt(waiting), 32, false)
+        .mentionsSince(Cut.EMPTY);
   }
 
   private static Cut cutAt(long mentions) {

@@ -1,6 +1,5 @@
 package coref.store.lsm;
 
-import java.util.concurrent.Semaphore;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -31,6 +30,7 @@ import java.util.Set;
 import java.util.UUID;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.concurrent.Semaphore;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
 import org.slf4j.Logger;
@@ -218,8 +218,8 @@ public final class SegmentCache implements AutoCloseable {
     }
   }
 
-  private BlobStore.StoredSegment store(Path file, int checksum, long epoch, int shard, long firstKey)
-      throws IOException {
+  private BlobStore.StoredSegment store(
+      Path file, int checksum, long epoch, int shard, long firstKey) throws IOException {
     int bytes = (int) Math.min(FILE_BYTES_IN_FLIGHT, Files.size(file));
     ThreadPools.acquire(bytesInFlight, bytes);
     try {

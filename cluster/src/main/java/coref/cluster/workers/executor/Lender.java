@@ -1,6 +1,5 @@
 package coref.cluster.workers.executor;
 
-import java.util.concurrent.Executor;
 import coref.cluster.workers.protocol.Outcome;
 import coref.cluster.workers.protocol.OutcomeCollector;
 import coref.cluster.workers.protocol.Scheduler;
@@ -14,6 +13,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
 

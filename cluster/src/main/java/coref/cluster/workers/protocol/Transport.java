@@ -42,6 +42,6 @@ public interface Transport {
 
   static PeerAddress supervisorOf(PeerAddress worker) {
     int basePort = worker.port() - NodePort.WORKER.offset();
-    return new PeerAddress(worker.host(), basePort + NodePort.SUPERVISOR.ordinal());
+    return new PeerAddress(worker.host(), basePort + NodePort.SUPERVISOR.offset());
   }
 }
