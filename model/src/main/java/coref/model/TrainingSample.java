@@ -254,6 +254,16 @@ public final class TrainingSample {
     return offered[type.ordinal()];
   }
 
+  /**
+   * The share of the offered mentions that are left if each id counts once. It is exactly 1 unless
+   * the sample shows more repeats and revisions than chance could explain.
+   */
+  public double distinctShare() {
+    double error = uniform.isComplete() ? 0 : 4 / Math.sqrt(uniform.items().size());
+    double share = uniform.estimatedGroups() / offered();
+    return share < 1 - error ? share : 1;
+  }
+
   /** Whether it is so small a share of the corpus that {@link WordCounts} would tell more. */
   public boolean isSparse() {
     return offered() > SPARSE_RATIO * UNIFORM;

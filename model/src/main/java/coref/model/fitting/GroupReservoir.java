@@ -15,10 +15,13 @@ import java.util.function.Predicate;
  * large group it keeps the items of lowest rank. What is kept does not depend on the order of
  * offers.
  *
- * <p>A long item counts as several, so that the bytes are bounded as well.
+ * <p>Items of a group that have one rank are versions of one thing, and only one is kept. A long
+ * item counts as several, so that the bytes are bounded as well.
  */
 public final class GroupReservoir {
   private static final int ORDINARY_BYTES = 512;
+
+  private static final byte[] NO_BYTES = {};
 
   private record Item(long rank, byte[] bytes) {
     int weight() {
@@ -34,7 +37,15 @@ public final class GroupReservoir {
     Item limit;
 
     void offer(Item item) {
-      if ((limit == null || ORDER.compare(item, limit) < 0) && items.add(item)) {
+      Item repeat = items.ceiling(new Item(item.rank, NO_BYTES));
+      if (repeat != null && repeat.rank == item.rank) {
+        if (ORDER.compare(repeat, item) <= 0) {
+          return;
+        }
+        items.remove(repeat);
+        weight -= repeat.weight();
+      }
+      if ((limit == null || item.rank < limit.rank) && items.add(item)) {
         weight += item.weight();
       }
       while (weight > perGroup && items.size() > 1) {
@@ -72,6 +83,11 @@ public final class GroupReservoir {
   /** Whether no group was turned away. */
   public boolean isComplete() {
     return limit == Long.MAX_VALUE;
+  }
+
+  /** About how many distinct groups were offered, if their hashes are spread over all longs. */
+  public double estimatedGroups() {
+    return groups.size() / (limit * 0x1p-64 + 0.5);
   }
 
   public void offer(long group, long rank, byte[] bytes) {

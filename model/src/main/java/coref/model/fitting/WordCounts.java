@@ -83,10 +83,17 @@ public final class WordCounts {
       counts.put(word, ((before & ~NAMES) + (count & ~NAMES)) | ((before | count) & NAMES));
     }
 
-    /** All that it has counted, for {@link #merge}. */
+    /**
+     * All that it has counted, for {@link #merge}. The words are sorted: in the hash table's own
+     * order, they would take quadratic time to insert into another.
+     */
     public byte[] toBytes() {
       ByteWriter out = new ByteWriter().longs(mentions);
-      counts.forEach((word, count) -> out.fixed64(word).varint(count));
+      counts
+          .keySet()
+          .longStream()
+          .sorted()
+          .forEach(word -> out.fixed64(word).varint(counts.get(word)));
       return out.toBytes();
     }
 

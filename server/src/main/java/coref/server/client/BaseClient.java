@@ -1,8 +1,6 @@
 package coref.server.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.model.mentions.BadInputException;
-import coref.model.mentions.Mention;
 import coref.server.client.IngestClient.LineFormat;
 import coref.server.client.LineSorter.Line;
 import java.io.Closeable;
@@ -12,7 +10,6 @@ import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
-import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Consumer;
 import java.util.function.LongPredicate;
 import java.util.stream.IntStream;
@@ -88,34 +85,12 @@ public final class BaseClient implements Closeable {
     return state.path("empty").asBoolean();
   }
 
-  /**
-   * Reads the files, once, and checks every line as {@link IngestClient#check} does. It refuses a
-   * service that neither is empty, nor awaits more of a base, nor has this one already.
-   */
+  /** Reads the files, once, and checks every line as {@link IngestClient#check} does. */
   public void read(List<Path> files, LineFormat format) throws IOException, InterruptedException {
     this.files = files;
     this.format = format;
-    JsonNode state = stateOf(client);
-    AtomicBoolean accepted =
-        new AtomicBoolean(
-            isEmpty(state) || state.path("mentions").asLong() < state.path("fitted_to").asLong());
     ingest.check(
-        files,
-        format,
-        (batch, mentions) -> {
-          if (!accepted.getAndSet(true) && !isHeld(mentions.get(0))) {
-            throw new BadInputException(
-                "The service is not empty, and --base is for its first load; leave it out");
-          }
-          byName.addAll(linesOf(batch, survey.count(mentions)));
-        });
-  }
-
-  private boolean isHeld(Mention mention) throws IOException, InterruptedException {
-    return client
-        .find("/v1/mentions/" + CorefClient.encode(mention.id()), "mention")
-        .filter(held -> held.at("/mention/name").asText().equals(mention.name()))
-        .isPresent();
+        files, format, (batch, mentions) -> byName.addAll(linesOf(batch, survey.count(mentions))));
   }
 
   private List<Line> linesOf(IngestBatch batch, PartSurvey.Places places) {

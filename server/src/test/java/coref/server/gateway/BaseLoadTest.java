@@ -12,7 +12,6 @@ import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;
 import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
-import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import coref.server.client.BaseClient;
@@ -31,6 +30,7 @@ import java.nio.charset.StandardCharsets;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.List;
 import java.util.Map;
@@ -115,6 +115,29 @@ final class BaseLoadTest {
   }
 
   @Test
+  void aFeedDuringAPauseLeavesTheModelOfTheWhole() throws Exception {
+    List<Mention> base = register(0, 4);
+    dieAfterSurvey(base, 0, 1);
+    fixture.resolve(
+        lines(base.stream().sorted(Comparator.comparing(NameOrder::keyOf)).limit(500).toList()));
+
+    fixture.resolve(lines(register(4, 5).subList(0, 1)));
+
+    assertThat(held().settled()).isTrue();
+    assertThat(held().model().version()).isEqualTo(modelOf(base));
+  }
+
+  @Test
+  void aMentionThatIsInTheFilesThreeTimesCountsOnce() throws Exception {
+    load(
+        Collections.nCopies(3, register(0, 2)).stream().flatMap(List::stream).toList(),
+        0,
+        1,
+        step -> {});
+    assertThat(held().model().corpusSize()).isEqualTo(2 * COMPANIES);
+  }
+
+  @Test
   void otherMentionsDoNotGetTheModelOfAnAbandonedSurvey() throws Exception {
     dieAfterSurvey(register(0, 2), 0, 1);
 
@@ -152,15 +175,14 @@ final class BaseLoadTest {
   }
 
   @Test
-  void aServiceThatIsNotEmptyTakesOnlyARepeatOfItsBase() throws Exception {
+  void aServiceThatIsNotEmptyTakesAnyPartButNoSurvey() throws Exception {
     load(register(0, 2), 0, 1, step -> {});
     load(register(0, 2), 0, 1, step -> {});
 
     assertThat(BaseClient.isAdvisable(fixture.client())).isFalse();
-    assertThatThrownBy(() -> load(register(2, 3), 0, 1, step -> {}))
-        .isInstanceOf(BadInputException.class)
-        .hasMessageContaining("not empty");
-    assertThat(held().mentions() + fixture.waiting()).isEqualTo(2 * COMPANIES);
+    load(register(2, 3), 1, 2, step -> {});
+    assertThat(held().mentions()).isEqualTo(3 * COMPANIES);
+    assertThat(held().entities()).isEqualTo(COMPANIES);
     problem(post("/v1/base/chunks", TokenRole.ADMIN), 409);
   }
 

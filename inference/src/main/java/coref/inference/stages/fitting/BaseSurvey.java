@@ -46,6 +46,7 @@ public record BaseSurvey(int parts, Parts arrived) {
     TrainingSampleBySource pooled = new TrainingSampleBySource(SourceClassifier.ONE, divisor);
     TrainingSample all = pooled.samples().get(0);
     arrived.forEachSample(all::merge);
+    double times = all.distinctShare() * parts / arrived.count();
     long wholeBytes = all.bytes() * divisor;
     pooled.shrinkToFit(fitBytes);
     SourceClassifier sources = all.sources();
@@ -55,7 +56,7 @@ public record BaseSurvey(int parts, Parts arrived) {
             : bySource(
                 sources, all, ModelFitter.divisorFor(sources.count() * wholeBytes, fitBytes));
     sample.shrinkToFit(fitBytes);
-    sample.samples().forEach(own -> own.extrapolate((double) parts / arrived.count()));
+    sample.samples().forEach(own -> own.extrapolate(times));
     return ModelFitter.withWords(sample, workers, new SendWordsStage(arrived));
   }
 

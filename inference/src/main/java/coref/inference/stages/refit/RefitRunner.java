@@ -167,8 +167,10 @@ public final class RefitRunner {
   }
 
   private boolean isOutgrown(ModelRef model, CorpusSize size) {
-    // An epoch that adds nothing may be a pause in the load of a base.
-    boolean mayBeInBase = spec.isByName() || size.mentions() == previous.mentions();
+    // An epoch that adds little may be a pause in the load of a base, with a feed beside it.
+    boolean mayBeInBase =
+        spec.isByName()
+            || (size.mentions() >= previous.mentions() && RefitPolicy.isQuiet(previous, size));
     return RefitPolicy.isOfAnotherSize(model, previous, size, mayBeInBase)
         || NewSourceDetector.needsRefit(model, models, size.mentions());
   }
