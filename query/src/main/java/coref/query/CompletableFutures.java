@@ -3,11 +3,11 @@ package coref.query;
 import java.util.List;
 import java.util.concurrent.CompletableFuture;
 
-final class CompletableFutures {
+public final class CompletableFutures {
   private CompletableFutures() {}
 
   /** All their results, in their order. */
-  static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
+  public static <T> CompletableFuture<List<T>> all(List<CompletableFuture<T>> futures) {
     return CompletableFuture.allOf(futures.toArray(CompletableFuture[]::new))
         .thenApply(done -> futures.stream().map(CompletableFuture::join).toList());
   }

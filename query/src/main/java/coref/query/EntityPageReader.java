@@ -1,5 +1,6 @@
 package coref.query;
 
+import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.schema.EntityIds;
@@ -29,6 +30,7 @@ import java.util.stream.Stream;
  */
 record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
   private static final int PREVIEWED_MENTIONS = 20;
+private static final int SAMPLED_STRETCHES = 8;
 
   CompletableFuture<Optional<EntityListing>> read(long id) {
     return read(id, new HashSet<>());
@@ -72,23 +74,41 @@ record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
     if (!entity.name().isEmpty() && !entity.incomplete()) {
       return completedFuture(entity);
     }
+    return firstMentions(entity, client).thenApply(entity::completedBy);
+  }
+
+  static CompletableFuture<List<Mention>> firstMentions(EntityPreview entity, ShardClient client) {
     return client
         .query(new EntityMembersQuery(EntityIds.parse(entity.id()), 0, PREVIEWED_MENTIONS))
-        .thenCompose(new EntityPageReader(client, PREVIEWED_MENTIONS, null)::mentionsOf)
-        .thenApply(entity::completedBy);
+        .thenCompose(new EntityPageReader(client, PREVIEWED_MENTIONS, null)::mentionsOf);
+  }
+
+  /**
+   * All the mentions of an entity if they are within the limit, and otherwise stretches from all
+   * over it, since neighbours on a page are alike.
+   */
+  CompletableFuture<List<Mention>> sample(EntityPreview entity) {
+    int stretches = entity.size() <= limit ? 1 : SAMPLED_STRETCHES;
+    long id = EntityIds.parse(entity.id());
+    return client
+        .queryAll(IntStream.range(0, stretches).mapToObj(i -> new EntityMembersQuery(id, i * (entity.size() / stretches), limit / stretches)).toList())
+        .thenCompose(all -> CompletableFutures.all(all.stream().map(this::handlesOf).toList()))
+        .thenCompose(all -> mentions(all.stream().flatMapToLong(LongStream::of).toArray()));
   }
 
   private CompletableFuture<List<Mention>> mentionsOf(EntityMembersQuery.Answer members) {
+    return handlesOf(members).thenCompose(this::mentions);
+  }
+
+  private CompletableFuture<long[]> handlesOf(EntityMembersQuery.Answer members) {
+    return client.queryAll(members.pages())
+        .thenApply(pages -> Stream.concat(Stream.of(members.handles()), pages.stream()).flatMapToLong(LongStream::of).toArray());
+  }
+
+  /** In the order of the handles. The list ends early if the mentions are very long. */
+  CompletableFuture<List<Mention>> mentions(long[] handles) {
     return client
-        .queryAll(members.pages())
-        .thenCompose(
-            pages ->
-                client.queryAll(
-                    Stream.concat(Stream.of(members.handles()), pages.stream())
-                        .flatMapToLong(LongStream::of)
-                        .mapToObj(
-                            handle -> new MentionByHandleQuery(handle, ResultPage.BYTES / limit))
-                        .toList()))
+        .queryAll(LongStream.of(handles).mapToObj(handle -> new MentionByHandleQuery(handle, ResultPage.BYTES / limit)).toList())
         .thenCompose(this::complete);
   }
 

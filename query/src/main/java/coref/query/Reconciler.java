@@ -1,5 +1,6 @@
 package coref.query;
 
+import coref.query.index.AttributeTerms;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.model.comparison.FixedPoint;
@@ -38,6 +39,11 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
    */
   private static final double LOOKALIKE_ODDS = 0.03;
 
+  /** So many of a row's values are looked up, and so many holders of each are scored. */
+  private static final int MAX_SOUGHT_VALUES = 8;
+
+  private static final int MAX_HOLDERS = 5;
+
   private static final BinaryOperator<EntityScore> BETTER =
       BinaryOperator.maxBy(Comparator.comparingLong(EntityScore::gain));
 
@@ -52,19 +58,34 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   public CompletableFuture<List<RankedMatch>> candidates(ReconciliationRow row) {
     List<EntityScore> fits = new ArrayList<>();
     CompletableFuture<?> found = completedFuture(null);
-    for (Mention.Type type : row.name.isBlank() ? List.<Mention.Type>of() : row.types) {
+    for (Mention.Type type : row.name.isBlank() && row.attrs.isEmpty() ? List.<Mention.Type>of() : row.types) {
       found = found.thenCompose(before -> entityScores(row, type)).thenAccept(fits::addAll);
     }
     return found.thenApply(all -> weigh(fits, row.limit));
   }
 
-  /** Entities of a like name, and any other that the row would join. */
-  private CompletableFuture<List<EntityScore>> entityScores(
-      ReconciliationRow row, Mention.Type type) {
-    return reader
-        .search(new SearchRequest(row.name, type, Map.of(), MAX_CANDIDATES, /* similar= */ true))
-        .thenApply(hits -> hits.stream().map(SearchHit::entity).map(EntityPreview::id).toList())
+  /** Entities of a like name or with one of its values, and any other that the row would join. */
+  private CompletableFuture<List<EntityScore>> entityScores(ReconciliationRow row, Mention.Type type) {
+    List<SearchRequest> searches = searchesByValue(type, row.attrs, row.name.isBlank() ? MAX_CANDIDATES : MAX_HOLDERS);
+    if (!row.name.isBlank()) {
+      searches.add(new SearchRequest(row.name, type, Map.of(), MAX_CANDIDATES, /* similar= */ true));
+    }
+    return CompletableFutures.all(searches.stream().map(reader::search).toList())
+        .thenApply(all -> all.stream().flatMap(List::stream).map(hit -> hit.entity().id()).toList())
         .thenCompose(named -> bestScores(row, type, named));
+  }
+
+  /** A search for each of the first few values that can find an entity alone. */
+  public static List<SearchRequest> searchesByValue(Mention.Type type, Map<String, List<String>> attrs, int limit) {
+    List<SearchRequest> searches = new ArrayList<>();
+    attrs.forEach((key, values) -> {
+          for (String part : AttributeTerms.partsOf(String.join(";", values))) {
+            if (searches.size() < MAX_SOUGHT_VALUES && SearchRequest.canFindAlone(Map.of(key, part))) {
+              searches.add(new SearchRequest(null, type, Map.of(key, part), limit));
+            }
+          }
+        });
+    return searches;
   }
 
   /** Each entity by the reading that fits it best. One after another, to take little memory. */

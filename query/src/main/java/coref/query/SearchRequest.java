@@ -1,13 +1,19 @@
 package coref.query;
 
+import coref.model.codec.Hashes;
+import java.util.Arrays;
+import java.util.EnumSet;
+import java.util.Set;
+import java.util.TreeMap;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;
 import java.util.Map;
 
 /**
- * A search for entities by name.
+ * A search for entities by a name, by values, or by both.
  *
+ * @param name null if an attribute is an identifier, a phone number, an e-mail address or an address
  * @param type the only type wanted, or null
  * @param attrs for each of these, some mention of the entity has to have that value
  * @param similar whether to fill the page with similar names although an entity has the very name
@@ -25,9 +31,7 @@ public record SearchRequest(
 
   /** Refuses, with a {@link BadInputException}, what cannot be searched for. */
   public SearchRequest {
-    if (name == null || name.isBlank()) {
-      throw new BadInputException("\"name\" is missing; give the name to search for");
-    }
+    name = name == null || name.isBlank() ? null : name;
     SnapshotReader.checkLimit(limit, MAX_LIMIT);
     attrs.forEach(
         (key, value) -> {
@@ -39,5 +43,26 @@ public record SearchRequest(
       throw new BadInputException(
           "too many attributes; narrow by at most " + MAX_VALUES + " values");
     }
+    if (name == null && !canFindAlone(attrs)) {
+      throw new BadInputException("\"name\" is missing; give a name, or else an identifier, phone, email or address that is no placeholder");
+    }
+  }
+
+  /** Whether these attributes need no name beside them. */
+  public static boolean canFindAlone(Map<String, String> attrs) {
+    return Arrays.stream(AttributeTerms.required(attrs)).anyMatch(AttributeTerms::isSearchable);
+  }
+
+  public boolean hasName() {
+    return name != null;
+  }
+
+  Set<Mention.Type> types() {
+    return type == null ? EnumSet.allOf(Mention.Type.class) : EnumSet.of(type);
+  }
+
+  /** Equal for requests that have the same results, on pages of whatever length. */
+  long fingerprint() {
+    return Hashes.of(name + "\n" + type + "\n" + new TreeMap<>(attrs) + "\n" + similar);
   }
 }

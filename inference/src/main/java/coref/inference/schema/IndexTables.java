@@ -47,5 +47,20 @@ public final class IndexTables {
    */
   public static final Table POSTPONED_MOVES = new Table(44, "postponed moves", Kind.PACKED);
 
+  /** An identifier, phone, e-mail or address to the first part of the list of its entities. */
+  public static final Table VALUE_HEADS = new Table(45, "value heads", Kind.PACKED);
+
+  /** The rest of each long list of entities with one value. */
+  public static final Table VALUE_TAILS = new Table(46, "value tails", Kind.GROUPED);
+
+  /** The entities of such a list that have several mentions with its value, the largest first. */
+  public static final Table VALUE_RANKS = new Table(47, "value ranks", Kind.GROUPED);
+
+  /** A filing's id to the handles of its first mentions. */
+  public static final Table DOCUMENT_HEADS = new Table(48, "document heads", Kind.PACKED);
+
+  /** The handles of the other mentions of each long filing. */
+  public static final Table DOCUMENT_TAILS = new Table(49, "document tails", Kind.GROUPED);
+
   private IndexTables() {}
 }

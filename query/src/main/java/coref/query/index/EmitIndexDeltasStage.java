@@ -25,8 +25,8 @@ import java.util.Map;
 
 /**
  * The query index's first stage. Each changed mention is reported to the entity that it left and
- * the one that it joined, and to the shard of its name. A text that comes or goes is also sent to
- * the {@link FuzzyNameIndex}.
+ * the one that it joined, and to the shards of its name and of its values. A text that comes or goes is also sent to
+ * the {@link FuzzyNameIndex} and the {@link DocumentIndex}.
  *
  * <p>One event can move any number of old mentions, as when a very large entity takes another id,
  * and no smaller pass makes those fewer. So a home is sent only so many values of mentions that
@@ -70,8 +70,10 @@ record EmitIndexDeltasStage(
       DeltaCombiner combiner) {
     Assignment now = lookup.assignment(handle);
     if (change.before() == null) {
-      combiner.add(now.entity(), ProfileDelta.adding(lookup.effectiveMention(handle)), true);
-      return;
+      Mention mention = lookup.effectiveMention(handle);
+combiner.add(now.entity(), ProfileDelta.adding(mention), true);
+combiner.documents.send(handle, null, mention);
+return;
     }
     long from = change.before().entity();
     byte[] postponed = shard.get(IndexTables.POSTPONED_MOVES, handle);
@@ -81,13 +83,16 @@ record EmitIndexDeltasStage(
     }
     if (now == null) { // It was erased.
       erasures.add(handle, from);
+combiner.documents.send(handle, change.replaced(), null);
       combiner.add(from, ProfileDelta.removing(change.replaced()), true);
       return;
     }
     flows.add(from, now.entity());
     if (change.replaced() != null) {
       combiner.add(from, ProfileDelta.removing(change.replaced()), true);
-      combiner.add(now.entity(), ProfileDelta.adding(lookup.effectiveMention(handle)), true);
+      Mention mention = lookup.effectiveMention(handle);
+combiner.add(now.entity(), ProfileDelta.adding(mention), true);
+combiner.documents.send(handle, change.replaced(), mention);
     } else if (from != now.entity() && !move(lookup, handle, from, now.entity(), combiner)) {
       shard.put(IndexTables.POSTPONED_MOVES, handle, new ByteWriter().key(from).toBytes());
     }
@@ -134,6 +139,7 @@ record EmitIndexDeltasStage(
 
     private final Exchange exchange;
     private final Sharding sharding;
+private final DocumentIndex documents;
     private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
     private final Map<NameSpelling, Integer> spellings = new LinkedHashMap<>();
     private final Map<Key, ProfileDelta.Accumulator> sums = new LinkedHashMap<>();
@@ -146,6 +152,7 @@ record EmitIndexDeltasStage(
     DeltaCombiner(Exchange exchange, Sharding sharding, long maxMovedTerms) {
       this.exchange = exchange;
       this.sharding = sharding;
+this.documents = new DocumentIndex(exchange, sharding);
       this.movedTerms = new long[sharding.shards()];
       this.maxMovedTerms = maxMovedTerms;
     }
@@ -190,6 +197,7 @@ record EmitIndexDeltasStage(
 
     private void send(long entity, ProfileDelta mentions) {
       mentions.writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
+ValueIndex.send(entity, mentions, sharding, exchange);
       for (long list : NamePostingList.keysOf(mentions.spelling())) {
         NamePostingDelta.of(entity, mentions)
             .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, list));

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import java.util.Arrays;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
@@ -83,6 +84,11 @@ public final class EntityProfile {
       }
     }
     return true;
+  }
+
+  /** A mention that repeats a value counts twice, but no count exceeds the entity's size. */
+  public long[] countsOf(long[] wanted) {
+    return Arrays.stream(wanted).map(term -> Math.min(size, terms.count(term))).toArray();
   }
 
   /** The name may be empty, and attributes missing: see {@link EntityPreview#completedBy}. */

@@ -1,7 +1,8 @@
 package coref.query.index;
 
-import static coref.query.index.NamePostingList.END;
-import static coref.query.index.NamePostingList.POSITION_BITS;
+import coref.query.postings.ListPlace;
+import static coref.query.postings.ListPlace.POSITIONS;
+import static coref.query.postings.ListPlace.POSITION_BITS;
 
 import coref.inference.dataflow.MemoryBudget;
 import coref.inference.dataflow.RowReader;
@@ -34,7 +35,9 @@ final class TermIndex {
   private static final byte[] EMPTY = {};
 
   /** All the positions before {@code next} that may hold an entity with the terms. */
-  record PostingPositions(LongSortedSet sorted, long next) {}
+  record PostingPositions(LongSortedSet sorted, long next) {
+boolean isComplete() { return next == POSITIONS; }
+}
 
   private TermIndex() {}
 
@@ -77,9 +80,9 @@ final class TermIndex {
     rows.scan(
         IndexTables.TERM_INDEX,
         first | from,
-        first | (END - 1),
+        first | (POSITIONS - 1),
         (key, row) -> found.add(key - first) && found.size() <= MAX_SCANNED);
-    return new PostingPositions(found, found.size() > MAX_SCANNED ? found.lastLong() : END);
+    return new PostingPositions(found, found.size() > MAX_SCANNED ? found.lastLong() : POSITIONS);
   }
 
   private static long firstKey(long list, int code) {
@@ -96,7 +99,7 @@ final class TermIndex {
     }
 
     void add(long list, NamePostingDelta posting) {
-      long position = NamePostingList.position(posting.entity());
+      long position = ListPlace.positionOf(posting.entity());
       for (int code : posting.codes()) {
         keys.add(firstKey(list, code) | position);
       }
@@ -104,7 +107,7 @@ final class TermIndex {
     }
 
     void addWithUnknownTerms(long list, long entity) {
-      keys.add(firstKey(list, UNKNOWN_TERMS) | NamePostingList.position(entity));
+      keys.add(firstKey(list, UNKNOWN_TERMS) | ListPlace.positionOf(entity));
     }
 
     void save(Shard shard) {

@@ -9,7 +9,11 @@ import java.util.Optional;
 
 /** An entity as a list of results shows it, if it has all of the terms. */
 public record EntityPreviewQuery(long key, long[] terms)
-    implements ShardQuery<Optional<EntityPreview>> {
+    implements ShardQuery<Optional<EntityPreviewQuery.Answer>> {
+/** {@code counts} says for each term how many mentions have it. */
+public record Answer(EntityPreview entity, long[] counts) {}
+
+
   @Override
   public Kind kind() {
     return Kind.ENTITY_PREVIEW;
@@ -29,13 +33,14 @@ public record EntityPreviewQuery(long key, long[] terms)
     EntityProfile profile = new EntityProfile(shard.rows(), key);
     if (profile.hasAll(terms)) {
       profile.preview().writeTo(out.varint(1));
+out.longs(profile.countsOf(terms));
     } else {
       out.varint(0);
     }
   }
 
   @Override
-  public Optional<EntityPreview> readAnswer(ByteReader in) {
-    return in.count() == 0 ? Optional.empty() : Optional.of(EntityPreview.readFrom(in));
+  public Optional<Answer> readAnswer(ByteReader in) {
+    return in.count() == 0 ? Optional.empty() : Optional.of(new Answer(EntityPreview.readFrom(in), in.longs()));
   }
 }

@@ -17,7 +17,7 @@ import java.util.Set;
 /** The best of the names under one anchor that are like a name. */
 public record SimilarNamesQuery(NameIndexKey indexKey, SearchName name, Set<Mention.Type> types)
     implements ShardQuery<List<SimilarNamesQuery.NameMatch>> {
-  public static final int MAX_NAMES = 128;
+  public static final int MAX_NAMES = 2000;
 
   /**
    * A name by the key of its {@link coref.query.index.NamePostingList}, and how well it matches.

@@ -1,5 +1,7 @@
 package coref.server.gateway.endpoints;
 
+import coref.query.SearchCursor;
+import coref.query.SearchPage;
 import com.fasterxml.jackson.core.JsonGenerator;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
@@ -88,9 +90,11 @@ public final class QueryEndpoints {
 
   public CompletableFuture<ApiResponse> search(ApiRequest request) {
     SearchRequest query = query(request);
-    SnapshotQuery<List<SearchHit>> question =
-        reader -> reader.search(query).thenApply(Optional::of);
-    return answer(request, null, query.limit(), question, QueryEndpoints::writeHits);
+    String text = request.parameter("cursor");
+    SearchCursor cursor = text == null ? null : SearchCursor.parse(text);
+    SnapshotQuery<SearchPage> question = reader -> reader.search(query, cursor).thenApply(Optional::of);
+    SnapshotSelector.SnapshotHandler reading = reading(request, query.limit(), question, QueryEndpoints::writeHits);
+    return cursor == null ? epochs.readLatest(reading) : epochs.readWholeAt(cursor.epoch(), reading);
   }
 
   public CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
@@ -210,15 +214,29 @@ public final class QueryEndpoints {
     writeNext(listing.mentions(), json);
   }
 
-  private static void writeHits(List<SearchHit> hits, JsonGenerator json) throws IOException {
+  private static void writeHits(SearchPage page, JsonGenerator json) throws IOException {
+    json.writeNumberField("total", page.total());
+    json.writeBooleanField("total_is_exact", page.totalIsExact());
     json.writeArrayFieldStart("entities");
-    for (SearchHit hit : hits) {
+    for (SearchPage.Result result : page.results()) {
       json.writeStartObject();
-      writeEntity(hit.entity(), json);
-      json.writeNumberField("score", hit.score());
+      writeEntity(result.hit().entity(), json);
+      json.writeNumberField("score", result.hit().score());
+      json.writeArrayFieldStart("matched");
+      for (SearchPage.Reason reason : result.matched()) {
+        json.writeStartObject();
+        json.writeStringField("key", reason.key());
+        json.writeStringField("value", reason.value());
+        if (reason.mentions() > 0) {
+          json.writeNumberField("mentions", reason.mentions());
+        }
+        json.writeEndObject();
+      }
+      json.writeEndArray();
       json.writeEndObject();
     }
     json.writeEndArray();
+    json.writeStringField("next", page.next() == null ? null : page.next().format());
   }
 
   private static void writeConflicts(

@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import coref.query.SearchRequest;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -65,10 +66,10 @@ final class ReconciliationQueryParser {
           .forEach(value -> values.computeIfAbsent(key, k -> new LinkedHashSet<>()).add(value));
     }
     String name = query.path("query").asText("");
-    if (name.isBlank() && !values.isEmpty()) {
+    if (name.isBlank() && !values.isEmpty() && values.entrySet().stream().noneMatch(it -> SearchRequest.canFindAlone(Map.of(it.getKey(), String.join(";", it.getValue()))))) {
       throw new BadInputException(
-          ("The query \"%s\" has properties but no name. This service cannot search by properties"
-                  + " alone: give the name in \"query\", or leave the row out.")
+          ("The query \"%s\" has no name, and no identifier, phone, email or address:"
+ + " give the name in \"query\", or leave the row out.")
               .formatted(queryKey));
     }
     Map<String, List<String>> attrs = new TreeMap<>();

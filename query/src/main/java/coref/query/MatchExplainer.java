@@ -1,0 +1,69 @@
+package coref.query;
+
+import coref.model.features.AttributeKeys;
+import coref.model.features.MentionAttributes;
+import coref.model.mentions.Mention;
+import coref.query.index.AttributeTerms;
+import coref.query.index.EntityPreview;
+import coref.query.index.NamePostingList;
+import coref.query.names.NameSpelling;
+import coref.query.shard.ShardClient;
+import java.util.ArrayList;
+import java.util.Arrays;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import coref.query.SnapshotReader.SearchHit;
+import coref.query.SearchPage.Reason;
+
+/**
+ * Says why an entity matches a search. The index has only hashes, so a spelling comes from the
+ * entity's preview or, if that shows another, from its first mentions.
+ */
+record MatchExplainer(ShardClient client, SearchRequest query) {
+  /** {@code counts} has one for each of the query's terms. */
+  CompletableFuture<SearchPage.Result> explain(SearchHit hit, long list, long[] counts) {
+    EntityPreview entity = hit.entity();
+    Mention shown = new Mention("", null, entity.type(), entity.name(), entity.attrs(), null);
+    List<Reason> reasons = reasons(List.of(shown), list, counts);
+    if (reasons.stream().allMatch(reason -> reason.value() != null)) {
+      return completedFuture(new SearchPage.Result(hit, reasons));
+    }
+    return EntityPageReader.firstMentions(entity, client)
+        .thenApply(first -> Stream.concat(Stream.of(shown), first.stream()).toList())
+        .thenApply(mentions -> new SearchPage.Result(hit, reasons(mentions, list, counts)));
+  }
+
+  private List<Reason> reasons(List<Mention> mentions, long list, long[] counts) {
+    List<Reason> reasons = new ArrayList<>();
+    if (query.hasName()) {
+      reasons.add(new Reason("name", nameOf(list, mentions), 0));
+    }
+    int index = 0;
+    for (Map.Entry<String, String> condition : query.attrs().entrySet()) {
+      String key = condition.getKey();
+      for (long term : AttributeTerms.required(Map.of(key, condition.getValue()))) {
+        reasons.add(new Reason(AttributeKeys.canonical(key), valueOf(key, term, mentions), counts[index++]));
+      }
+    }
+    return reasons;
+  }
+
+  private static String nameOf(long list, List<Mention> mentions) {
+    return mentions.stream().map(NameSpelling::of).distinct()
+        .filter(name -> Arrays.stream(NamePostingList.keysOf(name)).anyMatch(key -> key == list))
+        .map(NameSpelling::text).findFirst().orElse(null);
+  }
+
+  private static String valueOf(String key, long term, List<Mention> mentions) {
+    String identity = AttributeKeys.identity(key);
+    return mentions.stream()
+        .flatMap(mention -> MentionAttributes.of(mention).entrySet().stream())
+        .filter(attr -> AttributeKeys.identity(attr.getKey()).equals(identity))
+        .flatMap(attr -> AttributeTerms.partsOf(attr.getValue()).stream())
+        .filter(part -> Arrays.stream(AttributeTerms.indexed(Map.of(key, part))).anyMatch(it -> it == term))
+        .map(NameSpelling::shorten).findFirst().orElse(null);
+  }
+}

@@ -1,0 +1,87 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.schema.MessageChannels;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import coref.query.postings.Posting;
+import coref.query.postings.PostingList;
+import coref.query.postings.PostingTables;
+import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Objects;
+/**
+ * Leads from a filing to the handles of its mentions. It does not change when mentions move.
+ *
+ * <p>A feed may give one {@code doc} to all its mentions, which no shard could take. So a list
+ * stops growing at {@link #MAX_MENTIONS}, and is then marked as incomplete.
+ */
+public final class DocumentIndex {
+  public static final int MAX_MENTIONS = 1 << 21;
+
+  /** The least that a shard may send for one filing, however many shards there are. */
+  private static final int MIN_SHARE = 128;
+
+  private final Exchange exchange;
+  private final int share;
+  private final Long2IntOpenHashMap added = new Long2IntOpenHashMap();
+
+  /** The sender of one task. */
+  DocumentIndex(Exchange exchange, Sharding sharding) {
+    this.exchange = exchange;
+    this.share = Math.max(MIN_SHARE, MAX_MENTIONS / sharding.shards());
+  }
+
+  public static long keyOf(String doc) {
+    return Sharding.key(Hashes.of(doc));
+  }
+
+  public static boolean hasFiling(Mention mention) {
+    return mention.doc() != null && !mention.doc().isBlank();
+  }
+
+  /** Reports that a mention's body has changed. Either is null if it had none, or has none. */
+  void send(long handle, Mention before, Mention after) {
+    if (before != null && after != null && Objects.equals(before.doc(), after.doc())) {
+      return;
+    }
+    if (before != null && hasFiling(before)) {
+      send(keyOf(before.doc()), new Posting(handle, -1));
+    }
+    if (after != null && hasFiling(after)) {
+      long list = keyOf(after.doc());
+      int earlier = added.addTo(list, 1);
+      if (earlier <= share) {
+        // A change of 0 says that mentions are left out.
+        send(list, new Posting(handle, earlier < share ? 1 : 0));
+      }
+    }
+  }
+
+  private void send(long list, Posting change) {
+    change.writeChange(exchange.send(MessageChannels.DOCUMENT_DELTAS, list));
+  }
+
+  static void receive(Shard shard, Exchange exchange) {
+    exchange.forEachKey(MessageChannels.DOCUMENT_DELTAS, Posting::readChange,
+        (key, changes) -> update(shard, new PostingList(shard, PostingTables.DOCUMENTS, key), changes));
+  }
+
+  private static void update(Shard shard, PostingList list, List<Posting> changes) {
+    List<Posting> taken = new ArrayList<>(changes.size());
+    long size = list.size();
+    for (Posting change : changes) {
+      boolean leaves = change.mentions() < 0;
+      if (leaves ? list.mentionsOf(change.member()) > 0 : change.mentions() > 0 && size < MAX_MENTIONS) {
+        taken.add(change);
+        size += change.mentions();
+      } else if (!leaves) {
+        list.mark();
+      }
+    }
+    list.update(shard, taken);
+  }
+}

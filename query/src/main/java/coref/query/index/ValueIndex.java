@@ -1,0 +1,54 @@
+package coref.query.index;
+
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.schema.MessageChannels;
+import coref.model.codec.Hashes;
+import coref.model.mentions.Mention;
+import coref.query.names.TypeBit;
+import coref.query.postings.ListPlace;
+import coref.query.postings.Posting;
+import coref.query.postings.PostingList;
+import coref.query.postings.PostingTables;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Set;
+/**
+ * Leads from an identifier, a phone number, an e-mail address or an address to the entities that
+ * have it. A value has a list for each type. In a large cluster it has several, so that the holders
+ * of a very common value do not all burden one shard.
+ */
+public final class ValueIndex {
+  private ValueIndex() {}
+
+  /** The keys of a value's lists. No entity is on two of them. */
+  public static List<Long> listsOf(long term, Set<Mention.Type> types, Sharding sharding) {
+    List<Long> lists = new ArrayList<>();
+    for (int part = 0; part < sharding.keyParts(); part++) {
+      for (Mention.Type type : types) {
+        lists.add(keyOf(term, type, part));
+      }
+    }
+    return lists;
+  }
+
+  private static long keyOf(long term, Mention.Type type, long part) {
+    return (Sharding.key(Hashes.of(term, part)) & ~1L) | TypeBit.of(type);
+  }
+
+  static void send(long entity, ProfileDelta delta, Sharding sharding, Exchange exchange) {
+    for (int i = 0; i < delta.terms().length; i++) {
+      if (AttributeTerms.isSearchable(delta.terms()[i]) && delta.count(i) != 0) {
+        long part = ListPlace.positionOf(entity) % sharding.keyParts();
+        long list = keyOf(delta.terms()[i], delta.spelling().type(), part);
+        new Posting(entity, delta.count(i)).writeChange(exchange.send(MessageChannels.VALUE_DELTAS, list));
+      }
+    }
+  }
+
+  static void receive(Shard shard, Exchange exchange) {
+    exchange.forEachKey(MessageChannels.VALUE_DELTAS, Posting::readChange,
+        (key, changes) -> new PostingList(shard, PostingTables.VALUES, key).update(shard, changes));
+  }
+}

@@ -1,0 +1,22 @@
+package coref.query.postings;
+
+import coref.inference.dataflow.Table;
+import coref.inference.schema.IndexTables;
+/** The kinds of list, and the tables in which each is kept. */
+@SuppressWarnings("ImmutableEnumChecker")
+public enum PostingTables {
+  NAMES(IndexTables.POSTING_HEADS, IndexTables.POSTING_TAILS, IndexTables.POSTING_RANKS),
+  VALUES(IndexTables.VALUE_HEADS, IndexTables.VALUE_TAILS, IndexTables.VALUE_RANKS),
+  /** Each member counts once, so none is ever ranked. */
+  DOCUMENTS(IndexTables.DOCUMENT_HEADS, IndexTables.DOCUMENT_TAILS, null);
+
+  final Table heads;
+  final Table tails;
+  final Table ranks;
+
+  PostingTables(Table heads, Table tails, Table ranks) {
+    this.heads = heads;
+    this.tails = tails;
+    this.ranks = ranks;
+  }
+}

@@ -1,0 +1,31 @@
+package coref.query.shard;
+
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+/** The id of the entity that holds the mention with this handle. */
+public record EntityOfMentionQuery(long key) implements ShardQuery<Long> {
+  @Override
+  public Kind kind() {
+    return Kind.ENTITY_OF_MENTION;
+  }
+
+  @Override
+  public void writeTo(ByteWriter out) {
+    out.fixed64(key);
+  }
+
+  static EntityOfMentionQuery readFrom(ByteReader in) {
+    return new EntityOfMentionQuery(in.fixed64());
+  }
+
+  @Override
+  public void answer(ShardLookup shard, ByteWriter out) {
+    out.key(shard.assignment(key).entity());
+  }
+
+  @Override
+  public Long readAnswer(ByteReader in) {
+    return in.key();
+  }
+}
