@@ -3,6 +3,7 @@
 `coref.frames` turns data frames into mentions, and a service's answers into data frames.
 """
 
+from .analysis import Filings, Hits, Link, Links, Profile, Value
 from .batch import resolve
 from .client import Client
 from .errors import BadInput, Conflict, CorefError, Erased, Expired, Forked, NotFound, Refused, Unavailable
@@ -16,6 +17,7 @@ from .records import (
     Entity,
     Explanation,
     Mention,
+    Reason,
     Resolved,
     Snapshot,
     Token,
@@ -37,14 +39,21 @@ __all__ = [
     "Expired",
     "Explanation",
     "File",
+    "Filings",
     "Forked",
+    "Hits",
+    "Link",
+    "Links",
     "Mention",
     "NotFound",
+    "Profile",
+    "Reason",
     "Refused",
     "Resolved",
     "Snapshot",
     "Token",
     "Unavailable",
     "User",
+    "Value",
     "resolve",
 ]

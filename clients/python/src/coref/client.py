@@ -1,13 +1,14 @@
 import json
 import os
 import ssl
-from collections.abc import Iterable, Iterator, Mapping, Sequence
+from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
-from urllib.parse import quote
 
+from .analysis import Analysis
 from .errors import Conflict, Refused
 from .feed import Feed
 from .inputs import Input, Table, lines_of
+from .reading import segment
 from .records import (
     AuditEntry,
     Caller,
@@ -21,20 +22,17 @@ from .records import (
     Right,
     Snapshot,
     Token,
-    Type,
     User,
     parse,
 )
 from .transport import Answer, Transport
-
-_PAGE = 1000
 
 # A stream that breaks is fetched again from its start, so none should be long.
 _MENTIONS_A_STREAM = 250_000
 _MOST_STREAMS = 65536
 
 
-class Client:
+class Client(Analysis):
     """A running service. Threads may share one.
 
     `url` is one node or several, and defaults to COREF_URL or http://127.0.0.1:7700; `token` to COREF_TOKEN.
@@ -109,33 +107,16 @@ class Client:
     def snapshot(self, epoch: int | None = None) -> Snapshot:
         return parse(Snapshot, self._get(f"/v1/snapshots/{'latest' if epoch is None else epoch}"))
 
-    def search(
-        self,
-        name: str,
-        *,
-        type: Type | None = None,
-        attrs: Mapping[str, str] = {},
-        limit: int = 10,
-        similar: bool = True,
-    ) -> list[Entity]:
-        """The distinct people or companies of this name, the best first.
-
-        With `similar=False`, similar names are tried only if nobody has the very name, which is quicker.
-        """
-        conditions = {f"attr.{key}": value for key, value in attrs.items()}
-        answer = self._get("/v1/search", name=name, type=type, limit=limit, similar=str(similar).lower(), **conditions)
-        return [parse(Entity, {"epoch": answer["epoch"], **hit}) for hit in answer["entities"]]
-
     def mention(self, id: str) -> Resolved:
-        return parse(Resolved, self._get(f"/v1/mentions/{_segment(id)}"))
+        return parse(Resolved, self._get(f"/v1/mentions/{segment(id)}"))
 
     def entity(self, id: str) -> Entity:
         """A retired id gives its successor."""
-        return parse(Entity, self._get(f"/v1/entities/{_segment(id)}", limit=1))
+        return parse(Entity, self._get(f"/v1/entities/{segment(id)}", limit=1))
 
     def mentions_of(self, entity: str) -> Iterator[Mention]:
         """All from one snapshot. Raises `Expired` if that is dropped before the last is read."""
-        return (parse(Mention, item) for item in self._items(f"/v1/entities/{_segment(entity)}", "mentions"))
+        return (parse(Mention, item) for item in self._items(f"/v1/entities/{segment(entity)}", "mentions"))
 
     def assignments(self, epoch: int | None = None) -> Iterator[tuple[str, str]]:
         """Each mention's id with its entity's, from one snapshot: by default the newest."""
@@ -148,7 +129,7 @@ class Client:
                 yield mention, entity
 
     def explain(self, mention: str) -> Explanation:
-        return parse(Explanation, self._get(f"/v1/mentions/{_segment(mention)}/explanation"))
+        return parse(Explanation, self._get(f"/v1/mentions/{segment(mention)}/explanation"))
 
     def decide(
         self,
@@ -171,7 +152,7 @@ class Client:
 
     def revoke(self, decision: str, *, author: str | None = None, reference: str | None = None) -> None:
         query = {"author": author, "reference": reference, "ticket": self._ticket("decisions")}
-        self._transport.send("DELETE", f"/v1/decisions/{_segment(decision)}", query).confirm("mentions")
+        self._transport.send("DELETE", f"/v1/decisions/{segment(decision)}", query).confirm("mentions")
 
     def decisions(
         self, *, mention: str | None = None, status: Literal["held", "contradicted", "revoked"] | None = None
@@ -196,12 +177,12 @@ class Client:
 
     def set_rights(self, user: str, rights: Iterable[Right]) -> None:
         """Adds the user, or replaces their rights."""
-        path = f"/v1/users/{_segment(user)}?ticket={self._ticket('users')}"
+        path = f"/v1/users/{segment(user)}?ticket={self._ticket('users')}"
         self._send_json("PUT", path, rights=list(rights)).confirm("rights")
 
     def remove_user(self, user: str) -> None:
         """Takes all their rights, and revokes their tokens."""
-        self._transport.send("DELETE", f"/v1/users/{_segment(user)}").confirm("rights")
+        self._transport.send("DELETE", f"/v1/users/{segment(user)}").confirm("rights")
 
     def create_token(self, user: str, *, read_only: bool = False, source: str | None = None) -> Token:
         """With `source`, the token sends only ids of that source, and may at most read besides."""
@@ -210,7 +191,7 @@ class Client:
 
     def revoke_token(self, id: str) -> None:
         """When it returns, no node accepts the token."""
-        self._transport.send("DELETE", f"/v1/tokens/{_segment(id)}").confirm("status", "revoked")
+        self._transport.send("DELETE", f"/v1/tokens/{segment(id)}").confirm("status", "revoked")
 
     def log_searches(self, on: bool) -> None:
         path = f"/v1/audit/settings?ticket={self._ticket('users')}"
@@ -237,7 +218,7 @@ class Client:
 
     def erase(self, mention: str, *, reference: str | None = None) -> None:
         """Erases a mention for good. That is durable at once, and within two epochs its id raises `Erased`."""
-        answer = self._transport.send("DELETE", f"/v1/mentions/{_segment(mention)}", {"reference": reference})
+        answer = self._transport.send("DELETE", f"/v1/mentions/{segment(mention)}", {"reference": reference})
         answer.confirm("status", "pending", "erased")
 
     def purge(self) -> None:
@@ -248,23 +229,6 @@ class Client:
         """How many acknowledged erasures may still have bytes on some disk."""
         return int(self._get("/v1/status")["erasures_pending"])
 
-    def _get(self, path: str, /, **query: object) -> Json:
-        return self._transport.send("GET", path, query).json()
-
-    def _items(self, path: str, field: str, /, **query: object) -> Iterator[Json]:
-        cursor = end = None
-        while True:
-            page = self._get(path, limit=_PAGE, cursor=cursor, **query)
-            yield from page[field]
-            end = end or page.get("end")  # Of the audit trail, which may grow faster than it is read.
-            if not (cursor := page["next"]) or (end and int(cursor) >= end):
-                return
-
 
 def _version_of(mention: Json) -> int:
     return hash(f"{mention.get('id')} {mention.get('revision') or 0}")
-
-
-def _segment(id: str) -> str:
-    """Dots too, or a proxy would take the id ".." for a step up."""
-    return quote(id, safe="").replace(".", "%2E")

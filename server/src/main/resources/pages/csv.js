@@ -3,11 +3,11 @@
 import { get, path } from "./api.js";
 import { h } from "./dom.js";
 import { tally } from "./format.js";
-import { attributes } from "./parts.js";
+import { attributes, dateOf } from "./parts.js";
 
 const PAGE = 1000;
 const MOST_COLUMNS = 50;
-const FIXED = ["epoch", "entity", "id", "doc", "type", "name", "context"];
+const FIXED = ["epoch", "entity", "id", "doc", "type", "name", "context", "date"];
 
 /** Without it, Excel takes the file for a local encoding. */
 const BYTE_ORDER_MARK = "\uFEFF";
@@ -41,7 +41,7 @@ function row(page, mention, keys) {
   const attrs = attributes(mention);
   const others = [...attrs].filter(([key]) => !keys.includes(key));
   return [
-    ...[page.epoch, page.id, mention.id, mention.doc, mention.type, mention.name, mention.context],
+    ...[page.epoch, page.id, mention.id, mention.doc, mention.type, mention.name, mention.context, dateOf(mention)],
     ...keys.map((key) => attrs.get(key)),
     others.length ? JSON.stringify(Object.fromEntries(others)) : "",
   ];

@@ -1,10 +1,15 @@
 // One mention, as its filing has it.
 
 import { h, text } from "./dom.js";
-import { attributeList, code } from "./parts.js";
+import { attributeList, code, dateOf, documentLink } from "./parts.js";
 
 export function filing(mention, ...actions) {
-  const source = [mention.doc && ["Filing ", code(mention.doc), " · "], "mention ", code(mention.id)];
+  const date = dateOf(mention);
+  const source = [
+    date && [text(date), " · "],
+    mention.doc && ["Filing ", documentLink(mention.doc), " · "],
+    ["mention ", code(mention.id)],
+  ];
   return h(
     "article",
     { class: "filing" },

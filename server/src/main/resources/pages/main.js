@@ -5,9 +5,12 @@ import { Problem, identify, signOut, user } from "./api.js";
 import { changes } from "./changes.js";
 import { compare } from "./compare.js";
 import { decisions } from "./decisions.js";
+import { documentView } from "./document.js";
 import { address, fill, go, h, refresh } from "./dom.js";
+import { dossier } from "./dossier.js";
 import { entity } from "./entity.js";
 import { showEpoch } from "./freshness.js";
+import { links } from "./links.js";
 import { mention } from "./mention.js";
 import { operations } from "./operations.js";
 import { notice } from "./parts.js";
@@ -15,7 +18,9 @@ import { search } from "./search.js";
 import { showSelection } from "./selection.js";
 import { signInView } from "./sign-in.js";
 
-const VIEWS = new Map(Object.entries({ search, entity, mention, compare, decisions, changes, operations }));
+const VIEWS = new Map(
+  Object.entries({ search, entity, links, dossier, document: documentView, mention, compare, decisions, changes, operations }),
+);
 const RETRY_MILLIS = 5000;
 const TROUBLES = {
   400: "This address asks for something that cannot be",
@@ -122,7 +127,7 @@ function onKey(event) {
     const rows = [...main.querySelectorAll("[data-row]")];
     const at = rows.findIndex((row) => row.contains(event.target));
     const next = rows[Math.max(0, at + (event.key === "j" ? 1 : -1))];
-    next?.querySelector("a").focus({ preventScroll: true });
+    (next?.querySelector("a.button") ?? next?.querySelector("a"))?.focus({ preventScroll: true });
     next?.scrollIntoView({ block: "nearest" });
   }
 }

@@ -10,13 +10,19 @@ export const KNOWN_KEYS = [
   ...["org", "occupation", "gender", "email", "phone", "associates"],
 ];
 
+export const TYPES = [
+  ["", "All"],
+  ["person", "People"],
+  ["company", "Companies"],
+];
+
 /** The distinct keys, in that order. */
 export function inOrder(keys) {
   const rank = (key) => (KNOWN_KEYS.includes(key) ? KNOWN_KEYS.indexOf(key) : KNOWN_KEYS.length);
   return [...new Set(keys)].sort((a, b) => rank(a) - rank(b));
 }
 
-const OWN_FIELDS = ["id", "doc", "type", "name", "context", "revision"];
+const OWN_FIELDS = ["id", "doc", "type", "name", "context", "revision", "date"];
 
 /** What a mention that was sent as flat JSON has beside its name. An entity always has `attrs`. */
 function flatFields(mention) {
@@ -141,6 +147,15 @@ export function entityLink(id, name) {
 
 export function mentionLink(id, name) {
   return h("a", { href: address("mention", { id }) }, text(name));
+}
+
+export function documentLink(id) {
+  return h("a", { href: address("document", { id }) }, code(id));
+}
+
+/** The date of a mention's filing as it was sent, or null. */
+export function dateOf({ date }) {
+  return date && typeof date !== "object" ? String(date) : null;
 }
 
 export function code(id) {

@@ -1,39 +1,49 @@
-// The distinct people or companies of a name, and what tells them apart.
+// The distinct people or companies of a name or a value, and what tells them apart.
 
-import { find, get, path } from "./api.js";
+import { find, firstFilled, get, path } from "./api.js";
 import { address, form, go, h, text } from "./dom.js";
 import { count, label, number, tally } from "./format.js";
-import { KNOWN_KEYS, attributes, badge, card, empty, entityLink, inOrder, mentionLink, table, tabs } from "./parts.js";
+import {
+  KNOWN_KEYS,
+  TYPES,
+  attributes,
+  badge,
+  card,
+  documentLink,
+  empty,
+  entityLink,
+  inOrder,
+  mentionLink,
+  pager,
+  table,
+  tabs,
+} from "./parts.js";
 
 const PREFIX = "attr.";
-const FIRST_HITS = 25;
-const MOST_HITS = 100;
+const PAGE = 25;
+const SEARCHED_KEYS = ["identifier", "phone", "email", "address"];
 const MOST_COLUMNS = 3;
 
 /** A lower score is for a name that differs by more than a title or an initial. */
 const SAME_NAME = 96;
 
 export async function search(parameters) {
-  if (!parameters.name?.trim()) return welcome();
-  const limit = Number(parameters.limit) || FIRST_HITS;
-  const { epoch, entities } = await get("search", { ...parameters, limit, similar: true });
-  const types = [
-    ["", "All"],
-    ["person", "People"],
-    ["company", "Companies"],
-  ];
+  if (!parameters.name?.trim() && conditionKeys(parameters).length === 0) return welcome();
+  const page = await firstFilled("search", { ...parameters, seen: null, limit: PAGE, similar: true }, "entities");
+  const { epoch, entities } = page;
+  const fromStart = { ...parameters, cursor: null, seen: null };
   const content = [
     searchBox(parameters, entities.length === 0),
     h(
       "div",
       { class: "toolbar" },
-      tabs("search", parameters, "type", types),
-      conditions(parameters),
-      narrowing(parameters),
+      tabs("search", parameters, "type", TYPES),
+      conditions(fromStart),
+      narrowing(fromStart),
     ),
-    entities.length ? results(entities, parameters, limit) : await nothingFound(parameters),
+    entities.length ? results(page, parameters) : await nothingFound(parameters),
   ];
-  return { title: parameters.name, epoch, content };
+  return { title: parameters.name ?? "Search", epoch, content };
 }
 
 async function welcome() {
@@ -52,10 +62,11 @@ async function welcome() {
 }
 
 function searchBox({ name, type }, autofocus) {
-  const placeholder = "The name of a person or a company";
+  const placeholder = "A name, or choose a kind of value";
+  const option = (key) => h("option", { value: PREFIX + key }, label(key));
   return form(
     { class: "search", role: "search" },
-    (fields) => go("search", { name: fields.name.trim(), type }),
+    (fields) => go("search", { [fields.by]: fields.name.trim(), type }),
     h("input", {
       id: "name",
       name: "name",
@@ -66,6 +77,7 @@ function searchBox({ name, type }, autofocus) {
       autofocus,
       required: true,
     }),
+    h("select", { name: "by", "aria-label": "Search by" }, h("option", { value: "name" }, "Name"), SEARCHED_KEYS.map(option)),
     h("button", { class: "primary" }, "Search"),
   );
 }
@@ -98,13 +110,14 @@ function narrowing(parameters) {
 }
 
 /** The attributes that most of them have get a column each, so that the eye can run down it. */
-function results(entities, parameters, limit) {
+function results(page, parameters) {
+  const { entities } = page;
   const keys = tally(entities.flatMap((entity) => [...attributes(entity).keys()])).map(([key]) => key);
   const columns = inOrder(keys.slice(0, MOST_COLUMNS));
   const others = keys.slice(MOST_COLUMNS);
 
   function value(key, attrs) {
-    const href = address("search", { ...parameters, [PREFIX + key]: attrs.get(key) });
+    const href = address("search", { ...parameters, cursor: null, seen: null, [PREFIX + key]: attrs.get(key) });
     return attrs.has(key) && h("a", { class: "value", href, title: "Narrow to this value" }, text(attrs.get(key)));
   }
 
@@ -116,6 +129,7 @@ function results(entities, parameters, limit) {
         h("strong", {}, entityLink(entity.id, entity.name)),
         entity.type === "company" && badge("plain", "company"),
         entity.score < SAME_NAME && h("small", {}, "a similar name"),
+        reasons(entity, attrs),
       ],
       ...columns.map((key) => value(key, attrs)),
       ...(others.length ? [others.filter((key) => attrs.has(key)).map(also)] : []),
@@ -123,19 +137,27 @@ function results(entities, parameters, limit) {
     ];
   }
 
-  const full = entities.length >= Math.min(limit, MOST_HITS);
-  const more =
-    limit < MOST_HITS
-      ? h("a", { class: "button", href: address("search", { ...parameters, limit: MOST_HITS }) }, "Show more")
-      : h("span", { class: "muted" }, "There may be more. Narrow by an attribute to find them.");
+  const total = page.total_is_exact && page.total;
+  const least = Math.max(page.total, (Number(parameters.seen) || 0) + entities.length);
   return card(
-    h("span", {}, full ? "The best " : "", count(entities.length, ...kindOf(entities))),
+    h("span", {}, total ? "" : "At least ", count(least, ...kindOf(entities))),
     table(
       ["Name", ...columns.map((key) => ` ${label(key)}`), ...(others.length ? ["Also"] : []), "#Mentions"],
       entities.map(row),
     ),
-    full && h("div", { class: "pager" }, more),
+    pager("search", parameters, entities.length, page.next, total),
   );
+}
+
+/** Why it matches, where its row would not show that. */
+function reasons(entity, shown) {
+  return entity.matched
+    .filter(({ key, value }) => value !== (key === "name" ? entity.name : shown.get(key)))
+    .map(({ key, value, mentions }) =>
+      mentions
+        ? h("small", {}, text(label(key)), " ", text(value ?? "matches"), ` in ${count(mentions, "mention")}`)
+        : h("small", {}, value ? ["also written ", text(value)] : "under another of its names"),
+    );
 }
 
 function kindOf(entities) {
@@ -147,12 +169,15 @@ function kindOf(entities) {
 /** What was typed may be an id. */
 async function nothingFound(parameters) {
   const { name } = parameters;
-  const [mention, entity] = await Promise.all([
+  if (!name) return empty("Nobody has that value", "The whole value has to match, though not its case or punctuation.");
+  const [mention, entity, filing] = await Promise.all([
     find(path`mentions/${name}`),
     find(path`entities/${name}`, { limit: 1 }),
+    find(path`documents/${name}`, { limit: 1 }),
   ]);
   if (mention) return empty("That is the id of a mention", mentionLink(name, mention.mention.name));
   if (entity) return empty("That is the id of an entity", entityLink(entity.id, entity.name));
+  if (filing) return empty("That is the id of a filing", documentLink(name));
   return empty(
     "Nobody of that name",
     conditionKeys(parameters).length

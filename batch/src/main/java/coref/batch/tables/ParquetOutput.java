@@ -1,5 +1,6 @@
 package coref.batch.tables;
 
+import coref.model.mentions.JsonValues;
 import coref.batch.formats.TableFormat;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
@@ -34,6 +35,7 @@ public final class ParquetOutput implements Closeable {
       }
       optional binary context (STRING);
       required int64 revision;
+      optional binary date (STRING);
       """;
 
   private final MessageType schema;
@@ -81,7 +83,10 @@ public final class ParquetOutput implements Closeable {
     if (mention.context() != null) {
       row.add("context", mention.context());
     }
-    Group attrs = row.addGroup("attrs");
+    if (mention.extra().containsKey(Mention.DATE)) {
+row.add(Mention.DATE, JsonValues.text(mention.extra().get(Mention.DATE)));
+}
+Group attrs = row.addGroup("attrs");
     MentionAttributes.of(mention)
         .forEach((k, v) -> attrs.addGroup(0).append("key", k).append("value", v));
     write(row);

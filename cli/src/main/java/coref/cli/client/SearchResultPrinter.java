@@ -16,7 +16,7 @@ import java.util.List;
 import java.util.Map;
 
 /** The entities that a search found, each with its first mentions, laid out for an analyst. */
-public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode> entities) {
+public record SearchResultPrinter(SearchRequest query, long epoch, String total, List<JsonNode> entities) {
   private static final int WIDTH = 120;
 
   /** An entity is read from the newest epoch, so a search starts again if one is published. */
@@ -25,13 +25,14 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
   public static SearchResultPrinter of(CorefClient client, SearchRequest query, int mentions)
       throws IOException, InterruptedException {
     for (int tries = 1; ; tries++) {
-      JsonNode found = client.get(path(query), "entities");
-      long epoch = found.path("epoch").asLong();
+      JsonNode found;
       // By id, since two of them may have become one since the search.
       Map<String, JsonNode> entities = new LinkedHashMap<>();
       try {
-        for (JsonNode hit : found.path("entities")) {
-          JsonNode entity = listing(client, hit.path("id").asText(), mentions);
+found = search(client, query);
+for (JsonNode hit : found.path("entities")) {
+ObjectNode entity = listing(client, hit.path("id").asText(), mentions);
+entity.set("matched", hit.get("matched"));
           entities.putIfAbsent(entity.path("id").asText(), entity);
         }
       } catch (ErrorResponseException e) {
@@ -40,20 +41,34 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
         }
         throw e;
       }
-      var printer = new SearchResultPrinter(query, epoch, List.copyOf(entities.values()));
+      long epoch = found.path("epoch").asLong();
+var printer = new SearchResultPrinter(query, epoch, total(found), List.copyOf(entities.values()));
       if (printer.lastEpoch() == epoch || tries == MAX_TRIES) {
         return printer;
       }
     }
   }
 
-  private long lastEpoch() {
+  /** A narrowed page may be short, so this reads on until it has enough or the pages end. */
+private static JsonNode search(CorefClient client, SearchRequest query) throws IOException, InterruptedException {
+  return pages(client, path(query) + "&limit=", "entities", query.limit());
+}
+
+/** Null if all were fetched. */
+private static String total(JsonNode found) {
+  long total = Math.max(found.path("total").asLong(), found.path("entities").size());
+  return found.hasNonNull("next") ? (found.path("total_is_exact").asBoolean() ? "" : "at least ") + total : null;
+}
+
+private long lastEpoch() {
     return entities.stream().mapToLong(it -> it.path("epoch").asLong()).max().orElse(epoch);
   }
 
   private static String path(SearchRequest query) {
-    StringBuilder path = new StringBuilder("/v1/search?name=" + encode(query.name()));
-    path.append("&limit=").append(query.limit()).append("&similar=").append(query.similar());
+    StringBuilder path = new StringBuilder("/v1/search?similar=" + query.similar());
+if (query.hasName()) {
+path.append("&name=").append(encode(query.name()));
+}
     if (query.type() != null) {
       path.append("&type=").append(query.type().label());
     }
@@ -63,28 +78,31 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
     return path.toString();
   }
 
-  private static JsonNode listing(CorefClient client, String id, int most)
+  private static ObjectNode listing(CorefClient client, String id, int most)
       throws IOException, InterruptedException {
-    String path = "/v1/entities/" + id + "?limit=";
-    ObjectNode entity = (ObjectNode) client.get(path + most, "mentions");
-    while (entity.hasNonNull("next") && entity.get("mentions").size() < most) {
-      int left = most - entity.get("mentions").size();
-      JsonNode page =
-          client.get(path + left + "&cursor=" + entity.get("next").asText(), "mentions");
-      page.get("mentions").forEach(entity.withArrayProperty("mentions")::add);
-      entity.set("next", page.get("next"));
-    }
-    return entity;
-  }
+    return pages(client, "/v1/entities/" + id + "?limit=", "mentions", most);
+}
 
-  public void print(PrintWriter out) {
-    String more = entities.size() == query.limit() ? " (the best; there may be more)" : "";
+/** The first page, with up to so many items of all pages. The path ends in "limit=". */
+private static ObjectNode pages(CorefClient client, String path, String field, int most) throws IOException, InterruptedException {
+ObjectNode first = (ObjectNode) client.get(path + most, field);
+while (first.hasNonNull("next") && first.get(field).size() < most) {
+int left = most - first.get(field).size();
+JsonNode page = client.get(path + left + "&cursor=" + first.get("next").asText(), field);
+page.get(field).forEach(first.withArrayProperty(field)::add);
+first.set("next", page.get("next"));
+}
+return first;
+}
+
+public void print(PrintWriter out) {
+    String more = total == null ? "" : " (the best of " + total + ")";
     if (lastEpoch() != epoch) {
       more += ", each as it has become by epoch " + lastEpoch() + " at the latest";
     }
     out.printf(
-        "%s named like \"%s\" in epoch %d%s%n",
-        count(entities.size(), "entity", "entities"), query.name(), epoch, more);
+        "%s %s in epoch %d%s%n",
+        count(entities.size(), "entity", "entities"), query.hasName() ? "named like \"" + query.name() + '"' : "with " + query.attrs().entrySet().stream().map(Object::toString).collect(joining(" and ")), epoch, more);
     entities.forEach(entity -> print(entity, out));
     out.flush();
   }
@@ -100,7 +118,12 @@ public record SearchResultPrinter(SearchRequest query, long epoch, List<JsonNode
                     entity.path("type").asText(),
                     entity.path("id").asText(),
                     count(size, "mention", "mentions"))));
-    JsonNode mentions = entity.path("mentions");
+    for (JsonNode reason : entity.path("matched")) {
+  if (reason.hasNonNull("value") && !reason.get("value").equals(entity.get("name"))) {
+    out.println(escapeControls("  matched by " + reason.path("key").asText() + ": " + reason.get("value").asText()));
+  }
+}
+JsonNode mentions = entity.path("mentions");
     int filings = widest(mentions.valueStream().map(SearchResultPrinter::filing).toList());
     int names = widest(mentions.valueStream().map(m -> m.path("name").asText()).toList());
     String layout = "  %-" + filings + "s  %-" + names + "s  %s";

@@ -1,5 +1,6 @@
 package coref.model.mentions;
 
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import com.fasterxml.jackson.core.JsonParser;
 import java.io.IOException;
 import java.io.UncheckedIOException;
@@ -78,5 +79,10 @@ public final class JsonValues {
     return WHOLE_FLOAT.matcher(number).matches()
         ? number.substring(0, number.length() - 2)
         : number;
+  }
+
+  /** The text as a JSON string. */
+  public static String quoted(String text) {
+    return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
   }
 }

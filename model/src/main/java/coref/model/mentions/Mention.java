@@ -28,6 +28,9 @@ public record Mention(
     Map<String, String> extra,
     long load) {
 
+  /** The field of {@link #extra} that holds the date of the filing. It is no evidence. */
+  public static final String DATE = "date";
+
   private static final int MAX_FEED_LENGTH = 128;
   private static final String PLACEHOLDER_NAME = "(quarantined)";
 

@@ -1,5 +1,7 @@
 package coref.server.gateway;
 
+import coref.server.gateway.analysis.LinkEndpoints;
+import coref.server.gateway.analysis.ProfileEndpoints;
 import static coref.server.gateway.http.Right.ADMIN;
 import static coref.server.gateway.http.Right.ANY;
 import static coref.server.gateway.http.Right.DECIDE;
@@ -105,11 +107,16 @@ public final class Gateway implements AutoCloseable {
     AuditEndpoints auditEndpoints = new AuditEndpoints(access, restores, audit, uploads, blocking);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, uploads, blocking);
     base = new BaseEndpoints(deployment, limits, epochs, uploads, audit);
-    StaticPages pages = new StaticPages();
+    LinkEndpoints links = new LinkEndpoints(queries, scoringExecutor.executor());
+ProfileEndpoints profiles = new ProfileEndpoints(queries, scoringExecutor.executor());
+StaticPages pages = new StaticPages();
     routes =
         List.of(
             Route.get("/v1/mentions/{id}", READ, queries::mention),
-            Route.get("/v1/entities/{id}", READ, queries::entity),
+            Route.get("/v1/entities/{id}", READ, profiles::entity),
+Route.get("/v1/entities/{id}/profile", READ, profiles::profile),
+Route.get("/v1/entities/{id}/links", READ, links::links),
+Route.get("/v1/documents/{id}", READ, links::document),
             Route.get("/v1/search", READ, queries::search),
             Route.get("/v1/conflicts", READ, queries::conflicts),
             Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),

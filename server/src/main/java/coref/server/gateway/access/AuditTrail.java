@@ -55,9 +55,12 @@ public final class AuditTrail implements AutoCloseable {
   private static final int RECORD_BYTES = 16 << 10;
   private static final int TIMEOUT_SECONDS = 8;
   private static final int MAX_WAITING_READS = 10_000;
-  private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile");
+  /** A filing's id is erased with its mentions, and the trail is kept, so it has only the entities. */
+private static final String DOCUMENT = "/v1/documents/{id}";
+
+private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile");
   private static final Set<String> READS_OF_ENTITIES =
-      Set.of("/v1/entities/{id}", "/v1/mentions/{id}", "/v1/mentions/{id}/explanation");
+      Set.of(DOCUMENT, "/v1/entities/{id}", "/v1/entities/{id}/links", "/v1/entities/{id}/profile", "/v1/mentions/{id}", "/v1/mentions/{id}/explanation");
 
   private record WaitingRead(byte[] entry, CompletableFuture<Void> stored) {}
 
@@ -135,7 +138,7 @@ public final class AuditTrail implements AutoCloseable {
       return completedFuture(null);
     }
     Map<String, Object> details = new TreeMap<>(Map.of("route", route));
-    if (request.argument() != null) {
+    if (request.argument() != null && !route.equals(DOCUMENT)) {
       details.put("id", request.argument());
     }
     boolean isSearch = SEARCHES.contains(route);
@@ -168,7 +171,13 @@ public final class AuditTrail implements AutoCloseable {
       List<JsonNode> ids = new ArrayList<>(List.of(answer.path("id"), answer.path("entity")));
       answer.path("entities").forEach(hit -> ids.add(hit.path("id")));
       answer.path("alternatives").forEach(other -> ids.add(other.path("entity")));
-      // Elsewhere, a "result" at that depth is a mention's own field.
+      ids.add(answer.path("shared_with").path("id"));
+answer.path("links").forEach(link -> ids.add(link.path("entity").path("id")));
+if (route.equals(DOCUMENT)) {
+ids.clear();
+answer.path("mentions").forEach(named -> ids.add(named.path("entity")));
+}
+// Elsewhere, a "result" at that depth is a mention's own field.
       if (route.equals("/v1/reconcile")) {
         answer.forEach(query -> query.path("result").forEach(it -> ids.add(it.path("id"))));
       }

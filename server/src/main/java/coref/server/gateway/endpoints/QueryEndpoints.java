@@ -34,12 +34,12 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/** The analysts' questions: by mention, by entity and by name, and the list of conflicts. */
+/** The analysts' questions: by mention, by entity, by name and by value, and the list of conflicts. */
 public final class QueryEndpoints {
-  static final int DEFAULT_PAGE_SIZE = 100;
+  public static final int DEFAULT_PAGE_SIZE = 100;
 
   /** The items to claim for a question that takes as long as a long page. */
-  static final int EXPENSIVE_QUERY_ITEMS = DEFAULT_PAGE_SIZE + 1;
+  public static final int EXPENSIVE_QUERY_ITEMS = DEFAULT_PAGE_SIZE + 1;
 
   /** Enough to fill the cores while shards are asked. More would only wait where nobody sees it. */
   public static final int MAX_CONCURRENT = Math.min(64 * BoundedThreadPool.CORES, 256);
@@ -49,12 +49,12 @@ public final class QueryEndpoints {
   private static final String ATTRIBUTE = "attr.";
 
   /** Writes what was found as fields of the reply. */
-  interface ResultWriter<T> {
+  public interface ResultWriter<T> {
     void write(T found, JsonGenerator json) throws IOException;
   }
 
   /** Asks for something that a snapshot may not hold. */
-  interface SnapshotQuery<T> extends Function<SnapshotReader, CompletableFuture<Optional<T>>> {}
+  public interface SnapshotQuery<T> extends Function<SnapshotReader, CompletableFuture<Optional<T>>> {}
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
@@ -110,7 +110,7 @@ public final class QueryEndpoints {
   /**
    * Answers with up to this many items from the cursor's snapshot, or without one from the newest.
    */
-  <T> CompletableFuture<ApiResponse> answer(
+  public <T> CompletableFuture<ApiResponse> answer(
       ApiRequest request,
       PageCursor cursor,
       int items,
@@ -171,7 +171,7 @@ public final class QueryEndpoints {
     return new ProblemException(404, detail.formatted(epoch)).member("epoch", epoch).toReply();
   }
 
-  static PageCursor cursor(ApiRequest request) {
+  public static PageCursor cursor(ApiRequest request) {
     String text = request.parameter("cursor");
     return text == null ? null : PageCursor.parse(text);
   }
@@ -204,7 +204,7 @@ public final class QueryEndpoints {
     json.writeStringField("entity", resolved.entity());
   }
 
-  private static void writeListing(EntityListing listing, JsonGenerator json) throws IOException {
+  public static void writeListing(EntityListing listing, JsonGenerator json) throws IOException {
     writeEntity(listing.entity(), json);
     json.writeArrayFieldStart("mentions");
     for (Mention mention : listing.mentions().items()) {
@@ -257,7 +257,7 @@ public final class QueryEndpoints {
     writeNext(page, json);
   }
 
-  private static void writeEntity(EntityPreview entity, JsonGenerator json) throws IOException {
+  public static void writeEntity(EntityPreview entity, JsonGenerator json) throws IOException {
     json.writeStringField("id", entity.id());
     json.writeStringField("type", entity.type().label());
     json.writeStringField("name", entity.name());
@@ -271,7 +271,7 @@ public final class QueryEndpoints {
     MentionJson.write(mention, json);
   }
 
-  static void writeNext(ResultPage<?> page, JsonGenerator json) throws IOException {
+  public static void writeNext(ResultPage<?> page, JsonGenerator json) throws IOException {
     json.writeStringField("next", page.next() == null ? null : page.next().format());
   }
 }

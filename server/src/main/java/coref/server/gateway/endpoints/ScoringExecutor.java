@@ -1,5 +1,6 @@
 package coref.server.gateway.endpoints;
 
+import java.util.concurrent.Executor;
 import coref.query.EntitySummaryCache;
 import coref.query.MentionScorer;
 import coref.query.SnapshotReader;
@@ -44,8 +45,10 @@ public final class ScoringExecutor implements AutoCloseable {
                 .thenCompose(work));
   }
 
-  @Override
-  public void close() {
+  /** For other work that is too long for an event loop. */
+public Executor executor() { return pool::execute; }
+
+@Override public void close() {
     pool.close();
   }
 }

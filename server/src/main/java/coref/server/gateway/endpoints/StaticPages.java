@@ -25,8 +25,8 @@ public final class StaticPages {
       List.of(
           """
           index.html icon.svg style.css api.js changes.js compare.js csv.js decisions.js dom.js
-          entity.js filing.js format.js freshness.js main.js mention.js operations.js parts.js
-          search.js selection.js sign-in.js waterfall.js"""
+          document.js dossier.js entity.js filing.js format.js freshness.js links.js main.js
+          mention.js operations.js parts.js search.js selection.js sign-in.js waterfall.js"""
               .split("\\s"));
   private static final Map<String, String> TYPES =
       Map.of(

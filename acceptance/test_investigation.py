@@ -1,0 +1,157 @@
+"""An analyst starts from a value, follows filings and links, and reads a profile, through each interface."""
+
+import json
+import re
+from collections.abc import Iterator
+from datetime import date
+from pathlib import Path
+
+import pytest
+from coref import BadInput, Client, Filings, Mention, NotFound, Reason, Refused, Value
+from playwright.sync_api import Browser, Page, expect
+from running import TIMEOUT_MILLIS, Service, eventually, started
+
+MARKUP = "<img src=x onerror=alert(1)>/../?#%"
+ISOLDE = {"birth_date": "1966-02-17", "identifier": "QK5518203"}
+FIRM = {"identifier": "00417263", "address": "12 Mill Street"}
+
+
+@pytest.fixture(scope="module", autouse=True)
+def register(client: Client) -> None:
+    home = {"phone": "+44 113 496 0123", "city": "Leeds"}
+    client.ingest(
+        [
+            Mention("i/1", "person", "Isolde Pendragast", ISOLDE | home, "deed/1", date=date(2019, 5, 1)),
+            Mention("i/2", "person", "PENDRAGAST, ISOLDE", ISOLDE | {"city": "LEEDS"}, MARKUP, date="7 March 2012"),
+            Mention("i/3", "company", "Farrowgate Ltd", FIRM, "deed/1"),
+            Mention("i/4", "company", "Farrowgate Ltd", FIRM, MARKUP),
+            Mention("i/5", "company", "Farrowgate Ltd", FIRM, "deed/3"),
+            Mention("i/6", "person", "Barnaby Thistlewood", {"birth_date": "1950-11-02"}, "deed/3"),
+            *(
+                Mention(f"shell{n}", "company", f"Shell {n} Ltd", {"address": "1 Agent Way", "identifier": f"S{n}7{n}"})
+                for n in range(100, 230)
+            ),
+        ],
+        wait=True,
+    )
+
+
+@pytest.fixture
+def page(browser: Browser, service: Service) -> Iterator[Page]:
+    troubles: list[str] = []
+    with browser.new_context() as context:
+        context.set_default_timeout(TIMEOUT_MILLIS)
+        page = context.new_page()
+        page.on("pageerror", lambda error: troubles.append(str(error)))
+        page.goto(service.url)
+        page.get_by_label("Your name").fill("Ana")
+        page.get_by_label("Token").fill(service.token)
+        page.keyboard.press("Enter")
+        yield page
+    assert not troubles
+
+
+def test_a_value_finds_its_holders_in_pages_with_a_total_and_reasons(client: Client, service: Service) -> None:
+    [hit] = client.search(attrs={"Telephone": "0113 496 0123"})
+    assert (hit.id, hit.matched) == (client.mention("i/1").entity, [Reason("phone", "+44 113 496 0123", 1)])
+    holders = {client.mention(f"shell{n}").entity for n in range(100, 230)}
+    hits = client.search(attrs={"address": "1 AGENT WAY"}, limit=1000)
+    assert sorted(hit.id for hit in hits) == sorted(holders)
+    assert (hits.total, hits.total_is_exact) == (len(holders), True) and len(holders) > 100
+    with pytest.raises(BadInput, match="give a name"):
+        client.search(attrs={"city": "Leeds"})
+    assert "matched by address: 12 Mill Street" in service.run("search", "--attr", "address=12 mill st.").stdout
+    assert f"(the best of {len(holders)})" in service.run("search", "--attr", "address=1 Agent Way").stdout
+
+
+def test_filings_lead_to_links_and_dates_to_a_profile(client: Client) -> None:
+    isolde, firm, barnaby = (client.mention(id).entity for id in ("i/1", "i/3", "i/6"))
+    assert [(named.mention.id, named.entity) for named in client.document(MARKUP)] == [("i/2", isolde), ("i/4", firm)]
+    assert [(link.entity.id, link.count) for link in client.links(firm).links] == [(isolde, 2), (barnaby, 1)]
+    assert client.links(firm, type="company").links == []
+    [shared] = client.links(isolde, shared_with=barnaby).links
+    assert (shared.entity.id, shared.shared_with) == (firm, Filings(1, ["deed/3"]))
+    profile = client.profile(isolde)
+    assert profile.names == [Value("Isolde Pendragast", 2, "2012-03-07", "2019-05-01")]
+    assert profile.attrs["city"] == [Value("Leeds", 2, "2012-03-07", "2019-05-01")]
+    assert [(it.id, it.date) for it in client.timeline(isolde)] == [("i/2", "7 March 2012"), ("i/1", "2019-05-01")]
+
+
+def test_a_tables_date_is_that_of_the_filing(client: Client, service: Service, tmp_path: Path) -> None:
+    (tmp_path / "dated.csv").write_text("id,type,name,Date,city\ndated,person,Orsolya Brackenridge,2020-01-31,York\n")
+    service.run("ingest", tmp_path / "dated.csv", "--wait")
+    mention = client.mention("dated").mention
+    assert (mention.date, mention.attrs) == ("2020-01-31", {"city": "York"})
+
+
+def test_the_pages_lead_from_a_phone_number_to_a_dossier(page: Page) -> None:
+    def follow(link: str, heading: str) -> None:
+        page.get_by_role("link", name=link, exact=True).first.click()
+        expect(page.get_by_role("heading", name=heading, exact=True)).to_be_visible()
+        expect(page.locator("main img")).to_have_count(0)
+
+    def search(by: str, value: str) -> None:
+        page.get_by_label("Search by").select_option(label=by)
+        page.get_by_role("searchbox").fill(value)
+        page.keyboard.press("Enter")
+
+    search("Address", "1 agent way")
+    page.get_by_role("link", name="Next").click()
+    expect(page.get_by_text(re.compile(r"26–50 of 1\d\d"))).to_be_visible()
+    search("Phone", "01134960123")
+    expect(page.locator("tbody tr")).to_contain_text(["+44 113 496 0123"])
+    page.locator("tbody a").first.click()
+    follow(MARKUP, "Whom it names")
+    expect(page.locator("mark")).to_have_text(["PENDRAGAST, ISOLDE", "Farrowgate Ltd"])
+    follow("Open entity", "At a glance")
+    follow("Timeline", "Filings")
+    expect(page.locator("article header")).to_contain_text(["7 March 2012", "2019-05-01"])
+    follow("Links", "Links")
+    follow("What they share", "Linked to both")
+    expect(page.get_by_text("Both are named in 2 filings")).to_be_visible()
+    page.locator(".heading a").first.click()
+    follow("Dossier", "Best record")
+    expect(page.get_by_role("row", name="City Leeds 2 2012-03-07 2019-05-01")).to_be_visible()
+    page.emulate_media(media="print")
+    expect(page.get_by_role("button", name="Print")).to_be_hidden()
+    expect(page.get_by_role("link", name="Farrowgate Ltd")).to_be_visible()
+
+
+def test_each_request_needs_the_right_is_logged_and_forgets_what_is_erased(
+    request: pytest.FixtureRequest, tmp_path: Path
+) -> None:
+    with started(tmp_path, request.config.getoption("--nodes")) as service:
+        admin = Client(service.url, service.token, retry_for=300)
+        sealed, attrs = "sealed-deed-of-Quennell", {"email": "witness@example.org"}
+        witness = Mention("w", "person", "Wilhelmina Quennell", attrs, sealed)
+        admin.ingest([witness, Mention("f", "company", "Apex", {}, sealed), Mention("x", "person", "Bo Li")], wait=True)
+        person, firm = admin.mention("w").entity, admin.mention("f").entity
+        calls = {
+            "/v1/search": (lambda client: client.search(attrs=attrs), {person}),
+            "/v1/documents/{id}": (lambda client: list(client.document(sealed)), {person, firm}),
+            "/v1/entities/{id}/links": (lambda client: client.links(person), {person, firm}),
+            "/v1/entities/{id}/profile": (lambda client: client.profile(person), {person}),
+            "/v1/entities/{id}": (lambda client: client.timeline(person), {person}),
+        }
+        admin.set_rights("ana", ["read"])
+        admin.set_rights("feed", ["ingest"])
+        ana, feed = (Client(service.url, admin.create_token(name).token) for name in ("ana", "feed"))
+        admin.log_searches(True)
+        for call, _ in calls.values():
+            call(ana)
+            with pytest.raises(Refused) as refusal:
+                call(feed)
+            assert refusal.value.status == 403
+        logged = {entry.details["route"]: set(entry.details["entities"]) for entry in admin.audit(user="ana")}
+        assert logged == {route: entities for route, (_, entities) in calls.items()}
+
+        admin.erase("w")
+        admin.erase("f")
+        eventually(lambda: admin.snapshot().mentions == 1)
+        assert admin.search(attrs=attrs) == []
+        with pytest.raises(NotFound):
+            list(admin.document(sealed))
+        admin.purge()
+        eventually(lambda: admin.erasures_pending() == 0)
+        assert "Quennell" not in json.dumps([entry.details for entry in admin.audit()])
+    assert [file for file in tmp_path.rglob("*") if file.is_file() and b"Quennell" in file.read_bytes()] == []

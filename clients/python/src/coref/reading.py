@@ -1,0 +1,33 @@
+"""Reads answers and listings, for all of `Client`'s calls."""
+
+from collections.abc import Iterator
+from urllib.parse import quote
+
+from .records import Json
+from .transport import Transport
+
+_PAGE = 1000
+
+
+class Reader:
+    _transport: Transport
+
+    def _get(self, path: str, /, **query: object) -> Json:
+        return self._transport.send("GET", path, query).json()
+
+    def _items(self, path: str, field: str, /, **query: object) -> Iterator[Json]:
+        return (item for page in self._pages(path, **query) for item in page[field])
+
+    def _pages(self, path: str, /, **query: object) -> Iterator[Json]:
+        cursor = end = None
+        while True:
+            page = self._get(path, limit=_PAGE, cursor=cursor, **query)
+            yield page
+            end = end or page.get("end")  # Of the audit trail, which may grow faster than it is read.
+            if not (cursor := page["next"]) or (end and int(cursor) >= end):
+                return
+
+
+def segment(id: str) -> str:
+    """Dots too, or a proxy would take the id ".." for a step up."""
+    return quote(id, safe="").replace(".", "%2E")

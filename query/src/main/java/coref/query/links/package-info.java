@@ -1,0 +1,2 @@
+/** Filings, and the links between the entities that they name together. */
+package coref.query.links;

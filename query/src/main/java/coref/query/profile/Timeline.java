@@ -1,0 +1,35 @@
+package coref.query.profile;
+
+import coref.inference.schema.EntityIds;
+import coref.model.mentions.Mention;
+import coref.query.results.PageCursor;
+import coref.query.results.ResultPage;
+import java.util.Comparator;
+import java.util.List;
+import coref.query.SnapshotReader.EntitySample;
+import coref.query.SnapshotReader.EntityListing;
+
+/**
+ * A page of an entity's mentions by their dates, the earliest first and the undated last.
+ *
+ * @param sampled whether the pages together have only some of the entity's mentions
+ */
+public record Timeline(EntityListing listing, boolean sampled) {
+  private record Dated(String date, Mention mention) {}
+
+  /** {@code cursor} is null for the first page. */
+  public static Timeline of(EntitySample sample, long epoch, int limit, PageCursor cursor) {
+    long listing = ~EntityIds.parse(sample.entity().id());
+    int size = sample.mentions().size();
+    if (cursor != null && (cursor.listing() != listing || cursor.position() >= size)) {
+      throw PageCursor.refused();
+    }
+    long from = cursor == null ? 0 : cursor.position();
+    List<Mention> page = sample.mentions().stream()
+            .map(mention -> new Dated(FilingDate.of(mention), mention))
+            .sorted(Comparator.comparing(Dated::date, Comparator.nullsLast(Comparator.<String>naturalOrder())).thenComparing(dated -> dated.mention.id()))
+            .skip(from).limit(limit).map(Dated::mention).toList();
+    PageCursor next = from + limit < size ? new PageCursor(epoch, listing, from + limit) : null;
+    return new Timeline(new EntityListing(sample.entity(), new ResultPage<>(page, next)), sample.isPartial());
+  }
+}

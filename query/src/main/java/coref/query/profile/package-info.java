@@ -1,0 +1,2 @@
+/** What an entity's mentions say, put together: its best record and its timeline. */
+package coref.query.profile;

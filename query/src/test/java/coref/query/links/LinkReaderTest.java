@@ -1,0 +1,109 @@
+package coref.query.links;
+
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.IndexTables;
+import coref.model.mentions.Mention;
+import coref.query.ScriptedCorpus;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.Random;
+import java.util.stream.IntStream;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.Test;
+import static org.assertj.core.api.Assertions.assertThat;
+import static coref.model.mentions.Mention.Type.COMPANY;
+import static coref.model.mentions.Mention.Type.PERSON;
+import static coref.query.ScriptedCorpus.entity;
+import coref.query.links.DocumentReader.DocumentPage;
+import coref.query.links.LinkReader.LinkPage;
+import coref.query.links.LinkReader.LinkRequest;
+
+final class LinkReaderTest {
+  private final ScriptedCorpus corpus = new ScriptedCorpus(8);
+
+  @AfterEach
+  void close() {
+    corpus.close();
+  }
+
+  @Test
+  void aFilingListsItsMentionsOnceWhileTheyAreRevisedAndMoved() {
+    Random random = new Random(1);
+    for (int epoch = 0; epoch < 4; epoch++) {
+      for (int i = 0; i < 600; i++) {
+        String doc = i % 9 == 0 ? null : "f" + Math.max(0, random.nextInt(80) - 40);
+        corpus.put(new Mention("m" + random.nextInt(900), doc, PERSON, "Ann Lee", Map.of(), null), entity(random.nextInt(50)));
+      }
+      DocumentReader reader = new DocumentReader(corpus.publish());
+      for (String doc : List.of("f0", "f1", "f2")) {
+        List<String> listed = new ArrayList<>();
+        DocumentPage page = null;
+        do {
+          page = reader.read(doc, 7, page == null ? null : page.mentions().next()).join().orElseThrow();
+          page.mentions().items().forEach(it -> listed.add(it.mention().id() + it.entity()));
+        } while (page.mentions().next() != null);
+        assertThat(listed).hasSize((int) page.size()).containsExactlyInAnyOrderElementsOf(
+                corpus.mentions.values().stream().filter(it -> doc.equals(it.doc())).map(it -> it.id() + EntityIds.format(corpus.entityOf.get(it.id()))).toList());
+      }
+    }
+    for (String id : List.copyOf(corpus.mentions.keySet())) {
+      corpus.put(new Mention(id, " ", PERSON, "Ann Lee", Map.of(), null), entity(1));
+    }
+    assertThat(new DocumentReader(corpus.publish()).read("f0", 7, null).join()).isEmpty();
+    assertThat(corpus.rowLengths(IndexTables.DOCUMENT_HEADS)).isEmpty();
+    assertThat(corpus.rowLengths(IndexTables.DOCUMENT_TAILS)).isEmpty();
+  }
+
+  @Test
+  void linksCountFilingsAndPutLargeEntitiesLast() {
+    file("a", 1, 2, 2, 100);
+    file("b", 1, 2, 3);
+    file("c", 3, 4, 100);
+    file("d", 100, 100);
+    LinkPage all = links(1, null, null);
+    assertThat(described(all)).containsExactly(id(2) + "[a, b]", id(3) + "[b]", id(100) + "[a]");
+    assertThat(all.sampled()).isFalse();
+    assertThat(described(links(1, COMPANY, null))).containsExactly(id(100) + "[a]");
+    LinkPage shared = links(1, null, id(4));
+    assertThat(described(shared)).containsExactly(id(3) + "[b]", id(100) + "[a]");
+    assertThat(shared.links().items().get(0).filingsWithOther()).containsExactly("c");
+    assertThat(shared.together()).isEmpty();
+    assertThat(links(1, null, id(2)).together()).containsExactly("a", "b");
+  }
+
+  @Test
+  void aLargeEntityOrAHugeFilingIsSampledAndHidesNoShortFiling() {
+    IntStream.range(0, 1000).forEach(i -> file("f" + i, 100, 1000 + i));
+    file("huge", IntStream.range(1000, 7000).toArray());
+    file("long", IntStream.range(1, 90).toArray());
+    IntStream.range(0, 150).forEach(i -> file("g" + i, 1));
+    LinkPage ofLarge = links(100, null, null);
+    assertThat(ofLarge.sampled()).isTrue();
+    assertThat(ofLarge.total()).isEqualTo(Neighbours.MAX_OWN_MENTIONS);
+    assertThat(links(100, null, id(1999)).together()).containsExactly("f999");
+    LinkPage inHuge = links(6000, null, null);
+    assertThat(inHuge.sampled()).isTrue();
+    assertThat(inHuge.total()).isLessThanOrEqualTo(Neighbours.MAX_OTHER_MENTIONS);
+    assertThat(links(1, null, null)).matches(page -> !page.sampled() && page.total() == 88);
+  }
+
+  /** Those from 100 on are companies. */
+  private void file(String doc, int... entities) {
+    for (int entity : entities) {
+      corpus.put(new Mention("m" + corpus.mentions.size(), doc, entity < 100 ? PERSON : COMPANY, "N" + entity, Map.of(), null), entity(entity));
+    }
+  }
+
+  private LinkPage links(int entity, Mention.Type type, String other) {
+    return new LinkReader(corpus.publish(), Runnable::run).read(new LinkRequest(id(entity), type, other, 10, null)).join().orElseThrow();
+  }
+
+  private static List<String> described(LinkPage page) {
+    return page.links().items().stream().map(link -> link.entity().id() + link.filings()).toList();
+  }
+
+  private static String id(int entity) {
+    return EntityIds.format(entity(entity));
+  }
+}

@@ -1,0 +1,77 @@
+package coref.server.gateway.analysis;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import coref.model.mentions.BadInputException;
+import coref.query.SnapshotReader;
+import coref.query.profile.BestRecord;
+import coref.query.profile.Timeline;
+import coref.query.results.PageCursor;
+import coref.server.gateway.endpoints.QueryEndpoints;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import java.io.IOException;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.Function;
+import coref.query.profile.FoldedValues.FoldedValue;
+import coref.query.SnapshotReader.EntitySample;
+
+/** An entity's best record, and its mentions by date. */
+public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
+  public CompletableFuture<ApiResponse> profile(ApiRequest request) {
+    return queries.answer(request, null, QueryEndpoints.EXPENSIVE_QUERY_ITEMS, reader -> fromSample(request, reader, BestRecord::of), ProfileEndpoints::writeRecord);
+  }
+
+  /** The timeline, or without {@code order} the usual listing. */
+  public CompletableFuture<ApiResponse> entity(ApiRequest request) {
+    String order = request.parameter("order");
+    if (order == null) {
+      return queries.entity(request);
+    }
+    if (!order.equals("date")) {
+      throw new BadInputException("\"order\" is \"%s\"; expected date".formatted(order));
+    }
+    int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
+    PageCursor cursor = QueryEndpoints.cursor(request);
+    return queries.<Timeline>answer(request, cursor, QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader -> fromSample(request, reader, sample -> Timeline.of(sample, reader.shards().epoch(), limit, cursor)),
+        (timeline, json) -> {
+          json.writeBooleanField("sampled", timeline.sampled());
+          QueryEndpoints.writeListing(timeline.listing(), json);
+        });
+  }
+
+  private <T> CompletableFuture<Optional<T>> fromSample(ApiRequest request, SnapshotReader reader, Function<EntitySample, T> result) {
+    return reader.sample(request.argument(), BestRecord.MAX_MENTIONS).thenApplyAsync(sample -> sample.map(result), executor);
+  }
+
+  private static void writeRecord(BestRecord best, JsonGenerator json) throws IOException {
+    json.writeStringField("id", best.entity().id());
+    json.writeStringField("type", best.entity().type().label());
+    json.writeStringField("name", best.entity().name());
+    json.writeNumberField("size", best.entity().size());
+    json.writeBooleanField("sampled", best.sampled());
+    writeValues("names", best.names(), json);
+    json.writeObjectFieldStart("attrs");
+    for (Map.Entry<String, List<FoldedValue>> attr : best.attrs().entrySet()) {
+      writeValues(attr.getKey(), attr.getValue(), json);
+    }
+    json.writeEndObject();
+  }
+
+  private static void writeValues(String field, List<FoldedValue> values, JsonGenerator json) throws IOException {
+    json.writeArrayFieldStart(field);
+    for (FoldedValue value : values) {
+      json.writeStartObject();
+      json.writeStringField("value", value.value());
+      json.writeNumberField("mentions", value.mentions());
+      json.writeStringField("first", value.first());
+      json.writeStringField("last", value.last());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}
