@@ -1,5 +1,6 @@
 """An analyst starts from a value, follows filings and links, and reads a profile, through each interface."""
 
+import csv
 import json
 import re
 from collections.abc import Iterator
@@ -7,7 +8,7 @@ from datetime import date
 from pathlib import Path
 
 import pytest
-from coref import BadInput, Client, Filings, Mention, NotFound, Reason, Refused, Value
+from coref import BadInput, Client, File, Filings, Mention, NotFound, Reason, Refused, Value
 from playwright.sync_api import Browser, Page, expect
 from running import TIMEOUT_MILLIS, Service, eventually, started
 
@@ -84,6 +85,37 @@ def test_a_tables_date_is_that_of_the_filing(client: Client, service: Service, t
     assert (mention.date, mention.attrs) == ("2020-01-31", {"city": "York"})
 
 
+def test_a_list_is_screened_by_names_and_values_and_not_stored(
+    client: Client, service: Service, tmp_path: Path
+) -> None:
+    rows, out = tmp_path / "list.csv", tmp_path / "hits.csv"
+    rows.write_text(
+        "id,name,dob,phone\n"
+        "sure,Isolde Pendragast,1966-02-17,\n"
+        'alias,"PENDRAGAST-WHITMORE, Ysolde Anne",,\n'
+        "value,Qwxz Vvkj,,0113 496 0123\n"
+        "=nobody,@Zzyzx Qqqj,,\n" + "".join(f"r{n},Barnaby Thistelwood,,\n" for n in range(1100))
+    )
+    isolde, before = client.mention("i/1").entity, client.snapshot().mentions
+    screened = client.match(File(rows, type="person"), limit=1)
+    assert [[match.entity.id for match in row.matches] for row in screened[:4]] == [[isolde]] * 3 + [[]]
+    sure, alias = screened[0].matches[0], screened[1].matches[0]
+    assert (sure.name_score, sure.confidence) == (100, 0.99) and alias.name_score < 100 and alias.confidence < 0.99
+    assert screened[-1].matches[0].entity.id == client.mention("i/6").entity
+
+    service.run("match", rows, "--type", "person", "--limit", 1, "--out", out)
+    table = list(csv.DictReader(out.read_text().splitlines()))
+    assert [line["entity"] for line in table] == [row.matches[0].entity.id if row.matches else "" for row in screened]
+    assert (table[3]["id"], table[3]["name"]) == ("'=nobody", "'@Zzyzx Qqqj")
+    assert client.snapshot().mentions == before
+
+    with pytest.raises(BadInput, match="index 300"):
+        client.match([Mention("a", "person", "Ann Lee")] * 300 + [Mention("b", "person", "")])
+    rows.write_text("id,name\n1,Ann Lee\n2,\n")
+    service.run("match", rows, "--type", "person", "--out", tmp_path / "none.ndjson", expect=2)
+    assert not (tmp_path / "none.ndjson").exists()
+
+
 def test_the_pages_lead_from_a_phone_number_to_a_dossier(page: Page) -> None:
     def follow(link: str, heading: str) -> None:
         page.get_by_role("link", name=link, exact=True).first.click()
@@ -128,6 +160,7 @@ def test_each_request_needs_the_right_is_logged_and_forgets_what_is_erased(
         person, firm = admin.mention("w").entity, admin.mention("f").entity
         calls = {
             "/v1/search": (lambda client: client.search(attrs=attrs), {person}),
+            "/v1/matches": (lambda client: client.match([witness]), {person}),
             "/v1/documents/{id}": (lambda client: list(client.document(sealed)), {person, firm}),
             "/v1/entities/{id}/links": (lambda client: client.links(person), {person, firm}),
             "/v1/entities/{id}/profile": (lambda client: client.profile(person), {person}),
@@ -148,7 +181,7 @@ def test_each_request_needs_the_right_is_logged_and_forgets_what_is_erased(
         admin.erase("w")
         admin.erase("f")
         eventually(lambda: admin.snapshot().mentions == 1)
-        assert admin.search(attrs=attrs) == []
+        assert admin.search(attrs=attrs) == admin.match([witness])[0].matches == []
         with pytest.raises(NotFound):
             list(admin.document(sealed))
         admin.purge()

@@ -23,6 +23,7 @@ from .records import (
     Token,
     User,
 )
+from .screening import Match, Screened
 
 __all__ = [
     "Alternative",
@@ -44,12 +45,14 @@ __all__ = [
     "Hits",
     "Link",
     "Links",
+    "Match",
     "Mention",
     "NotFound",
     "Profile",
     "Reason",
     "Refused",
     "Resolved",
+    "Screened",
     "Snapshot",
     "Token",
     "Unavailable",

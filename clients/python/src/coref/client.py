@@ -25,6 +25,7 @@ from .records import (
     User,
     parse,
 )
+from .screening import Screening
 from .transport import Answer, Transport
 
 # A stream that breaks is fetched again from its start, so none should be long.
@@ -32,7 +33,7 @@ _MENTIONS_A_STREAM = 250_000
 _MOST_STREAMS = 65536
 
 
-class Client(Analysis):
+class Client(Analysis, Screening):
     """A running service. Threads may share one.
 
     `url` is one node or several, and defaults to COREF_URL or http://127.0.0.1:7700; `token` to COREF_TOKEN.

@@ -14,7 +14,7 @@ from .records import Json
 
 _SILENCE_SECONDS = 30
 _PIECE_BYTES = 1 << 16
-_OF_LINES = ("/v1/mentions", "/v1/loads")
+_OF_LINES = ("/v1/mentions", "/v1/loads", "/v1/matches")
 _REFUSALS = {400: BadInput, 404: NotFound, 410: Expired}
 
 

@@ -6,6 +6,7 @@ import coref.cli.client.AuditCommand;
 import coref.cli.client.EraseCommand;
 import coref.cli.client.ExportCommand;
 import coref.cli.client.IngestCommand;
+import coref.cli.client.MatchCommand;
 import coref.cli.client.PurgeCommand;
 import coref.cli.client.QuarantineCommand;
 import coref.cli.client.RestoreCommand;
@@ -54,6 +55,7 @@ public final class Main {
           ServeCommand.class,
           IngestCommand.class,
           SearchCommand.class,
+          MatchCommand.class,
           StatusCommand.class,
           QuarantineCommand.class,
           EraseCommand.class,

@@ -1,6 +1,5 @@
 package coref.query;
 
-import java.util.stream.IntStream;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.inference.schema.EntityIds;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Optional;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
@@ -30,7 +30,7 @@ import java.util.stream.Stream;
  */
 record EntityPageReader(ShardClient client, int limit, PageCursor cursor) {
   private static final int PREVIEWED_MENTIONS = 20;
-private static final int SAMPLED_STRETCHES = 8;
+  private static final int SAMPLED_STRETCHES = 8;
 
   CompletableFuture<Optional<EntityListing>> read(long id) {
     return read(id, new HashSet<>());
@@ -91,7 +91,13 @@ private static final int SAMPLED_STRETCHES = 8;
     int stretches = entity.size() <= limit ? 1 : SAMPLED_STRETCHES;
     long id = EntityIds.parse(entity.id());
     return client
-        .queryAll(IntStream.range(0, stretches).mapToObj(i -> new EntityMembersQuery(id, i * (entity.size() / stretches), limit / stretches)).toList())
+        .queryAll(
+            IntStream.range(0, stretches)
+                .mapToObj(
+                    i ->
+                        new EntityMembersQuery(
+                            id, i * (entity.size() / stretches), limit / stretches))
+                .toList())
         .thenCompose(all -> CompletableFutures.all(all.stream().map(this::handlesOf).toList()))
         .thenCompose(all -> mentions(all.stream().flatMapToLong(LongStream::of).toArray()));
   }
@@ -101,14 +107,22 @@ private static final int SAMPLED_STRETCHES = 8;
   }
 
   private CompletableFuture<long[]> handlesOf(EntityMembersQuery.Answer members) {
-    return client.queryAll(members.pages())
-        .thenApply(pages -> Stream.concat(Stream.of(members.handles()), pages.stream()).flatMapToLong(LongStream::of).toArray());
+    return client
+        .queryAll(members.pages())
+        .thenApply(
+            pages ->
+                Stream.concat(Stream.of(members.handles()), pages.stream())
+                    .flatMapToLong(LongStream::of)
+                    .toArray());
   }
 
   /** In the order of the handles. The list ends early if the mentions are very long. */
   CompletableFuture<List<Mention>> mentions(long[] handles) {
     return client
-        .queryAll(LongStream.of(handles).mapToObj(handle -> new MentionByHandleQuery(handle, ResultPage.BYTES / limit)).toList())
+        .queryAll(
+            LongStream.of(handles)
+                .mapToObj(handle -> new MentionByHandleQuery(handle, ResultPage.BYTES / limit))
+                .toList())
         .thenCompose(this::complete);
   }
 

@@ -1,8 +1,12 @@
 package coref.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import coref.model.features.AttributeKeys;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
+import coref.query.SearchPage.Reason;
+import coref.query.SnapshotReader.SearchHit;
 import coref.query.index.AttributeTerms;
 import coref.query.index.EntityPreview;
 import coref.query.index.NamePostingList;
@@ -14,9 +18,6 @@ import java.util.List;
 import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.Stream;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import coref.query.SnapshotReader.SearchHit;
-import coref.query.SearchPage.Reason;
 
 /**
  * Says why an entity matches a search. The index has only hashes, so a spelling comes from the
@@ -45,16 +46,22 @@ record MatchExplainer(ShardClient client, SearchRequest query) {
     for (Map.Entry<String, String> condition : query.attrs().entrySet()) {
       String key = condition.getKey();
       for (long term : AttributeTerms.required(Map.of(key, condition.getValue()))) {
-        reasons.add(new Reason(AttributeKeys.canonical(key), valueOf(key, term, mentions), counts[index++]));
+        reasons.add(
+            new Reason(
+                AttributeKeys.canonical(key), valueOf(key, term, mentions), counts[index++]));
       }
     }
     return reasons;
   }
 
   private static String nameOf(long list, List<Mention> mentions) {
-    return mentions.stream().map(NameSpelling::of).distinct()
+    return mentions.stream()
+        .map(NameSpelling::of)
+        .distinct()
         .filter(name -> Arrays.stream(NamePostingList.keysOf(name)).anyMatch(key -> key == list))
-        .map(NameSpelling::text).findFirst().orElse(null);
+        .map(NameSpelling::text)
+        .findFirst()
+        .orElse(null);
   }
 
   private static String valueOf(String key, long term, List<Mention> mentions) {
@@ -63,7 +70,11 @@ record MatchExplainer(ShardClient client, SearchRequest query) {
         .flatMap(mention -> MentionAttributes.of(mention).entrySet().stream())
         .filter(attr -> AttributeKeys.identity(attr.getKey()).equals(identity))
         .flatMap(attr -> AttributeTerms.partsOf(attr.getValue()).stream())
-        .filter(part -> Arrays.stream(AttributeTerms.indexed(Map.of(key, part))).anyMatch(it -> it == term))
-        .map(NameSpelling::shorten).findFirst().orElse(null);
+        .filter(
+            part ->
+                Arrays.stream(AttributeTerms.indexed(Map.of(key, part))).anyMatch(it -> it == term))
+        .map(NameSpelling::shorten)
+        .findFirst()
+        .orElse(null);
   }
 }

@@ -63,6 +63,10 @@ public final class MentionScorer {
     this.executor = summaryCache.executor();
   }
 
+  public Model model() {
+    return model;
+  }
+
   /** Fails with an {@link EntityTooLargeException} rather than estimate the mention's own gain. */
   public CompletableFuture<Explanation> explain(ResolvedMention resolved) {
     long[] constraints =

@@ -1,5 +1,8 @@
 package coref.query;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.query.SearchCursor.Rank;
 import coref.query.index.NamePostingList;
 import coref.query.postings.ListPlace;
 import coref.query.postings.Posting;
@@ -23,8 +26,6 @@ import java.util.Queue;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.stream.IntStream;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import coref.query.SearchCursor.Rank;
 
 /**
  * Merges posting lists into one sequence of entities, in the order of their {@link Rank}. Each
@@ -128,7 +129,8 @@ final class PostingMerge {
 
   /** Takes those that no unread posting can come before. */
   private List<Match> takeNext(int most) {
-    Rank bound = open.entrySet().stream()
+    Rank bound =
+        open.entrySet().stream()
             .map(list -> new Rank(batch, list.getKey().score, list.getValue()))
             .min(Comparator.naturalOrder())
             .orElse(new Rank(batch, 0, ListPlace.END));
@@ -148,8 +150,12 @@ final class PostingMerge {
     waiting.forEach(match -> drained.remove(match.source));
     int most = terms.length > 0 ? MAX_STEP : step;
     return client
-        .queryAll(drained.stream().map(it -> new PostingsQuery(tables, it.list, open.get(it), terms, most)).toList())
-        .thenAccept(answers -> {
+        .queryAll(
+            drained.stream()
+                .map(it -> new PostingsQuery(tables, it.list, open.get(it), terms, most))
+                .toList())
+        .thenAccept(
+            answers -> {
               Iterator<PostingsQuery.Answer> answer = answers.iterator();
               drained.forEach(source -> take(source, answer.next()));
             });
@@ -170,15 +176,25 @@ final class PostingMerge {
       return completedFuture(matches);
     }
     long[] entities = matches.stream().mapToLong(Match::entity).toArray();
-    return CompletableFutures.all(IntStream.rangeClosed(0, resumedAfter.batch()).mapToObj(earlier -> listedBefore(earlier, entities)).toList())
-        .thenApply(listed -> matches.stream().filter(match -> listed.stream().noneMatch(some -> some.contains(match.entity()))).toList());
+    return CompletableFutures.all(
+            IntStream.rangeClosed(0, resumedAfter.batch())
+                .mapToObj(earlier -> listedBefore(earlier, entities))
+                .toList())
+        .thenApply(
+            listed ->
+                matches.stream()
+                    .filter(
+                        match -> listed.stream().noneMatch(some -> some.contains(match.entity())))
+                    .toList());
   }
 
   private CompletableFuture<LongSet> listedBefore(int earlier, long[] entities) {
     List<Source> sources = batches.get(earlier);
     return client
-        .queryAll(sources.stream().map(it -> new NameBearersQuery(it.list, entities, terms)).toList())
-        .thenApply(bearers -> {
+        .queryAll(
+            sources.stream().map(it -> new NameBearersQuery(it.list, entities, terms)).toList())
+        .thenApply(
+            bearers -> {
               LongSet listed = new LongOpenHashSet();
               for (int i = 0; i < sources.size(); i++) {
                 for (Posting posting : bearers.get(i)) {
@@ -198,7 +214,8 @@ final class PostingMerge {
       return completedFuture(null);
     }
     return describe(matches, terms)
-        .thenAccept(described -> {
+        .thenAccept(
+            described -> {
               for (int i = 0; i < matches.size(); i++) {
                 if (described.get(i) != null) {
                   found.add(matches.get(i));
@@ -210,13 +227,17 @@ final class PostingMerge {
   }
 
   /** Each one's preview, or null if it lacks one of these terms. No entity is asked for twice. */
-  CompletableFuture<List<EntityPreviewQuery.Answer>> describe(List<Match> matches, long[] required) {
-    List<EntityPreviewQuery> questions = matches.stream()
+  CompletableFuture<List<EntityPreviewQuery.Answer>> describe(
+      List<Match> matches, long[] required) {
+    List<EntityPreviewQuery> questions =
+        matches.stream()
             .filter(match -> !previews.containsKey(match.entity()))
             .map(match -> new EntityPreviewQuery(match.entity(), required))
             .toList();
-    return client.queryAll(questions)
-        .thenApply(answers -> {
+    return client
+        .queryAll(questions)
+        .thenApply(
+            answers -> {
               for (int i = 0; i < answers.size(); i++) {
                 previews.put(questions.get(i).key(), answers.get(i).orElse(null));
               }

@@ -1,15 +1,11 @@
 package coref.query;
 
-import coref.query.index.AttributeTerms;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
-import coref.model.comparison.FixedPoint;
-import coref.model.comparison.SingleValuedField;
 import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
 import coref.query.MentionScorer.EntityScore;
-import coref.query.SnapshotReader.SearchHit;
-import coref.query.index.EntityPreview;
+import coref.query.index.AttributeTerms;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -32,13 +28,6 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   /** The most combinations of its values that a row is scored in. */
   private static final int MAX_COMBINATIONS = 32;
 
-  /**
-   * The odds that a row which fits an entity by name, address and the like is of a relative, a
-   * namesake or a sister company that the service has never seen. The model's prior misses those,
-   * however strong the fit: see journal/reconciling-strangers.md.
-   */
-  private static final double LOOKALIKE_ODDS = 0.03;
-
   /** So many of a row's values are looked up, and so many holders of each are scored. */
   private static final int MAX_SOUGHT_VALUES = 8;
 
@@ -58,17 +47,21 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   public CompletableFuture<List<RankedMatch>> candidates(ReconciliationRow row) {
     List<EntityScore> fits = new ArrayList<>();
     CompletableFuture<?> found = completedFuture(null);
-    for (Mention.Type type : row.name.isBlank() && row.attrs.isEmpty() ? List.<Mention.Type>of() : row.types) {
+    for (Mention.Type type :
+        row.name.isBlank() && row.attrs.isEmpty() ? List.<Mention.Type>of() : row.types) {
       found = found.thenCompose(before -> entityScores(row, type)).thenAccept(fits::addAll);
     }
     return found.thenApply(all -> weigh(fits, row.limit));
   }
 
   /** Entities of a like name or with one of its values, and any other that the row would join. */
-  private CompletableFuture<List<EntityScore>> entityScores(ReconciliationRow row, Mention.Type type) {
-    List<SearchRequest> searches = searchesByValue(type, row.attrs, row.name.isBlank() ? MAX_CANDIDATES : MAX_HOLDERS);
+  private CompletableFuture<List<EntityScore>> entityScores(
+      ReconciliationRow row, Mention.Type type) {
+    List<SearchRequest> searches =
+        searchesByValue(type, row.attrs, row.name.isBlank() ? MAX_CANDIDATES : MAX_HOLDERS);
     if (!row.name.isBlank()) {
-      searches.add(new SearchRequest(row.name, type, Map.of(), MAX_CANDIDATES, /* similar= */ true));
+      searches.add(
+          new SearchRequest(row.name, type, Map.of(), MAX_CANDIDATES, /* similar= */ true));
     }
     return CompletableFutures.all(searches.stream().map(reader::search).toList())
         .thenApply(all -> all.stream().flatMap(List::stream).map(hit -> hit.entity().id()).toList())
@@ -76,11 +69,14 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
   }
 
   /** A search for each of the first few values that can find an entity alone. */
-  public static List<SearchRequest> searchesByValue(Mention.Type type, Map<String, List<String>> attrs, int limit) {
+  public static List<SearchRequest> searchesByValue(
+      Mention.Type type, Map<String, List<String>> attrs, int limit) {
     List<SearchRequest> searches = new ArrayList<>();
-    attrs.forEach((key, values) -> {
+    attrs.forEach(
+        (key, values) -> {
           for (String part : AttributeTerms.partsOf(String.join(";", values))) {
-            if (searches.size() < MAX_SOUGHT_VALUES && SearchRequest.canFindAlone(Map.of(key, part))) {
+            if (searches.size() < MAX_SOUGHT_VALUES
+                && SearchRequest.canFindAlone(Map.of(key, part))) {
               searches.add(new SearchRequest(null, type, Map.of(key, part), limit));
             }
           }
@@ -145,28 +141,12 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
     return copy;
   }
 
-  /** A gain is the log odds against the row's being of a new entity. */
   private static List<RankedMatch> weigh(List<EntityScore> fits, int limit) {
-    long top = Math.max(0, fits.stream().mapToLong(EntityScore::gain).max().orElse(0));
-    double known = fits.stream().mapToDouble(fit -> odds(fit.gain() - top)).sum();
-    double lookalikes = fits.stream().mapToDouble(fit -> odds(gainOfLookalike(fit) - top)).sum();
-    double all = odds(-top) + known + LOOKALIKE_ODDS * lookalikes;
+    MatchProbability probability = new MatchProbability(fits);
     return fits.stream()
         .sorted(Comparator.comparingLong(EntityScore::gain).reversed())
         .limit(limit)
-        .map(entityScore -> new RankedMatch(entityScore, odds(entityScore.gain() - top) / all))
+        .map(fit -> new RankedMatch(fit, probability.of(fit)))
         .toList();
-  }
-
-  /** A lookalike shares all with the entity but its birth date and its identifier. */
-  private static long gainOfLookalike(EntityScore fit) {
-    long personal =
-        fit.terms().get(SingleValuedField.BIRTH_DATE.label())
-            + fit.terms().get(SingleValuedField.IDENTIFIER.label());
-    return fit.gain() - Math.max(0, personal);
-  }
-
-  private static double odds(long gain) {
-    return StrictMath.exp((double) gain / FixedPoint.NAT);
   }
 }

@@ -3,6 +3,7 @@ package coref.query;
 import coref.model.codec.Hashes;
 import coref.query.postings.ListPlace;
 import coref.query.results.PageCursor;
+
 /**
  * Where a search goes on, in one epoch. It carries the total, which only the first page counts.
  *
@@ -18,14 +19,27 @@ public record SearchCursor(long epoch, long request, Rank after, long total, boo
       if (batch != other.batch) {
         return Integer.compare(batch, other.batch);
       }
-      return score == other.score ? place.compareTo(other.place) : Integer.compare(other.score, score);
+      return score == other.score
+          ? place.compareTo(other.place)
+          : Integer.compare(other.score, score);
     }
   }
 
   /** What clients see. It is safe in a URL. */
   public String format() {
-    String numbers = after.batch + "." + after.score + "." + after.place.mentions() + "." + total + "." + (totalIsExact ? 1 : 0) + ".";
-    return numbers + new PageCursor(epoch, request ^ Hashes.of(numbers), after.place.hash()).format();
+    String numbers =
+        after.batch
+            + "."
+            + after.score
+            + "."
+            + after.place.mentions()
+            + "."
+            + total
+            + "."
+            + (totalIsExact ? 1 : 0)
+            + ".";
+    return numbers
+        + new PageCursor(epoch, request ^ Hashes.of(numbers), after.place.hash()).format();
   }
 
   /** Reads what {@link #format} wrote. A text with other numbers fits no request. */
@@ -35,9 +49,14 @@ public record SearchCursor(long epoch, long request, Rank after, long total, boo
     }
     String[] parts = text.split("\\.", PARTS);
     PageCursor page = PageCursor.parse(parts[5]);
-    return new SearchCursor(page.epoch(),
+    return new SearchCursor(
+        page.epoch(),
         page.listing() ^ Hashes.of(text.substring(0, text.lastIndexOf('.') + 1)),
-        new Rank(Integer.parseInt(parts[0]), Integer.parseInt(parts[1]), new ListPlace(Long.parseLong(parts[2]), page.position())),
-        Long.parseLong(parts[3]), parts[4].equals("1"));
+        new Rank(
+            Integer.parseInt(parts[0]),
+            Integer.parseInt(parts[1]),
+            new ListPlace(Long.parseLong(parts[2]), page.position())),
+        Long.parseLong(parts[3]),
+        parts[4].equals("1"));
   }
 }

@@ -1,19 +1,20 @@
 package coref.query;
 
 import coref.model.codec.Hashes;
-import java.util.Arrays;
-import java.util.EnumSet;
-import java.util.Set;
-import java.util.TreeMap;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.index.AttributeTerms;
+import java.util.Arrays;
+import java.util.EnumSet;
 import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
 
 /**
  * A search for entities by a name, by values, or by both.
  *
- * @param name null if an attribute is an identifier, a phone number, an e-mail address or an address
+ * @param name null if an attribute is an identifier, a phone number, an e-mail address or an
+ *     address
  * @param type the only type wanted, or null
  * @param attrs for each of these, some mention of the entity has to have that value
  * @param similar whether to fill the page with similar names although an entity has the very name
@@ -44,7 +45,8 @@ public record SearchRequest(
           "too many attributes; narrow by at most " + MAX_VALUES + " values");
     }
     if (name == null && !canFindAlone(attrs)) {
-      throw new BadInputException("\"name\" is missing; give a name, or else an identifier, phone, email or address that is no placeholder");
+      throw new BadInputException(
+          "\"name\" is missing; give a name, or else an identifier, phone, email or address that is no placeholder");
     }
   }
 

@@ -1,10 +1,17 @@
 package coref.query;
 
+import static coref.model.mentions.Mention.Type.COMPANY;
+import static coref.model.mentions.Mention.Type.PERSON;
+import static coref.query.ScriptedCorpus.entity;
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
 import coref.inference.dataflow.Table;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.model.features.AttributeKeys;
 import coref.model.mentions.Mention;
+import coref.query.SearchPage.Reason;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
@@ -14,12 +21,6 @@ import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
-import static org.assertj.core.api.Assertions.assertThat;
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import static coref.model.mentions.Mention.Type.COMPANY;
-import static coref.model.mentions.Mention.Type.PERSON;
-import static coref.query.ScriptedCorpus.entity;
-import coref.query.SearchPage.Reason;
 
 final class SearchPagesTest {
   private final ScriptedCorpus corpus = new ScriptedCorpus(16);
@@ -37,29 +38,38 @@ final class SearchPagesTest {
     "E-Mail, Ann.Lee@example.org, ann.lee@EXAMPLE.org, ann@example.org",
     "address, 12 Mill Street, 12 MILL ST., 12 Mill Road"
   })
-  void aValueAloneFindsItsEntityAndIsShownAsItWasWritten(String key, String stored, String same, String other) {
+  void aValueAloneFindsItsEntityAndIsShownAsItWasWritten(
+      String key, String stored, String same, String other) {
     add(1, "Ann Lee", Map.of(key, "7 other; " + stored));
     add(1, "A. Lee", Map.of(key, stored));
     add(2, "Ann Lee", Map.of());
     SnapshotReader reader = corpus.publish();
-    SearchPage page = reader.search(new SearchRequest(null, null, Map.of(key, same), 10), null).join();
+    SearchPage page =
+        reader.search(new SearchRequest(null, null, Map.of(key, same), 10), null).join();
     assertThat(ids(page)).containsExactly(entity(1));
-    assertThat(page.results().get(0).matched()).containsExactly(new Reason(AttributeKeys.canonical(key), stored, 2));
-    assertThat(reader.search(new SearchRequest(null, null, Map.of(key, other), 10)).join()).isEmpty();
-    assertThat(reader.search(new SearchRequest(null, COMPANY, Map.of(key, same), 10)).join()).isEmpty();
+    assertThat(page.results().get(0).matched())
+        .containsExactly(new Reason(AttributeKeys.canonical(key), stored, 2));
+    assertThat(reader.search(new SearchRequest(null, null, Map.of(key, other), 10)).join())
+        .isEmpty();
+    assertThat(reader.search(new SearchRequest(null, COMPANY, Map.of(key, same), 10)).join())
+        .isEmpty();
   }
 
   @ParameterizedTest
   @CsvSource({"city, Leeds", "phone, 000-000-0000", "address, N/A", "email, -"})
   void otherValuesNeedAName(String key, String value) {
-    assertThatThrownBy(() -> new SearchRequest(" ", null, Map.of(key, value), 10)).hasMessageContaining("give a name");
+    assertThatThrownBy(() -> new SearchRequest(" ", null, Map.of(key, value), 10))
+        .hasMessageContaining("give a name");
   }
 
   @Test
   void aResultNamesTheAliasByWhichItWasFound() {
-    List.of("Briusum Logistics", "Briusum Logistics", "Okafor Haulage").forEach(name -> add(1, name, Map.of()));
-    SearchPage page = corpus.publish().search(new SearchRequest("okafor", null, Map.of(), 10), null).join();
-    assertThat(page.results().get(0).matched()).containsExactly(new Reason("name", "Okafor Haulage", 0));
+    List.of("Briusum Logistics", "Briusum Logistics", "Okafor Haulage")
+        .forEach(name -> add(1, name, Map.of()));
+    SearchPage page =
+        corpus.publish().search(new SearchRequest("okafor", null, Map.of(), 10), null).join();
+    assertThat(page.results().get(0).matched())
+        .containsExactly(new Reason("name", "Okafor Haulage", 0));
   }
 
   /** The lists are short, then too long for one scan of the term index, and at last gone. */
@@ -72,12 +82,26 @@ final class SearchPagesTest {
       for (int i = 0; i < 4 * entities; i++) {
         int entity = random.nextInt(entities);
         String name = random.nextInt(3) > 0 ? "Wei Wang" : "Wei x" + random.nextInt(70) + " Wang";
-        Map<String, String> attrs = Map.of("address", random.nextInt(3) + " Mill St", "city", "c" + Math.max(0, random.nextInt(100) - 60));
-        corpus.put(new Mention("m" + random.nextInt(8 * entities), null, entity % 9 == 0 ? COMPANY : PERSON, name, attrs, null), entity(entity));
+        Map<String, String> attrs =
+            Map.of(
+                "address",
+                random.nextInt(3) + " Mill St",
+                "city",
+                "c" + Math.max(0, random.nextInt(100) - 60));
+        corpus.put(
+            new Mention(
+                "m" + random.nextInt(8 * entities),
+                null,
+                entity % 9 == 0 ? COMPANY : PERSON,
+                name,
+                attrs,
+                null),
+            entity(entity));
       }
       SnapshotReader reader = corpus.publish();
       int limit = entities > 300 ? 100 : 1 + random.nextInt(20);
-      for (Map<String, String> attrs : List.of(Map.<String, String>of(), Map.of("city", "c0"), Map.of("city", "c7"))) {
+      for (Map<String, String> attrs :
+          List.of(Map.<String, String>of(), Map.of("city", "c0"), Map.of("city", "c7"))) {
         checkPages(reader, new SearchRequest("Wei Wang", null, attrs, limit, true));
         checkPages(reader, new SearchRequest("Wang", PERSON, attrs, limit));
         Map<String, String> withAddress = new HashMap<>(attrs);
@@ -89,7 +113,8 @@ final class SearchPagesTest {
       corpus.put(new Mention(id, null, PERSON, "Ann Lee", Map.of(), null), entity(1));
     }
     corpus.publish();
-    for (Table table : List.of(IndexTables.VALUE_HEADS, IndexTables.VALUE_TAILS, IndexTables.VALUE_RANKS)) {
+    for (Table table :
+        List.of(IndexTables.VALUE_HEADS, IndexTables.VALUE_TAILS, IndexTables.VALUE_RANKS)) {
       assertThat(corpus.rowLengths(table)).isEmpty();
     }
   }
@@ -97,43 +122,73 @@ final class SearchPagesTest {
   private void checkPages(SnapshotReader reader, SearchRequest query) {
     Map<Long, List<Mention>> expected = corpus.entities();
     expected.values().removeIf(all -> query.type() != null && all.get(0).type() != query.type());
-    query.attrs().forEach((key, value) -> expected.values().removeIf(all -> all.stream().noneMatch(it -> it.attrs().get(key).equals(value))));
+    query
+        .attrs()
+        .forEach(
+            (key, value) ->
+                expected
+                    .values()
+                    .removeIf(
+                        all -> all.stream().noneMatch(it -> it.attrs().get(key).equals(value))));
     List<Long> listed = new ArrayList<>();
     List<Integer> scores = new ArrayList<>();
     SearchPage page = null;
     do {
-      page = reader.search(query, page == null ? null : SearchCursor.parse(page.next().format())).join();
+      page =
+          reader
+              .search(query, page == null ? null : SearchCursor.parse(page.next().format()))
+              .join();
       listed.addAll(ids(page));
       page.results().forEach(result -> scores.add(-result.hit().score()));
-      assertThat(page.total()).as("%s", query).isBetween(page.totalIsExact() ? expected.size() : 1L, (long) expected.size());
+      assertThat(page.total())
+          .as("%s", query)
+          .isBetween(page.totalIsExact() ? expected.size() : 1L, (long) expected.size());
       assertThat(page.totalIsExact() || corpus.mentions.size() > 2000).as("%s", query).isTrue();
     } while (page.next() != null);
-    assertThat(listed.stream().sorted().toList()).as("%s", query).isEqualTo(List.copyOf(expected.keySet()));
+    assertThat(listed.stream().sorted().toList())
+        .as("%s", query)
+        .isEqualTo(List.copyOf(expected.keySet()));
     assertThat(scores).isSorted();
   }
 
   @Test
   void aValueWithManyHoldersIsCountedAtOnceAndNarrowedInBoundedSteps() {
     for (int i = 0; i < 10_000; i++) {
-      add(i, "Firm " + i, Map.of("address", "1 Agent Way", "phone", "555" + (10_000 + i), "city", "c" + i));
+      add(
+          i,
+          "Firm " + i,
+          Map.of("address", "1 Agent Way", "phone", "555" + (10_000 + i), "city", "c" + i));
     }
     SnapshotReader reader = corpus.publish();
-    SearchPage page = reader.search(new SearchRequest(null, null, Map.of("address", "1 agent way"), 3), null).join();
+    SearchPage page =
+        reader
+            .search(new SearchRequest(null, null, Map.of("address", "1 agent way"), 3), null)
+            .join();
     assertThat(List.of(page.total(), page.totalIsExact())).isEqualTo(List.of(10_000L, true));
     assertThat(corpus.requests).isLessThan(12);
-    SearchRequest rare = new SearchRequest(null, null, Map.of("address", "1 agent way", "phone", "55517777"), 3);
+    SearchRequest rare =
+        new SearchRequest(null, null, Map.of("address", "1 agent way", "phone", "55517777"), 3);
     assertThat(ids(reader.search(rare, null).join())).containsExactly(entity(7777));
-    SearchPage empty = reader.search(new SearchRequest(null, null, Map.of("address", "1 agent way", "city", "York"), 3), null).join();
+    SearchPage empty =
+        reader
+            .search(
+                new SearchRequest(null, null, Map.of("address", "1 agent way", "city", "York"), 3),
+                null)
+            .join();
     assertThat(empty.next()).isNotNull();
     assertThat(empty.totalIsExact()).isFalse();
-    assertThatThrownBy(() -> reader.search(rare, page.next()).join()).hasMessageContaining("not from this listing");
+    assertThatThrownBy(() -> reader.search(rare, page.next()).join())
+        .hasMessageContaining("not from this listing");
   }
 
   private void add(int entity, String name, Map<String, String> attrs) {
-    corpus.put(new Mention("m" + corpus.mentions.size(), null, PERSON, name, attrs, null), entity(entity));
+    corpus.put(
+        new Mention("m" + corpus.mentions.size(), null, PERSON, name, attrs, null), entity(entity));
   }
 
   private static List<Long> ids(SearchPage page) {
-    return page.results().stream().map(result -> EntityIds.parse(result.hit().entity().id())).toList();
+    return page.results().stream()
+        .map(result -> EntityIds.parse(result.hit().entity().id()))
+        .toList();
   }
 }

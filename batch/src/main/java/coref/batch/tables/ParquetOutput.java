@@ -1,8 +1,8 @@
 package coref.batch.tables;
 
-import coref.model.mentions.JsonValues;
 import coref.batch.formats.TableFormat;
 import coref.model.features.MentionAttributes;
+import coref.model.mentions.JsonValues;
 import coref.model.mentions.Mention;
 import java.io.Closeable;
 import java.io.IOException;
@@ -84,9 +84,9 @@ public final class ParquetOutput implements Closeable {
       row.add("context", mention.context());
     }
     if (mention.extra().containsKey(Mention.DATE)) {
-row.add(Mention.DATE, JsonValues.text(mention.extra().get(Mention.DATE)));
-}
-Group attrs = row.addGroup("attrs");
+      row.add(Mention.DATE, JsonValues.text(mention.extra().get(Mention.DATE)));
+    }
+    Group attrs = row.addGroup("attrs");
     MentionAttributes.of(mention)
         .forEach((k, v) -> attrs.addGroup(0).append("key", k).append("value", v));
     write(row);

@@ -1,6 +1,5 @@
 package coref.cli.client;
 
-import java.util.ArrayList;
 import coref.batch.options.KeyedOptions;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
@@ -8,6 +7,7 @@ import coref.model.mentions.MentionJson;
 import coref.query.SearchRequest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -21,15 +21,19 @@ import picocli.CommandLine.Spec;
 
 @Command(
     name = "search",
-    description = "The distinct people or companies with a name or a value, and the filings that name each.")
+    description =
+        "The distinct people or companies with a name or a value, and the filings that name each.")
 public final class SearchCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofSeconds(5);
 
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
 
-  @Parameters(arity = "0..*", paramLabel = "NAME", description = "Such as Maria Okafor. An identifier, phone, email or address needs none.")
-List<String> words = new ArrayList<>();
+  @Parameters(
+      arity = "0..*",
+      paramLabel = "NAME",
+      description = "Such as Maria Okafor. An identifier, phone, email or address needs none.")
+  List<String> words = new ArrayList<>();
 
   @Option(names = "--type", paramLabel = "TYPE", description = "person or company.")
   String type;

@@ -16,7 +16,8 @@ import java.util.List;
 import java.util.Map;
 
 /** The entities that a search found, each with its first mentions, laid out for an analyst. */
-public record SearchResultPrinter(SearchRequest query, long epoch, String total, List<JsonNode> entities) {
+public record SearchResultPrinter(
+    SearchRequest query, long epoch, String total, List<JsonNode> entities) {
   private static final int WIDTH = 120;
 
   /** An entity is read from the newest epoch, so a search starts again if one is published. */
@@ -29,10 +30,10 @@ public record SearchResultPrinter(SearchRequest query, long epoch, String total,
       // By id, since two of them may have become one since the search.
       Map<String, JsonNode> entities = new LinkedHashMap<>();
       try {
-found = search(client, query);
-for (JsonNode hit : found.path("entities")) {
-ObjectNode entity = listing(client, hit.path("id").asText(), mentions);
-entity.set("matched", hit.get("matched"));
+        found = search(client, query);
+        for (JsonNode hit : found.path("entities")) {
+          ObjectNode entity = listing(client, hit.path("id").asText(), mentions);
+          entity.set("matched", hit.get("matched"));
           entities.putIfAbsent(entity.path("id").asText(), entity);
         }
       } catch (ErrorResponseException e) {
@@ -42,7 +43,8 @@ entity.set("matched", hit.get("matched"));
         throw e;
       }
       long epoch = found.path("epoch").asLong();
-var printer = new SearchResultPrinter(query, epoch, total(found), List.copyOf(entities.values()));
+      var printer =
+          new SearchResultPrinter(query, epoch, total(found), List.copyOf(entities.values()));
       if (printer.lastEpoch() == epoch || tries == MAX_TRIES) {
         return printer;
       }
@@ -50,25 +52,28 @@ var printer = new SearchResultPrinter(query, epoch, total(found), List.copyOf(en
   }
 
   /** A narrowed page may be short, so this reads on until it has enough or the pages end. */
-private static JsonNode search(CorefClient client, SearchRequest query) throws IOException, InterruptedException {
-  return pages(client, path(query) + "&limit=", "entities", query.limit());
-}
+  private static JsonNode search(CorefClient client, SearchRequest query)
+      throws IOException, InterruptedException {
+    return pages(client, path(query) + "&limit=", "entities", query.limit());
+  }
 
-/** Null if all were fetched. */
-private static String total(JsonNode found) {
-  long total = Math.max(found.path("total").asLong(), found.path("entities").size());
-  return found.hasNonNull("next") ? (found.path("total_is_exact").asBoolean() ? "" : "at least ") + total : null;
-}
+  /** Null if all were fetched. */
+  private static String total(JsonNode found) {
+    long total = Math.max(found.path("total").asLong(), found.path("entities").size());
+    return found.hasNonNull("next")
+        ? (found.path("total_is_exact").asBoolean() ? "" : "at least ") + total
+        : null;
+  }
 
-private long lastEpoch() {
+  private long lastEpoch() {
     return entities.stream().mapToLong(it -> it.path("epoch").asLong()).max().orElse(epoch);
   }
 
   private static String path(SearchRequest query) {
     StringBuilder path = new StringBuilder("/v1/search?similar=" + query.similar());
-if (query.hasName()) {
-path.append("&name=").append(encode(query.name()));
-}
+    if (query.hasName()) {
+      path.append("&name=").append(encode(query.name()));
+    }
     if (query.type() != null) {
       path.append("&type=").append(query.type().label());
     }
@@ -81,28 +86,35 @@ path.append("&name=").append(encode(query.name()));
   private static ObjectNode listing(CorefClient client, String id, int most)
       throws IOException, InterruptedException {
     return pages(client, "/v1/entities/" + id + "?limit=", "mentions", most);
-}
+  }
 
-/** The first page, with up to so many items of all pages. The path ends in "limit=". */
-private static ObjectNode pages(CorefClient client, String path, String field, int most) throws IOException, InterruptedException {
-ObjectNode first = (ObjectNode) client.get(path + most, field);
-while (first.hasNonNull("next") && first.get(field).size() < most) {
-int left = most - first.get(field).size();
-JsonNode page = client.get(path + left + "&cursor=" + first.get("next").asText(), field);
-page.get(field).forEach(first.withArrayProperty(field)::add);
-first.set("next", page.get("next"));
-}
-return first;
-}
+  /** The first page, with up to so many items of all pages. The path ends in "limit=". */
+  private static ObjectNode pages(CorefClient client, String path, String field, int most)
+      throws IOException, InterruptedException {
+    ObjectNode first = (ObjectNode) client.get(path + most, field);
+    while (first.hasNonNull("next") && first.get(field).size() < most) {
+      int left = most - first.get(field).size();
+      JsonNode page = client.get(path + left + "&cursor=" + first.get("next").asText(), field);
+      page.get(field).forEach(first.withArrayProperty(field)::add);
+      first.set("next", page.get("next"));
+    }
+    return first;
+  }
 
-public void print(PrintWriter out) {
+  public void print(PrintWriter out) {
     String more = total == null ? "" : " (the best of " + total + ")";
     if (lastEpoch() != epoch) {
       more += ", each as it has become by epoch " + lastEpoch() + " at the latest";
     }
     out.printf(
         "%s %s in epoch %d%s%n",
-        count(entities.size(), "entity", "entities"), query.hasName() ? "named like \"" + query.name() + '"' : "with " + query.attrs().entrySet().stream().map(Object::toString).collect(joining(" and ")), epoch, more);
+        count(entities.size(), "entity", "entities"),
+        query.hasName()
+            ? "named like \"" + query.name() + '"'
+            : "with "
+                + query.attrs().entrySet().stream().map(Object::toString).collect(joining(" and ")),
+        epoch,
+        more);
     entities.forEach(entity -> print(entity, out));
     out.flush();
   }
@@ -119,11 +131,16 @@ public void print(PrintWriter out) {
                     entity.path("id").asText(),
                     count(size, "mention", "mentions"))));
     for (JsonNode reason : entity.path("matched")) {
-  if (reason.hasNonNull("value") && !reason.get("value").equals(entity.get("name"))) {
-    out.println(escapeControls("  matched by " + reason.path("key").asText() + ": " + reason.get("value").asText()));
-  }
-}
-JsonNode mentions = entity.path("mentions");
+      if (reason.hasNonNull("value") && !reason.get("value").equals(entity.get("name"))) {
+        out.println(
+            escapeControls(
+                "  matched by "
+                    + reason.path("key").asText()
+                    + ": "
+                    + reason.get("value").asText()));
+      }
+    }
+    JsonNode mentions = entity.path("mentions");
     int filings = widest(mentions.valueStream().map(SearchResultPrinter::filing).toList());
     int names = widest(mentions.valueStream().map(m -> m.path("name").asText()).toList());
     String layout = "  %-" + filings + "s  %-" + names + "s  %s";

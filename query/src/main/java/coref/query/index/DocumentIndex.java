@@ -13,6 +13,7 @@ import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Objects;
+
 /**
  * Leads from a filing to the handles of its mentions. It does not change when mentions move.
  *
@@ -66,8 +67,11 @@ public final class DocumentIndex {
   }
 
   static void receive(Shard shard, Exchange exchange) {
-    exchange.forEachKey(MessageChannels.DOCUMENT_DELTAS, Posting::readChange,
-        (key, changes) -> update(shard, new PostingList(shard, PostingTables.DOCUMENTS, key), changes));
+    exchange.forEachKey(
+        MessageChannels.DOCUMENT_DELTAS,
+        Posting::readChange,
+        (key, changes) ->
+            update(shard, new PostingList(shard, PostingTables.DOCUMENTS, key), changes));
   }
 
   private static void update(Shard shard, PostingList list, List<Posting> changes) {
@@ -75,7 +79,9 @@ public final class DocumentIndex {
     long size = list.size();
     for (Posting change : changes) {
       boolean leaves = change.mentions() < 0;
-      if (leaves ? list.mentionsOf(change.member()) > 0 : change.mentions() > 0 && size < MAX_MENTIONS) {
+      if (leaves
+          ? list.mentionsOf(change.member()) > 0
+          : change.mentions() > 0 && size < MAX_MENTIONS) {
         taken.add(change);
         size += change.mentions();
       } else if (!leaves) {

@@ -25,8 +25,8 @@ import java.util.Map;
 
 /**
  * The query index's first stage. Each changed mention is reported to the entity that it left and
- * the one that it joined, and to the shards of its name and of its values. A text that comes or goes is also sent to
- * the {@link FuzzyNameIndex} and the {@link DocumentIndex}.
+ * the one that it joined, and to the shards of its name and of its values. A text that comes or
+ * goes is also sent to the {@link FuzzyNameIndex} and the {@link DocumentIndex}.
  *
  * <p>One event can move any number of old mentions, as when a very large entity takes another id,
  * and no smaller pass makes those fewer. So a home is sent only so many values of mentions that
@@ -71,9 +71,9 @@ record EmitIndexDeltasStage(
     Assignment now = lookup.assignment(handle);
     if (change.before() == null) {
       Mention mention = lookup.effectiveMention(handle);
-combiner.add(now.entity(), ProfileDelta.adding(mention), true);
-combiner.documents.send(handle, null, mention);
-return;
+      combiner.add(now.entity(), ProfileDelta.adding(mention), true);
+      combiner.documents.send(handle, null, mention);
+      return;
     }
     long from = change.before().entity();
     byte[] postponed = shard.get(IndexTables.POSTPONED_MOVES, handle);
@@ -83,7 +83,7 @@ return;
     }
     if (now == null) { // It was erased.
       erasures.add(handle, from);
-combiner.documents.send(handle, change.replaced(), null);
+      combiner.documents.send(handle, change.replaced(), null);
       combiner.add(from, ProfileDelta.removing(change.replaced()), true);
       return;
     }
@@ -91,8 +91,8 @@ combiner.documents.send(handle, change.replaced(), null);
     if (change.replaced() != null) {
       combiner.add(from, ProfileDelta.removing(change.replaced()), true);
       Mention mention = lookup.effectiveMention(handle);
-combiner.add(now.entity(), ProfileDelta.adding(mention), true);
-combiner.documents.send(handle, change.replaced(), mention);
+      combiner.add(now.entity(), ProfileDelta.adding(mention), true);
+      combiner.documents.send(handle, change.replaced(), mention);
     } else if (from != now.entity() && !move(lookup, handle, from, now.entity(), combiner)) {
       shard.put(IndexTables.POSTPONED_MOVES, handle, new ByteWriter().key(from).toBytes());
     }
@@ -139,7 +139,7 @@ combiner.documents.send(handle, change.replaced(), mention);
 
     private final Exchange exchange;
     private final Sharding sharding;
-private final DocumentIndex documents;
+    private final DocumentIndex documents;
     private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
     private final Map<NameSpelling, Integer> spellings = new LinkedHashMap<>();
     private final Map<Key, ProfileDelta.Accumulator> sums = new LinkedHashMap<>();
@@ -152,7 +152,7 @@ private final DocumentIndex documents;
     DeltaCombiner(Exchange exchange, Sharding sharding, long maxMovedTerms) {
       this.exchange = exchange;
       this.sharding = sharding;
-this.documents = new DocumentIndex(exchange, sharding);
+      this.documents = new DocumentIndex(exchange, sharding);
       this.movedTerms = new long[sharding.shards()];
       this.maxMovedTerms = maxMovedTerms;
     }
@@ -197,7 +197,7 @@ this.documents = new DocumentIndex(exchange, sharding);
 
     private void send(long entity, ProfileDelta mentions) {
       mentions.writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
-ValueIndex.send(entity, mentions, sharding, exchange);
+      ValueIndex.send(entity, mentions, sharding, exchange);
       for (long list : NamePostingList.keysOf(mentions.spelling())) {
         NamePostingDelta.of(entity, mentions)
             .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, list));

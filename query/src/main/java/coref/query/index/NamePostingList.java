@@ -17,7 +17,10 @@ import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
 import java.util.function.LongConsumer;
-/** The entities that have one name. A very long list also has a {@link TermIndex}, and is marked. */
+
+/**
+ * The entities that have one name. A very long list also has a {@link TermIndex}, and is marked.
+ */
 public final class NamePostingList {
   /** Up to here a search is narrowed by asking every entity's profile. */
   public static final int MAX_UNINDEXED = 128;
@@ -47,7 +50,9 @@ public final class NamePostingList {
   }
 
   public static long[] keysOf(NameSpelling spelling) {
-    return SearchName.readings(spelling).stream().mapToLong(name -> keyOf(name, spelling.type())).toArray();
+    return SearchName.readings(spelling).stream()
+        .mapToLong(name -> keyOf(name, spelling.type()))
+        .toArray();
   }
 
   boolean isIndexed() {
@@ -74,7 +79,8 @@ public final class NamePostingList {
     if (after.mentions() == 0) {
       return unranked(TermIndex.find(rows, key, terms, after.nextPosition()), ranked, after, most);
     }
-    List<Posting> found = ranked.stream()
+    List<Posting> found =
+        ranked.stream()
             .filter(after::precedes)
             .sorted(Posting.MOST_MENTIONS_FIRST)
             .filter(it -> TermIndex.mayHave(rows, key, terms, ListPlace.positionOf(it.member())))
@@ -85,7 +91,8 @@ public final class NamePostingList {
         : new PostingRange(found, found.get(found.size() - 1).place());
   }
 
-  private PostingRange unranked(TermIndex.PostingPositions positions, List<Posting> ranked, ListPlace after, int most) {
+  private PostingRange unranked(
+      TermIndex.PostingPositions positions, List<Posting> ranked, ListPlace after, int most) {
     Set<Posting> skipped = new HashSet<>(ranked);
     List<Posting> found = new ArrayList<>();
     for (long position : positions.sorted()) {
@@ -108,7 +115,9 @@ public final class NamePostingList {
       return postings;
     }
     Set<Posting> ranked = new HashSet<>(list.headAndRanked(MAX_RANKED));
-    return postings.stream().map(it -> ranked.contains(it) ? it : new Posting(it.member(), 0)).toList();
+    return postings.stream()
+        .map(it -> ranked.contains(it) ? it : new Posting(it.member(), 0))
+        .toList();
   }
 
   /** Applies the postings, and writes the list. */
@@ -116,7 +125,9 @@ public final class NamePostingList {
     List<Posting> changes = new ArrayList<>(postings.size());
     postings.forEach(posting -> changes.add(new Posting(posting.entity(), posting.mentions())));
     long room = MAX_UNINDEXED - list.size();
-    if (!isIndexed() && changes.size() > room && changes.stream().mapToLong(Posting::member).distinct().limit(room + 1).count() > room) {
+    if (!isIndexed()
+        && changes.size() > room
+        && changes.stream().mapToLong(Posting::member).distinct().limit(room + 1).count() > room) {
       forEachEntity(old -> terms.addWithUnknownTerms(key, old));
       list.mark();
     }

@@ -1,6 +1,5 @@
 package coref.query.index;
 
-import coref.query.postings.ListPlace;
 import static coref.query.postings.ListPlace.POSITIONS;
 import static coref.query.postings.ListPlace.POSITION_BITS;
 
@@ -10,6 +9,7 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.schema.IndexTables;
 import coref.model.codec.Hashes;
+import coref.query.postings.ListPlace;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongRBTreeSet;
@@ -36,8 +36,10 @@ final class TermIndex {
 
   /** All the positions before {@code next} that may hold an entity with the terms. */
   record PostingPositions(LongSortedSet sorted, long next) {
-boolean isComplete() { return next == POSITIONS; }
-}
+    boolean isComplete() {
+      return next == POSITIONS;
+    }
+  }
 
   private TermIndex() {}
 

@@ -18,8 +18,8 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
         (key, postings) -> new NamePostingList(shard, key).update(shard, postings, terms));
     terms.save(shard);
     FuzzyNameIndex.receive(shard, exchange);
-ValueIndex.receive(shard, exchange);
-DocumentIndex.receive(shard, exchange);
+    ValueIndex.receive(shard, exchange);
+    DocumentIndex.receive(shard, exchange);
   }
 
   private void updateProfiles(Shard shard, Exchange exchange) {

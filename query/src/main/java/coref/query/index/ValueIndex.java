@@ -14,6 +14,7 @@ import coref.query.postings.PostingTables;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Set;
+
 /**
  * Leads from an identifier, a phone number, an e-mail address or an address to the entities that
  * have it. A value has a list for each type. In a large cluster it has several, so that the holders
@@ -42,13 +43,16 @@ public final class ValueIndex {
       if (AttributeTerms.isSearchable(delta.terms()[i]) && delta.count(i) != 0) {
         long part = ListPlace.positionOf(entity) % sharding.keyParts();
         long list = keyOf(delta.terms()[i], delta.spelling().type(), part);
-        new Posting(entity, delta.count(i)).writeChange(exchange.send(MessageChannels.VALUE_DELTAS, list));
+        new Posting(entity, delta.count(i))
+            .writeChange(exchange.send(MessageChannels.VALUE_DELTAS, list));
       }
     }
   }
 
   static void receive(Shard shard, Exchange exchange) {
-    exchange.forEachKey(MessageChannels.VALUE_DELTAS, Posting::readChange,
+    exchange.forEachKey(
+        MessageChannels.VALUE_DELTAS,
+        Posting::readChange,
         (key, changes) -> new PostingList(shard, PostingTables.VALUES, key).update(shard, changes));
   }
 }

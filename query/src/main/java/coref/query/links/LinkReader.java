@@ -1,6 +1,7 @@
 package coref.query.links;
 
-import java.util.SortedSet;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import coref.inference.schema.EntityIds;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
@@ -16,11 +17,12 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.Objects;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.stream.Stream;
-import static java.util.concurrent.CompletableFuture.completedFuture;
+
 /**
  * Finds who is named in the same filings as an entity. No link is stored, since each merge would
  * rewrite them: they are worked out on request, from a bounded number of filings.
@@ -35,14 +37,16 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
    * @param sharedWith a second entity with which they have to be linked too, or null
    * @param cursor null for the first page
    */
-  public record LinkRequest(String entity, Mention.Type type, String sharedWith, int limit, PageCursor cursor) {
+  public record LinkRequest(
+      String entity, Mention.Type type, String sharedWith, int limit, PageCursor cursor) {
     long fingerprint() {
       return Hashes.of(entity + "\n" + type + "\n" + sharedWith);
     }
   }
 
   /** An entity, and the filings that name it with the first entity and with the second. */
-  public record Link(EntityPreview entity, SortedSet<String> filings, SortedSet<String> filingsWithOther) {
+  public record Link(
+      EntityPreview entity, SortedSet<String> filings, SortedSet<String> filingsWithOther) {
     /** A very large entity is linked to nearly everybody, so among equals it comes last. */
     private static final Comparator<Link> STRONGEST_FIRST =
         Comparator.comparingInt((Link link) -> -link.filings.size() - link.filingsWithOther.size())
@@ -56,58 +60,96 @@ public record LinkReader(SnapshotReader reader, Executor executor) {
    * @param other the present id of the second entity, or null
    * @param together the filings that name both entities
    */
-  public record LinkPage(String entity, String other, SortedSet<String> together, boolean sampled, int total, ResultPage<Link> links) {}
+  public record LinkPage(
+      String entity,
+      String other,
+      SortedSet<String> together,
+      boolean sampled,
+      int total,
+      ResultPage<Link> links) {}
 
   /** Empty if one of the entities does not exist. */
   public CompletableFuture<Optional<LinkPage>> read(LinkRequest request) {
     if (request.cursor != null && request.cursor.listing() != request.fingerprint()) {
       throw PageCursor.refused();
     }
-    return CompletableFutures.all(Stream.of(request.entity, request.sharedWith).filter(Objects::nonNull).map(id -> Neighbours.of(id, reader)).toList())
-        .thenCompose(sides -> sides.stream().anyMatch(Optional::isEmpty)
+    return CompletableFutures.all(
+            Stream.of(request.entity, request.sharedWith)
+                .filter(Objects::nonNull)
+                .map(id -> Neighbours.of(id, reader))
+                .toList())
+        .thenCompose(
+            sides ->
+                sides.stream().anyMatch(Optional::isEmpty)
                     ? completedFuture(Optional.empty())
-                    : read(request, sides.get(0).get(), sides.size() == 1 ? null : sides.get(1).get()).thenApply(Optional::of));
+                    : read(
+                            request,
+                            sides.get(0).get(),
+                            sides.size() == 1 ? null : sides.get(1).get())
+                        .thenApply(Optional::of));
   }
 
   private CompletableFuture<LinkPage> read(LinkRequest request, Neighbours own, Neighbours other) {
-    List<EntityPreviewQuery> linked = own.filings().keySet().stream()
+    List<EntityPreviewQuery> linked =
+        own.filings().keySet().stream()
             .filter(entity -> other == null || other.filings().containsKey(entity))
             .map(entity -> new EntityPreviewQuery(entity, new long[0]))
             .toList();
-    return reader.shards().queryAll(linked)
-        .thenComposeAsync(previews -> {
+    return reader
+        .shards()
+        .queryAll(linked)
+        .thenComposeAsync(
+            previews -> {
               List<Link> links = new ArrayList<>();
               for (int i = 0; i < linked.size(); i++) {
                 long id = linked.get(i).key();
                 EntityPreview entity = previews.get(i).orElseThrow().entity();
                 if (request.type == null || entity.type() == request.type) {
-                  links.add(new Link(entity, own.filingsWith(id), other == null ? Collections.emptySortedSet() : other.filingsWith(id)));
+                  links.add(
+                      new Link(
+                          entity,
+                          own.filingsWith(id),
+                          other == null ? Collections.emptySortedSet() : other.filingsWith(id)));
                 }
               }
               links.sort(Link.STRONGEST_FIRST);
-              return pageOf(links, request).thenApply(page -> describe(own, other, links.size(), page));
-            }, executor);
+              return pageOf(links, request)
+                  .thenApply(page -> describe(own, other, links.size(), page));
+            },
+            executor);
   }
 
   private CompletableFuture<ResultPage<Link>> pageOf(List<Link> links, LinkRequest request) {
     int from = (int) Math.min(links.size(), request.cursor == null ? 0 : request.cursor.position());
     int end = Math.min(links.size(), from + request.limit);
-    PageCursor next = end == links.size() ? null : new PageCursor(reader.shards().epoch(), request.fingerprint(), end);
+    PageCursor next =
+        end == links.size()
+            ? null
+            : new PageCursor(reader.shards().epoch(), request.fingerprint(), end);
     return CompletableFutures.all(links.subList(from, end).stream().map(this::completed).toList())
         .thenApply(named -> new ResultPage<>(named, next));
   }
 
   private CompletableFuture<Link> completed(Link link) {
-    return reader.completed(link.entity).thenApply(named -> new Link(named, link.filings, link.filingsWithOther));
+    return reader
+        .completed(link.entity)
+        .thenApply(named -> new Link(named, link.filings, link.filingsWithOther));
   }
 
-  private static LinkPage describe(Neighbours own, Neighbours other, int total, ResultPage<Link> page) {
+  private static LinkPage describe(
+      Neighbours own, Neighbours other, int total, ResultPage<Link> page) {
     String id = EntityIds.format(own.entity());
     if (other == null) {
       return new LinkPage(id, null, Collections.emptySortedSet(), own.sampled(), total, page);
     }
     SortedSet<String> together = new TreeSet<>(own.filingsWith(other.entity()));
     together.addAll(other.filingsWith(own.entity()));
-    return new LinkPage(id, EntityIds.format(other.entity()), together, own.sampled() || other.sampled(), total, page);
+    return new LinkPage(
+        id,
+        EntityIds.format(other.entity()),
+        together,
+        own.sampled() || other.sampled(),
+        total,
+        page);
   }
 }

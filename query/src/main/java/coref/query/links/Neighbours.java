@@ -1,9 +1,11 @@
 package coref.query.links;
 
-import java.util.SortedSet;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import coref.inference.schema.EntityIds;
 import coref.model.mentions.Mention;
 import coref.query.SnapshotReader;
+import coref.query.SnapshotReader.EntitySample;
 import coref.query.index.DocumentIndex;
 import coref.query.postings.ListPlace;
 import coref.query.postings.PostingTables;
@@ -17,10 +19,9 @@ import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.SortedSet;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import coref.query.SnapshotReader.EntitySample;
 
 /**
  * The other entities that an entity's filings name, each with the ids of those filings.
@@ -30,33 +31,70 @@ import coref.query.SnapshotReader.EntitySample;
 record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sampled) {
   static final int MAX_OWN_MENTIONS = 200;
 
-  /** Of all its filings together. Short filings are read whole, and the long ones share the rest. */
+  /**
+   * Of all its filings together. Short filings are read whole, and the long ones share the rest.
+   */
   static final int MAX_OTHER_MENTIONS = 4000;
 
   /** Empty if there is no such entity. */
   static CompletableFuture<Optional<Neighbours>> of(String id, SnapshotReader reader) {
-    return reader.sample(id, MAX_OWN_MENTIONS)
-        .thenCompose(sample -> sample.isEmpty() ? completedFuture(Optional.empty()) : of(sample.get(), reader.shards()).thenApply(Optional::of));
+    return reader
+        .sample(id, MAX_OWN_MENTIONS)
+        .thenCompose(
+            sample ->
+                sample.isEmpty()
+                    ? completedFuture(Optional.empty())
+                    : of(sample.get(), reader.shards()).thenApply(Optional::of));
   }
 
   private static CompletableFuture<Neighbours> of(EntitySample sample, ShardClient shards) {
-    List<String> docs = sample.mentions().stream().filter(DocumentIndex::hasFiling).map(Mention::doc).distinct().toList();
+    List<String> docs =
+        sample.mentions().stream()
+            .filter(DocumentIndex::hasFiling)
+            .map(Mention::doc)
+            .distinct()
+            .toList();
     Map<String, PostingsQuery.Answer> lists = new LinkedHashMap<>();
     return read(docs, MAX_OTHER_MENTIONS, lists, shards)
-        .thenCompose(done -> {
+        .thenCompose(
+            done -> {
               List<String> longer = docs.stream().filter(doc -> !isWhole(lists.get(doc))).toList();
-              long used = lists.values().stream().filter(Neighbours::isWhole).mapToLong(PostingsQuery.Answer::size).sum();
+              long used =
+                  lists.values().stream()
+                      .filter(Neighbours::isWhole)
+                      .mapToLong(PostingsQuery.Answer::size)
+                      .sum();
               return read(longer, MAX_OTHER_MENTIONS - (int) used, lists, shards);
             })
-        .thenCompose(done -> shards.queryAll(lists.values().stream().flatMap(list -> list.range().postings().stream()).map(posting -> new EntityOfMentionQuery(posting.member())).toList()))
+        .thenCompose(
+            done ->
+                shards.queryAll(
+                    lists.values().stream()
+                        .flatMap(list -> list.range().postings().stream())
+                        .map(posting -> new EntityOfMentionQuery(posting.member()))
+                        .toList()))
         .thenApply(entities -> of(sample, lists, entities.iterator()));
   }
 
   /** Reads an equal share of so many mentions from each filing's list. */
-  private static CompletableFuture<Void> read(List<String> docs, int mentions, Map<String, PostingsQuery.Answer> lists, ShardClient shards) {
+  private static CompletableFuture<Void> read(
+      List<String> docs,
+      int mentions,
+      Map<String, PostingsQuery.Answer> lists,
+      ShardClient shards) {
     return shards
-        .queryAll(docs.stream().map(doc -> new PostingsQuery(PostingTables.DOCUMENTS, DocumentIndex.keyOf(doc), ListPlace.START, mentions / docs.size())).toList())
-        .thenAccept(answers -> {
+        .queryAll(
+            docs.stream()
+                .map(
+                    doc ->
+                        new PostingsQuery(
+                            PostingTables.DOCUMENTS,
+                            DocumentIndex.keyOf(doc),
+                            ListPlace.START,
+                            mentions / docs.size()))
+                .toList())
+        .thenAccept(
+            answers -> {
               for (int i = 0; i < docs.size(); i++) {
                 lists.put(docs.get(i), answers.get(i));
               }
@@ -67,12 +105,23 @@ record Neighbours(long entity, Map<Long, SortedSet<String>> filings, boolean sam
     return list.range().postings().size() == list.size();
   }
 
-  private static Neighbours of(EntitySample sample, Map<String, PostingsQuery.Answer> lists, Iterator<Long> entities) {
+  private static Neighbours of(
+      EntitySample sample, Map<String, PostingsQuery.Answer> lists, Iterator<Long> entities) {
     Map<Long, SortedSet<String>> filings = new HashMap<>();
-    lists.forEach((doc, list) -> list.range().postings().forEach(posting -> filings.computeIfAbsent(entities.next(), key -> new TreeSet<>()).add(doc)));
+    lists.forEach(
+        (doc, list) ->
+            list.range()
+                .postings()
+                .forEach(
+                    posting ->
+                        filings.computeIfAbsent(entities.next(), key -> new TreeSet<>()).add(doc)));
     long own = EntityIds.parse(sample.entity().id());
     filings.remove(own);
-    return new Neighbours(own, filings, sample.isPartial() || lists.values().stream().anyMatch(list -> list.marked() || !isWhole(list)));
+    return new Neighbours(
+        own,
+        filings,
+        sample.isPartial()
+            || lists.values().stream().anyMatch(list -> list.marked() || !isWhole(list)));
   }
 
   SortedSet<String> filingsWith(long other) {

@@ -29,7 +29,7 @@ final class RomanizedWord {
   }
 
   /** With one spelling for each sound, no doubled letter, and no silent "h" at its end. */
-  private static String respelled(String word) {
+  static String respelled(String word) {
     for (int i = 0; i < SAME_SOUNDS.length; i += 2) {
       word = word.replace(SAME_SOUNDS[i], SAME_SOUNDS[i + 1]);
     }

@@ -3,6 +3,7 @@ package coref.query.postings;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
+
 /** A place in the order of all lists: the most mentions first, and then by the member's hash. */
 public record ListPlace(long mentions, long hash) implements Comparable<ListPlace> {
   /** Before every posting, and after every posting. */
@@ -41,7 +42,9 @@ public record ListPlace(long mentions, long hash) implements Comparable<ListPlac
 
   @Override
   public int compareTo(ListPlace other) {
-    return mentions == other.mentions ? Long.compare(hash, other.hash) : Long.compare(other.mentions, mentions);
+    return mentions == other.mentions
+        ? Long.compare(hash, other.hash)
+        : Long.compare(other.mentions, mentions);
   }
 
   public void writeTo(ByteWriter out) {

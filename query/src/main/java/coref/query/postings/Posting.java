@@ -5,6 +5,7 @@ import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
+
 /**
  * One entry of a {@link PostingList}.
  *
@@ -13,7 +14,8 @@ import java.util.List;
  */
 public record Posting(long member, long mentions) {
   /** The order in which a list is read. */
-  public static final Comparator<Posting> MOST_MENTIONS_FIRST = Comparator.comparing(Posting::place);
+  public static final Comparator<Posting> MOST_MENTIONS_FIRST =
+      Comparator.comparing(Posting::place);
 
   public ListPlace place() {
     return new ListPlace(mentions, ListPlace.hashOf(member));

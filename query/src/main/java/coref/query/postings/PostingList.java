@@ -10,6 +10,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.BooleanSupplier;
 import java.util.function.Consumer;
+
 /**
  * The members that have one name, value or filing, on the shard of its hash.
  *
@@ -52,7 +53,6 @@ public final class PostingList {
       }
     }
   }
-
 
   public long size() {
     return head.size() + tailSize;
@@ -116,7 +116,8 @@ public final class PostingList {
       }
     }
     if (headShrank) {
-      PostingRange.firstOf(tailAfter(ListPlace.START, HEAD_SIZE), HEAD_SIZE).postings()
+      PostingRange.firstOf(tailAfter(ListPlace.START, HEAD_SIZE), HEAD_SIZE)
+          .postings()
           .forEach(posting -> apply(shard, posting.member(), 0));
     }
     save(shard);
@@ -180,7 +181,6 @@ public final class PostingList {
     shard.put(tables.heads, key, row.toBytes());
   }
 
-
   /** At least the next so many, if there are that many. */
   private List<Posting> tailAfter(ListPlace place, int most) {
     if (tailSize == 0) {
@@ -188,7 +188,8 @@ public final class PostingList {
     }
     List<Posting> found = ranks().after(place, most);
     if (found.size() < most) {
-      scanTail(place.mentions() > 1 ? 0 : place.nextPosition(),
+      scanTail(
+          place.mentions() > 1 ? 0 : place.nextPosition(),
           posting -> {
             if (posting.mentions() == 1 && place.precedes(posting)) {
               found.add(posting);
@@ -200,7 +201,10 @@ public final class PostingList {
   }
 
   private void scanTail(long position, Consumer<Posting> action, BooleanSupplier goesOn) {
-    rows.scan(tables.tails, tailKey(position), tailKey(ListPlace.POSITIONS - 1),
+    rows.scan(
+        tables.tails,
+        tailKey(position),
+        tailKey(ListPlace.POSITIONS - 1),
         (unused, row) -> {
           forEachOwn(row, action);
           return goesOn.getAsBoolean();

@@ -1,6 +1,7 @@
 package coref.query.postings;
 
 import java.util.List;
+
 /** Some of a list, in its order, and the place up to which it has been read. */
 public record PostingRange(List<Posting> postings, ListPlace reached) {
   /** The first so many of these. They must be all that the list has left, or else over so many. */

@@ -1,17 +1,16 @@
 package coref.query.postings;
 
-import coref.inference.dataflow.Table;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
-import coref.inference.schema.IndexTables;
+import coref.inference.dataflow.Table;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.List;
 
 /**
- * Those members in the tail of a {@link PostingList} that have several mentions,
- * the largest first. A key is 27 bits of the list's, 16 for the rank, and the member's position.
+ * Those members in the tail of a {@link PostingList} that have several mentions, the largest first.
+ * A key is 27 bits of the list's, 16 for the rank, and the member's position.
  */
 record PostingRanks(RowReader rows, Table table, long list) {
   private static final int RANK_BITS = 16;
@@ -28,7 +27,10 @@ record PostingRanks(RowReader rows, Table table, long list) {
       return found;
     }
     // Those of the highest rank are in no order, so they are all read.
-    rows.scan(table, keyOf(place.mentions(), place.mentions() >= MAX_RANK ? 0 : place.nextPosition()), list | OWN_BITS,
+    rows.scan(
+        table,
+        keyOf(place.mentions(), place.mentions() >= MAX_RANK ? 0 : place.nextPosition()),
+        list | OWN_BITS,
         (key, row) -> {
           for (Entry entry : decode(row)) {
             if (entry.list == list && place.precedes(entry.posting)) {
@@ -58,7 +60,7 @@ record PostingRanks(RowReader rows, Table table, long list) {
       return;
     }
     long key = keyOf(posting.mentions(), ListPlace.positionOf(posting.member()));
-List<Entry> entries = decode(rows.get(table, key));
+    List<Entry> entries = decode(rows.get(table, key));
     entries.removeIf(entry -> entry.list == list && entry.posting.member() == posting.member());
     if (present) {
       entries.add(new Entry(list, posting));

@@ -2,6 +2,7 @@ package coref.query.postings;
 
 import coref.inference.dataflow.Table;
 import coref.inference.schema.IndexTables;
+
 /** The kinds of list, and the tables in which each is kept. */
 @SuppressWarnings("ImmutableEnumChecker")
 public enum PostingTables {

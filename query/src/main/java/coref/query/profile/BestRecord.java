@@ -3,18 +3,18 @@ package coref.query.profile;
 import coref.model.features.AttributeKeys;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
+import coref.query.SnapshotReader.EntitySample;
 import coref.query.index.AttributeTerms;
 import coref.query.index.EntityPreview;
 import coref.query.index.NamePostingList;
 import coref.query.names.NameSpelling;
+import coref.query.profile.FoldedValues.FoldedValue;
 import java.util.Comparator;
 import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-import coref.query.SnapshotReader.EntitySample;
-import coref.query.profile.FoldedValues.FoldedValue;
 
 /**
  * An entity's names and values, with their spellings folded, worked out from its mentions.
@@ -22,7 +22,11 @@ import coref.query.profile.FoldedValues.FoldedValue;
  * @param attrs by canonical key, the key that is used most first
  * @param sampled whether any mention, key or value was left out
  */
-public record BestRecord(EntityPreview entity, List<FoldedValue> names, Map<String, List<FoldedValue>> attrs, boolean sampled) {
+public record BestRecord(
+    EntityPreview entity,
+    List<FoldedValue> names,
+    Map<String, List<FoldedValue>> attrs,
+    boolean sampled) {
   /** How many of an entity's mentions a record or a {@link Timeline} is made from. */
   public static final int MAX_MENTIONS = 1000;
 
@@ -38,9 +42,12 @@ public record BestRecord(EntityPreview entity, List<FoldedValue> names, Map<Stri
         .sorted(Comparator.comparingInt(attr -> -attr.getValue().uses()))
         .limit(MAX_KEYS)
         .forEach(attr -> attrs.put(attr.getKey(), attr.getValue().best(MAX_VALUES_PER_KEY)));
-    boolean shortened = builder.skippedValues || builder.attrs.size() > MAX_KEYS
+    boolean shortened =
+        builder.skippedValues
+            || builder.attrs.size() > MAX_KEYS
             || builder.attrs.values().stream().anyMatch(it -> it.distinct() > MAX_VALUES_PER_KEY);
-    return new BestRecord(sample.entity(), builder.names.best(MAX_MENTIONS), attrs, sample.isPartial() || shortened);
+    return new BestRecord(
+        sample.entity(), builder.names.best(MAX_MENTIONS), attrs, sample.isPartial() || shortened);
   }
 
   private static final class Builder {
@@ -55,17 +62,25 @@ public record BestRecord(EntityPreview entity, List<FoldedValue> names, Map<Stri
       number++;
       String date = FilingDate.of(mention);
       NameSpelling name = NameSpelling.of(mention);
-      names.add(nameHashes.computeIfAbsent(name, it -> NamePostingList.keysOf(it)[0]), name.text(), number, date);
+      names.add(
+          nameHashes.computeIfAbsent(name, it -> NamePostingList.keysOf(it)[0]),
+          name.text(),
+          number,
+          date);
       int room = MAX_VALUES_PER_MENTION;
       for (Map.Entry<String, String> attr : MentionAttributes.of(mention).entrySet()) {
         String sent = attr.getKey();
-        String key = keysByIdentity.computeIfAbsent(AttributeKeys.identity(sent), it -> AttributeKeys.canonical(sent));
+        String key =
+            keysByIdentity.computeIfAbsent(
+                AttributeKeys.identity(sent), it -> AttributeKeys.canonical(sent));
         for (String part : AttributeTerms.partsOf(attr.getValue())) {
           if (room-- == 0) {
             skippedValues = true;
             return;
           }
-          attrs.computeIfAbsent(key, it -> new FoldedValues()).add(AttributeTerms.of(sent, part), NameSpelling.shorten(part), number, date);
+          attrs
+              .computeIfAbsent(key, it -> new FoldedValues())
+              .add(AttributeTerms.of(sent, part), NameSpelling.shorten(part), number, date);
         }
       }
     }

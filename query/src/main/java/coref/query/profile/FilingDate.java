@@ -1,16 +1,18 @@
 package coref.query.profile;
 
-import java.time.YearMonth;
 import coref.model.features.DateParser;
 import coref.model.mentions.JsonValues;
 import coref.model.mentions.Mention;
+import java.time.YearMonth;
 import java.util.regex.Pattern;
+
 /** Reads a mention's optional {@code date}, which is that of its filing and no evidence. */
 public final class FilingDate {
   private static final int MAX_LENGTH = 64;
 
   /** Day and month in either order, as 03/04/2019. With dots the day always comes first. */
-  private static final Pattern AMBIGUOUS = Pattern.compile("0?([1-9]|1[0-2])[/ -](?!0?\\1\\D)0?([1-9]|1[0-2])[/ -]\\d{4}.*");
+  private static final Pattern AMBIGUOUS =
+      Pattern.compile("0?([1-9]|1[0-2])[/ -](?!0?\\1\\D)0?([1-9]|1[0-2])[/ -]\\d{4}.*");
 
   private FilingDate() {}
 

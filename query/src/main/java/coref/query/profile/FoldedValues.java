@@ -6,7 +6,10 @@ import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
 import java.util.TreeMap;
-/** The values of one attribute, or the names, with those that a search takes for one counted as one. */
+
+/**
+ * The values of one attribute, or the names, with those that a search takes for one counted as one.
+ */
 public final class FoldedValues {
   /**
    * One value.
@@ -17,7 +20,8 @@ public final class FoldedValues {
   public record FoldedValue(String value, int mentions, String first, String last) {
     private static final Comparator<FoldedValue> BEST_FIRST =
         Comparator.comparingInt((FoldedValue it) -> -it.mentions)
-            .thenComparing(FoldedValue::last, Comparator.nullsLast(Comparator.<String>reverseOrder()))
+            .thenComparing(
+                FoldedValue::last, Comparator.nullsLast(Comparator.<String>reverseOrder()))
             .thenComparing(FoldedValue::value);
   }
 
@@ -30,8 +34,12 @@ public final class FoldedValues {
 
     /** Among spellings that are used equally often, one in mixed case, and then the longest. */
     FoldedValue folded() {
-      String best = Collections.max(spellings.keySet(),
-              Comparator.<String, Integer>comparing(spellings::get).thenComparing(FoldedValues::hasMixedCase).thenComparingInt(String::length));
+      String best =
+          Collections.max(
+              spellings.keySet(),
+              Comparator.<String, Integer>comparing(spellings::get)
+                  .thenComparing(FoldedValues::hasMixedCase)
+                  .thenComparingInt(String::length));
       return new FoldedValue(best, mentions, first, last);
     }
   }
@@ -67,10 +75,15 @@ public final class FoldedValues {
 
   /** The commonest first, and among those the latest. */
   List<FoldedValue> best(int most) {
-    return byHash.values().stream().map(Tally::folded).sorted(FoldedValue.BEST_FIRST).limit(most).toList();
+    return byHash.values().stream()
+        .map(Tally::folded)
+        .sorted(FoldedValue.BEST_FIRST)
+        .limit(most)
+        .toList();
   }
 
   private static boolean hasMixedCase(String text) {
-    return text.chars().anyMatch(Character::isLowerCase) && text.chars().anyMatch(Character::isUpperCase);
+    return text.chars().anyMatch(Character::isLowerCase)
+        && text.chars().anyMatch(Character::isUpperCase);
   }
 }

@@ -2,12 +2,12 @@ package coref.query.profile;
 
 import coref.inference.schema.EntityIds;
 import coref.model.mentions.Mention;
+import coref.query.SnapshotReader.EntityListing;
+import coref.query.SnapshotReader.EntitySample;
 import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
 import java.util.Comparator;
 import java.util.List;
-import coref.query.SnapshotReader.EntitySample;
-import coref.query.SnapshotReader.EntityListing;
 
 /**
  * A page of an entity's mentions by their dates, the earliest first and the undated last.
@@ -25,11 +25,19 @@ public record Timeline(EntityListing listing, boolean sampled) {
       throw PageCursor.refused();
     }
     long from = cursor == null ? 0 : cursor.position();
-    List<Mention> page = sample.mentions().stream()
+    List<Mention> page =
+        sample.mentions().stream()
             .map(mention -> new Dated(FilingDate.of(mention), mention))
-            .sorted(Comparator.comparing(Dated::date, Comparator.nullsLast(Comparator.<String>naturalOrder())).thenComparing(dated -> dated.mention.id()))
-            .skip(from).limit(limit).map(Dated::mention).toList();
+            .sorted(
+                Comparator.comparing(
+                        Dated::date, Comparator.nullsLast(Comparator.<String>naturalOrder()))
+                    .thenComparing(dated -> dated.mention.id()))
+            .skip(from)
+            .limit(limit)
+            .map(Dated::mention)
+            .toList();
     PageCursor next = from + limit < size ? new PageCursor(epoch, listing, from + limit) : null;
-    return new Timeline(new EntityListing(sample.entity(), new ResultPage<>(page, next)), sample.isPartial());
+    return new Timeline(
+        new EntityListing(sample.entity(), new ResultPage<>(page, next)), sample.isPartial());
   }
 }

@@ -10,9 +10,8 @@ import java.util.Optional;
 /** An entity as a list of results shows it, if it has all of the terms. */
 public record EntityPreviewQuery(long key, long[] terms)
     implements ShardQuery<Optional<EntityPreviewQuery.Answer>> {
-/** {@code counts} says for each term how many mentions have it. */
-public record Answer(EntityPreview entity, long[] counts) {}
-
+  /** {@code counts} says for each term how many mentions have it. */
+  public record Answer(EntityPreview entity, long[] counts) {}
 
   @Override
   public Kind kind() {
@@ -33,7 +32,7 @@ public record Answer(EntityPreview entity, long[] counts) {}
     EntityProfile profile = new EntityProfile(shard.rows(), key);
     if (profile.hasAll(terms)) {
       profile.preview().writeTo(out.varint(1));
-out.longs(profile.countsOf(terms));
+      out.longs(profile.countsOf(terms));
     } else {
       out.varint(0);
     }
@@ -41,6 +40,8 @@ out.longs(profile.countsOf(terms));
 
   @Override
   public Optional<Answer> readAnswer(ByteReader in) {
-    return in.count() == 0 ? Optional.empty() : Optional.of(new Answer(EntityPreview.readFrom(in), in.longs()));
+    return in.count() == 0
+        ? Optional.empty()
+        : Optional.of(new Answer(EntityPreview.readFrom(in), in.longs()));
   }
 }

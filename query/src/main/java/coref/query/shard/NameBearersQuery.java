@@ -9,8 +9,12 @@ import coref.query.postings.PostingList;
 import coref.query.postings.PostingTables;
 import java.util.ArrayList;
 import java.util.List;
-/** Those of some entities that have a name, as a {@link PostingsQuery} with these terms has them. */
-public record NameBearersQuery(long key, long[] entities, long[] terms) implements ShardQuery<List<Posting>> {
+
+/**
+ * Those of some entities that have a name, as a {@link PostingsQuery} with these terms has them.
+ */
+public record NameBearersQuery(long key, long[] entities, long[] terms)
+    implements ShardQuery<List<Posting>> {
   @Override
   public Kind kind() {
     return Kind.NAME_BEARERS;
@@ -35,7 +39,11 @@ public record NameBearersQuery(long key, long[] entities, long[] terms) implemen
         found.add(new Posting(entity, mentions));
       }
     }
-    Posting.writeAll(found.isEmpty() || terms.length == 0 ? found : new NamePostingList(shard.rows(), key).asCandidates(found, terms), out);
+    Posting.writeAll(
+        found.isEmpty() || terms.length == 0
+            ? found
+            : new NamePostingList(shard.rows(), key).asCandidates(found, terms),
+        out);
   }
 
   @Override

@@ -9,8 +9,10 @@ import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingRange;
 import coref.query.postings.PostingTables;
+
 /** The next members of a list. With terms, a name's list may leave out entities that lack one. */
-public record PostingsQuery(PostingTables tables, long key, ListPlace after, long[] terms, int limit)
+public record PostingsQuery(
+    PostingTables tables, long key, ListPlace after, long[] terms, int limit)
     implements ShardQuery<PostingsQuery.Answer> {
   /** {@code size} and {@code marked} are of the whole list. */
   public record Answer(PostingRange range, long size, boolean marked) {}
@@ -31,13 +33,19 @@ public record PostingsQuery(PostingTables tables, long key, ListPlace after, lon
   }
 
   static PostingsQuery readFrom(ByteReader in) {
-    return new PostingsQuery(PostingTables.valueOf(in.string()), in.fixed64(), ListPlace.readFrom(in), in.longs(), in.count());
+    return new PostingsQuery(
+        PostingTables.valueOf(in.string()),
+        in.fixed64(),
+        ListPlace.readFrom(in),
+        in.longs(),
+        in.count());
   }
 
   @Override
   public void answer(ShardLookup shard, ByteWriter out) {
     PostingList list = new PostingList(shard.rows(), tables, key);
-    PostingRange range = tables == PostingTables.NAMES && terms.length > 0
+    PostingRange range =
+        tables == PostingTables.NAMES && terms.length > 0
             ? new NamePostingList(shard.rows(), key).candidates(after, terms, limit)
             : list.after(after, limit);
     Posting.writeAll(range.postings(), out);
@@ -47,6 +55,9 @@ public record PostingsQuery(PostingTables tables, long key, ListPlace after, lon
 
   @Override
   public Answer readAnswer(ByteReader in) {
-    return new Answer(new PostingRange(Posting.readAll(in), ListPlace.readFrom(in)), in.varint(), in.count() == 1);
+    return new Answer(
+        new PostingRange(Posting.readAll(in), ListPlace.readFrom(in)),
+        in.varint(),
+        in.count() == 1);
   }
 }

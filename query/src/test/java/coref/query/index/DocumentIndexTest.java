@@ -1,5 +1,7 @@
 package coref.query.index;
 
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.dataflow.Sharding;
 import coref.inference.schema.IndexTables;
@@ -9,7 +11,7 @@ import coref.query.postings.PostingTables;
 import java.util.Map;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
+
 final class DocumentIndexTest {
   @Test
   void aFilingThatNoShardCouldTakeIsCutShortAndItsMentionsCanStillLeave() {
@@ -27,7 +29,8 @@ final class DocumentIndexTest {
 
   /** Sends as one of very many shards would. */
   private static void change(InMemoryWorkers workers, Mention before, Mention after) {
-    workers.run((shard, exchange, counters) -> {
+    workers.run(
+        (shard, exchange, counters) -> {
           DocumentIndex index = new DocumentIndex(exchange, new Sharding(Sharding.BUCKETS));
           LongStream.range(0, 1000).forEach(handle -> index.send(handle, before, after));
         });

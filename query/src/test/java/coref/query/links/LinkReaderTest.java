@@ -1,9 +1,17 @@
 package coref.query.links;
 
+import static coref.model.mentions.Mention.Type.COMPANY;
+import static coref.model.mentions.Mention.Type.PERSON;
+import static coref.query.ScriptedCorpus.entity;
+import static org.assertj.core.api.Assertions.assertThat;
+
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.model.mentions.Mention;
 import coref.query.ScriptedCorpus;
+import coref.query.links.DocumentReader.DocumentPage;
+import coref.query.links.LinkReader.LinkPage;
+import coref.query.links.LinkReader.LinkRequest;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
@@ -11,13 +19,6 @@ import java.util.Random;
 import java.util.stream.IntStream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.Test;
-import static org.assertj.core.api.Assertions.assertThat;
-import static coref.model.mentions.Mention.Type.COMPANY;
-import static coref.model.mentions.Mention.Type.PERSON;
-import static coref.query.ScriptedCorpus.entity;
-import coref.query.links.DocumentReader.DocumentPage;
-import coref.query.links.LinkReader.LinkPage;
-import coref.query.links.LinkReader.LinkRequest;
 
 final class LinkReaderTest {
   private final ScriptedCorpus corpus = new ScriptedCorpus(8);
@@ -33,18 +34,29 @@ final class LinkReaderTest {
     for (int epoch = 0; epoch < 4; epoch++) {
       for (int i = 0; i < 600; i++) {
         String doc = i % 9 == 0 ? null : "f" + Math.max(0, random.nextInt(80) - 40);
-        corpus.put(new Mention("m" + random.nextInt(900), doc, PERSON, "Ann Lee", Map.of(), null), entity(random.nextInt(50)));
+        corpus.put(
+            new Mention("m" + random.nextInt(900), doc, PERSON, "Ann Lee", Map.of(), null),
+            entity(random.nextInt(50)));
       }
       DocumentReader reader = new DocumentReader(corpus.publish());
       for (String doc : List.of("f0", "f1", "f2")) {
         List<String> listed = new ArrayList<>();
         DocumentPage page = null;
         do {
-          page = reader.read(doc, 7, page == null ? null : page.mentions().next()).join().orElseThrow();
+          page =
+              reader
+                  .read(doc, 7, page == null ? null : page.mentions().next())
+                  .join()
+                  .orElseThrow();
           page.mentions().items().forEach(it -> listed.add(it.mention().id() + it.entity()));
         } while (page.mentions().next() != null);
-        assertThat(listed).hasSize((int) page.size()).containsExactlyInAnyOrderElementsOf(
-                corpus.mentions.values().stream().filter(it -> doc.equals(it.doc())).map(it -> it.id() + EntityIds.format(corpus.entityOf.get(it.id()))).toList());
+        assertThat(listed)
+            .hasSize((int) page.size())
+            .containsExactlyInAnyOrderElementsOf(
+                corpus.mentions.values().stream()
+                    .filter(it -> doc.equals(it.doc()))
+                    .map(it -> it.id() + EntityIds.format(corpus.entityOf.get(it.id())))
+                    .toList());
       }
     }
     for (String id : List.copyOf(corpus.mentions.keySet())) {
@@ -91,12 +103,23 @@ final class LinkReaderTest {
   /** Those from 100 on are companies. */
   private void file(String doc, int... entities) {
     for (int entity : entities) {
-      corpus.put(new Mention("m" + corpus.mentions.size(), doc, entity < 100 ? PERSON : COMPANY, "N" + entity, Map.of(), null), entity(entity));
+      corpus.put(
+          new Mention(
+              "m" + corpus.mentions.size(),
+              doc,
+              entity < 100 ? PERSON : COMPANY,
+              "N" + entity,
+              Map.of(),
+              null),
+          entity(entity));
     }
   }
 
   private LinkPage links(int entity, Mention.Type type, String other) {
-    return new LinkReader(corpus.publish(), Runnable::run).read(new LinkRequest(id(entity), type, other, 10, null)).join().orElseThrow();
+    return new LinkReader(corpus.publish(), Runnable::run)
+        .read(new LinkRequest(id(entity), type, other, 10, null))
+        .join()
+        .orElseThrow();
   }
 
   private static List<String> described(LinkPage page) {

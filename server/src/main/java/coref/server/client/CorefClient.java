@@ -281,6 +281,19 @@ public final class CorefClient {
     return call(path, request);
   }
 
+  /** Sends lines of NDJSON to be answered from a snapshot, and returns the answer's lines. */
+  List<JsonNode> postLines(String path, byte[] lines) throws IOException, InterruptedException {
+    HttpRequest.Builder request =
+        HttpRequest.newBuilder()
+            .header("Content-Type", "application/x-ndjson")
+            .POST(BodyPublishers.ofByteArray(lines));
+    HttpResponse<byte[]> response = send(path, request, ResponseReceiver.inMemory());
+    if (response.headers().firstValue(SnapshotSelector.HEADER).isEmpty()) {
+      throw notOurs(response);
+    }
+    return EXACT.forType(JsonNode.class).<JsonNode>readValues(response.body()).readAll();
+  }
+
   public JsonNode put(String path, Map<String, ?> body) throws IOException, InterruptedException {
     HttpRequest.Builder request =
         HttpRequest.newBuilder().PUT(BodyPublishers.ofByteArray(JSON.writeValueAsBytes(body)));

@@ -1,7 +1,5 @@
 package coref.server.gateway;
 
-import coref.server.gateway.analysis.LinkEndpoints;
-import coref.server.gateway.analysis.ProfileEndpoints;
 import static coref.server.gateway.http.Right.ADMIN;
 import static coref.server.gateway.http.Right.ANY;
 import static coref.server.gateway.http.Right.DECIDE;
@@ -16,6 +14,9 @@ import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.access.Authenticator;
 import coref.server.gateway.access.UserCache;
+import coref.server.gateway.analysis.LinkEndpoints;
+import coref.server.gateway.analysis.MatchEndpoint;
+import coref.server.gateway.analysis.ProfileEndpoints;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.HealthMetrics;
@@ -108,16 +109,18 @@ public final class Gateway implements AutoCloseable {
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, uploads, blocking);
     base = new BaseEndpoints(deployment, limits, epochs, uploads, audit);
     LinkEndpoints links = new LinkEndpoints(queries, scoringExecutor.executor());
-ProfileEndpoints profiles = new ProfileEndpoints(queries, scoringExecutor.executor());
-StaticPages pages = new StaticPages();
+    ProfileEndpoints profiles = new ProfileEndpoints(queries, scoringExecutor.executor());
+    MatchEndpoint matches = new MatchEndpoint(epochs, uploads, queries, scoringExecutor);
+    StaticPages pages = new StaticPages();
     routes =
         List.of(
             Route.get("/v1/mentions/{id}", READ, queries::mention),
             Route.get("/v1/entities/{id}", READ, profiles::entity),
-Route.get("/v1/entities/{id}/profile", READ, profiles::profile),
-Route.get("/v1/entities/{id}/links", READ, links::links),
-Route.get("/v1/documents/{id}", READ, links::document),
+            Route.get("/v1/entities/{id}/profile", READ, profiles::profile),
+            Route.get("/v1/entities/{id}/links", READ, links::links),
+            Route.get("/v1/documents/{id}", READ, links::document),
             Route.get("/v1/search", READ, queries::search),
+            Route.post(MatchEndpoint.PATH, READ, matches::post),
             Route.get("/v1/conflicts", READ, queries::conflicts),
             Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),
             Route.get("/v1/changes", READ, new ChangeFeedEndpoint(epochs, queries)::list),

@@ -501,8 +501,10 @@ class AnalystEndpointsTest {
   @Test
   void reconciliationRefusesWhatItCannotAnswerAndPassesOverAnEmptyRow() throws Exception {
     String byNumber = "{\"properties\":[{\"pid\":\"identifier\",\"v\":42886869}]}";
-    assertThat(reconcile(byNumber).at("/q/result/0/id")).isEqualTo(fixture.get("/v1/mentions/m2").json().path("entity"));
-assertThat(reconcile(byNumber.replace("identifier", "city")).path("detail").asText()).contains("\"q\" has no name");
+    assertThat(reconcile(byNumber).at("/q/result/0/id"))
+        .isEqualTo(fixture.get("/v1/mentions/m2").json().path("entity"));
+    assertThat(reconcile(byNumber.replace("identifier", "city")).path("detail").asText())
+        .contains("\"q\" has no name");
     String byId = "{\"query\":\"Apex\",\"properties\":[{\"pid\":\"org\",\"v\":[{\"id\":\"Q1\"}]}]}";
     assertThat(reconcile(byId).path("detail").asText()).contains("an \"id\" but no \"name\"");
     assertThat(reconcile("{\"query\":\" \"}").required("q").required("result")).isEmpty();

@@ -19,7 +19,6 @@ import coref.server.gateway.http.ProblemException;
 import coref.store.AccessStore;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.io.UncheckedIOException;
 import java.time.Instant;
 import java.util.ArrayList;
 import java.util.Collection;
@@ -55,12 +54,16 @@ public final class AuditTrail implements AutoCloseable {
   private static final int RECORD_BYTES = 16 << 10;
   private static final int TIMEOUT_SECONDS = 8;
   private static final int MAX_WAITING_READS = 10_000;
-  /** A filing's id is erased with its mentions, and the trail is kept, so it has only the entities. */
-private static final String DOCUMENT = "/v1/documents/{id}";
 
-private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile");
-  private static final Set<String> READS_OF_ENTITIES =
-      Set.of(DOCUMENT, "/v1/entities/{id}", "/v1/entities/{id}/links", "/v1/entities/{id}/profile", "/v1/mentions/{id}", "/v1/mentions/{id}/explanation");
+  /**
+   * A filing's id is erased with its mentions, and the trail is kept, so it has only the entities.
+   */
+  private static final String DOCUMENT = "/v1/documents/{id}";
+
+  private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile", "/v1/matches");
+
+  /** An answer with more entities, as that of a screening, takes several entries. */
+  private static final int ENTITIES_PER_ENTRY = 1000;
 
   private record WaitingRead(byte[] entry, CompletableFuture<Void> stored) {}
 
@@ -141,13 +144,22 @@ private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile"
     if (request.argument() != null && !route.equals(DOCUMENT)) {
       details.put("id", request.argument());
     }
-    boolean isSearch = SEARCHES.contains(route);
-    if (isSearch || READS_OF_ENTITIES.contains(route)) {
-      details.put("entities", entitiesIn(route, reply));
+    String action = SEARCHES.contains(route) ? "search" : "read";
+    if (!AnsweredEntities.areShownBy(route)) {
+      return enqueue(entry(request, action, details));
     }
-    WaitingRead read =
-        new WaitingRead(
-            entry(request, isSearch ? "search" : "read", details), new CompletableFuture<>());
+    List<String> entities = AnsweredEntities.in(route, reply.body());
+    List<CompletableFuture<Void>> stored = new ArrayList<>();
+    for (int from = 0; from == 0 || from < entities.size(); from += ENTITIES_PER_ENTRY) {
+      details.put(
+          "entities", entities.subList(from, Math.min(entities.size(), from + ENTITIES_PER_ENTRY)));
+      stored.add(enqueue(entry(request, action, details)));
+    }
+    return CompletableFuture.allOf(stored.toArray(CompletableFuture[]::new));
+  }
+
+  private CompletableFuture<Void> enqueue(byte[] entry) {
+    WaitingRead read = new WaitingRead(entry, new CompletableFuture<>());
     if (!waitingReads.offer(read)) {
       throw cannotLog();
     }
@@ -162,29 +174,6 @@ private static final Set<String> SEARCHES = Set.of("/v1/search", "/v1/reconcile"
   private static ProblemException cannotLog() {
     return ProblemException.unavailable(
         "Searches are logged, and this node cannot write to the audit trail; ask another node.");
-  }
-
-  /** As the answer has them, since a request may give a retired id, or a mention's. */
-  private static List<String> entitiesIn(String route, ApiResponse reply) {
-    try {
-      JsonNode answer = JSON.readTree(reply.body());
-      List<JsonNode> ids = new ArrayList<>(List.of(answer.path("id"), answer.path("entity")));
-      answer.path("entities").forEach(hit -> ids.add(hit.path("id")));
-      answer.path("alternatives").forEach(other -> ids.add(other.path("entity")));
-      ids.add(answer.path("shared_with").path("id"));
-answer.path("links").forEach(link -> ids.add(link.path("entity").path("id")));
-if (route.equals(DOCUMENT)) {
-ids.clear();
-answer.path("mentions").forEach(named -> ids.add(named.path("entity")));
-}
-// Elsewhere, a "result" at that depth is a mention's own field.
-      if (route.equals("/v1/reconcile")) {
-        answer.forEach(query -> query.path("result").forEach(it -> ids.add(it.path("id"))));
-      }
-      return ids.stream().filter(JsonNode::isTextual).map(JsonNode::textValue).distinct().toList();
-    } catch (IOException e) {
-      throw new UncheckedIOException(e);
-    }
   }
 
   private void flush() {

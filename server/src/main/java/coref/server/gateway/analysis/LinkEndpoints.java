@@ -4,7 +4,10 @@ import com.fasterxml.jackson.core.JsonGenerator;
 import coref.model.mentions.MentionJson;
 import coref.query.SnapshotReader;
 import coref.query.links.DocumentReader;
+import coref.query.links.DocumentReader.DocumentPage;
 import coref.query.links.LinkReader;
+import coref.query.links.LinkReader.LinkPage;
+import coref.query.links.LinkReader.LinkRequest;
 import coref.query.results.PageCursor;
 import coref.server.gateway.endpoints.QueryEndpoints;
 import coref.server.gateway.http.ApiRequest;
@@ -13,9 +16,6 @@ import java.io.IOException;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
-import coref.query.links.DocumentReader.DocumentPage;
-import coref.query.links.LinkReader.LinkPage;
-import coref.query.links.LinkReader.LinkRequest;
 
 /** Whom a filing names, and who is named together with an entity. */
 public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
@@ -27,20 +27,33 @@ public record LinkEndpoints(QueryEndpoints queries, Executor executor) {
   public CompletableFuture<ApiResponse> document(ApiRequest request) {
     int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     PageCursor cursor = QueryEndpoints.cursor(request);
-    return queries.<DocumentPage>answer(request, cursor, limit,
+    return queries.<DocumentPage>answer(
+        request,
+        cursor,
+        limit,
         reader -> new DocumentReader(reader).read(request.argument(), limit, cursor),
         (page, json) -> writeDocument(request.argument(), page, json));
   }
 
   public CompletableFuture<ApiResponse> links(ApiRequest request) {
     String type = request.parameter("type");
-    LinkRequest wanted = new LinkRequest(request.argument(), type == null ? null : MentionJson.type(type), request.parameter("shared_with"),
-            request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT), QueryEndpoints.cursor(request));
-    return queries.answer(request, wanted.cursor(), QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
-        reader -> new LinkReader(reader, executor).read(wanted), LinkEndpoints::writeLinks);
+    LinkRequest wanted =
+        new LinkRequest(
+            request.argument(),
+            type == null ? null : MentionJson.type(type),
+            request.parameter("shared_with"),
+            request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT),
+            QueryEndpoints.cursor(request));
+    return queries.answer(
+        request,
+        wanted.cursor(),
+        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader -> new LinkReader(reader, executor).read(wanted),
+        LinkEndpoints::writeLinks);
   }
 
-  private static void writeDocument(String id, DocumentPage page, JsonGenerator json) throws IOException {
+  private static void writeDocument(String id, DocumentPage page, JsonGenerator json)
+      throws IOException {
     json.writeStringField("id", id);
     json.writeNumberField("size", page.size());
     json.writeBooleanField("sampled", !page.complete());

@@ -3,7 +3,9 @@ package coref.server.gateway.analysis;
 import com.fasterxml.jackson.core.JsonGenerator;
 import coref.model.mentions.BadInputException;
 import coref.query.SnapshotReader;
+import coref.query.SnapshotReader.EntitySample;
 import coref.query.profile.BestRecord;
+import coref.query.profile.FoldedValues.FoldedValue;
 import coref.query.profile.Timeline;
 import coref.query.results.PageCursor;
 import coref.server.gateway.endpoints.QueryEndpoints;
@@ -16,13 +18,16 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.function.Function;
-import coref.query.profile.FoldedValues.FoldedValue;
-import coref.query.SnapshotReader.EntitySample;
 
 /** An entity's best record, and its mentions by date. */
 public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
   public CompletableFuture<ApiResponse> profile(ApiRequest request) {
-    return queries.answer(request, null, QueryEndpoints.EXPENSIVE_QUERY_ITEMS, reader -> fromSample(request, reader, BestRecord::of), ProfileEndpoints::writeRecord);
+    return queries.answer(
+        request,
+        null,
+        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader -> fromSample(request, reader, BestRecord::of),
+        ProfileEndpoints::writeRecord);
   }
 
   /** The timeline, or without {@code order} the usual listing. */
@@ -36,16 +41,26 @@ public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
     }
     int limit = request.limit(QueryEndpoints.DEFAULT_PAGE_SIZE, SnapshotReader.MAX_LIMIT);
     PageCursor cursor = QueryEndpoints.cursor(request);
-    return queries.<Timeline>answer(request, cursor, QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
-        reader -> fromSample(request, reader, sample -> Timeline.of(sample, reader.shards().epoch(), limit, cursor)),
+    return queries.<Timeline>answer(
+        request,
+        cursor,
+        QueryEndpoints.EXPENSIVE_QUERY_ITEMS,
+        reader ->
+            fromSample(
+                request,
+                reader,
+                sample -> Timeline.of(sample, reader.shards().epoch(), limit, cursor)),
         (timeline, json) -> {
           json.writeBooleanField("sampled", timeline.sampled());
           QueryEndpoints.writeListing(timeline.listing(), json);
         });
   }
 
-  private <T> CompletableFuture<Optional<T>> fromSample(ApiRequest request, SnapshotReader reader, Function<EntitySample, T> result) {
-    return reader.sample(request.argument(), BestRecord.MAX_MENTIONS).thenApplyAsync(sample -> sample.map(result), executor);
+  private <T> CompletableFuture<Optional<T>> fromSample(
+      ApiRequest request, SnapshotReader reader, Function<EntitySample, T> result) {
+    return reader
+        .sample(request.argument(), BestRecord.MAX_MENTIONS)
+        .thenApplyAsync(sample -> sample.map(result), executor);
   }
 
   private static void writeRecord(BestRecord best, JsonGenerator json) throws IOException {
@@ -62,7 +77,8 @@ public record ProfileEndpoints(QueryEndpoints queries, Executor executor) {
     json.writeEndObject();
   }
 
-  private static void writeValues(String field, List<FoldedValue> values, JsonGenerator json) throws IOException {
+  private static void writeValues(String field, List<FoldedValue> values, JsonGenerator json)
+      throws IOException {
     json.writeArrayFieldStart(field);
     for (FoldedValue value : values) {
       json.writeStartObject();

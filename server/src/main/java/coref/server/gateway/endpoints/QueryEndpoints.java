@@ -1,14 +1,13 @@
 package coref.server.gateway.endpoints;
 
-import coref.query.SearchCursor;
-import coref.query.SearchPage;
 import com.fasterxml.jackson.core.JsonGenerator;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
+import coref.query.SearchCursor;
+import coref.query.SearchPage;
 import coref.query.SearchRequest;
 import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.EntityListing;
-import coref.query.SnapshotReader.SearchHit;
 import coref.query.index.EntityPreview;
 import coref.query.results.Conflict;
 import coref.query.results.PageCursor;
@@ -26,7 +25,6 @@ import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.TreeMap;
@@ -34,7 +32,9 @@ import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.function.Function;
 
-/** The analysts' questions: by mention, by entity, by name and by value, and the list of conflicts. */
+/**
+ * The analysts' questions: by mention, by entity, by name and by value, and the list of conflicts.
+ */
 public final class QueryEndpoints {
   public static final int DEFAULT_PAGE_SIZE = 100;
 
@@ -54,7 +54,8 @@ public final class QueryEndpoints {
   }
 
   /** Asks for something that a snapshot may not hold. */
-  public interface SnapshotQuery<T> extends Function<SnapshotReader, CompletableFuture<Optional<T>>> {}
+  public interface SnapshotQuery<T>
+      extends Function<SnapshotReader, CompletableFuture<Optional<T>>> {}
 
   private final Deployment deployment;
   private final SnapshotSelector epochs;
@@ -92,9 +93,13 @@ public final class QueryEndpoints {
     SearchRequest query = query(request);
     String text = request.parameter("cursor");
     SearchCursor cursor = text == null ? null : SearchCursor.parse(text);
-    SnapshotQuery<SearchPage> question = reader -> reader.search(query, cursor).thenApply(Optional::of);
-    SnapshotSelector.SnapshotHandler reading = reading(request, query.limit(), question, QueryEndpoints::writeHits);
-    return cursor == null ? epochs.readLatest(reading) : epochs.readWholeAt(cursor.epoch(), reading);
+    SnapshotQuery<SearchPage> question =
+        reader -> reader.search(query, cursor).thenApply(Optional::of);
+    SnapshotSelector.SnapshotHandler reading =
+        reading(request, query.limit(), question, QueryEndpoints::writeHits);
+    return cursor == null
+        ? epochs.readLatest(reading)
+        : epochs.readWholeAt(cursor.epoch(), reading);
   }
 
   public CompletableFuture<ApiResponse> conflicts(ApiRequest request) {
@@ -151,7 +156,7 @@ public final class QueryEndpoints {
     return asked.get();
   }
 
-  SnapshotReader reader(Manifest snapshot) {
+  public SnapshotReader reader(Manifest snapshot) {
     epochs.requireUpgraded(snapshot);
     return new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
   }

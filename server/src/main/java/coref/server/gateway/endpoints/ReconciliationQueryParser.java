@@ -1,6 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import coref.query.SearchRequest;
 import com.fasterxml.jackson.core.JacksonException;
 import com.fasterxml.jackson.databind.DeserializationFeature;
 import com.fasterxml.jackson.databind.JsonNode;
@@ -10,6 +9,7 @@ import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.query.Reconciler;
 import coref.query.Reconciler.ReconciliationRow;
+import coref.query.SearchRequest;
 import coref.server.gateway.http.ProblemException;
 import java.util.LinkedHashMap;
 import java.util.LinkedHashSet;
@@ -66,10 +66,16 @@ final class ReconciliationQueryParser {
           .forEach(value -> values.computeIfAbsent(key, k -> new LinkedHashSet<>()).add(value));
     }
     String name = query.path("query").asText("");
-    if (name.isBlank() && !values.isEmpty() && values.entrySet().stream().noneMatch(it -> SearchRequest.canFindAlone(Map.of(it.getKey(), String.join(";", it.getValue()))))) {
+    if (name.isBlank()
+        && !values.isEmpty()
+        && values.entrySet().stream()
+            .noneMatch(
+                it ->
+                    SearchRequest.canFindAlone(
+                        Map.of(it.getKey(), String.join(";", it.getValue()))))) {
       throw new BadInputException(
           ("The query \"%s\" has no name, and no identifier, phone, email or address:"
- + " give the name in \"query\", or leave the row out.")
+                  + " give the name in \"query\", or leave the row out.")
               .formatted(queryKey));
     }
     Map<String, List<String>> attrs = new TreeMap<>();

@@ -1,6 +1,5 @@
 package coref.server.gateway.endpoints;
 
-import java.util.concurrent.Executor;
 import coref.query.EntitySummaryCache;
 import coref.query.MentionScorer;
 import coref.query.SnapshotReader;
@@ -11,6 +10,7 @@ import coref.store.snapshot.Manifest;
 import coref.store.worker.BlobModelStore;
 import java.time.Duration;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
 import java.util.function.Function;
 
 /**
@@ -34,7 +34,7 @@ public final class ScoringExecutor implements AutoCloseable {
   }
 
   /** The snapshot has to have a model, which it does once it has a mention. */
-  <T> CompletableFuture<T> with(
+  public <T> CompletableFuture<T> with(
       Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
     SnapshotReader reader = queries.reader(snapshot);
     String address = snapshot.resolution().model().address();
@@ -46,9 +46,12 @@ public final class ScoringExecutor implements AutoCloseable {
   }
 
   /** For other work that is too long for an event loop. */
-public Executor executor() { return pool::execute; }
+  public Executor executor() {
+    return pool::execute;
+  }
 
-@Override public void close() {
+  @Override
+  public void close() {
     pool.close();
   }
 }

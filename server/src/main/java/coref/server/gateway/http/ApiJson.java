@@ -47,7 +47,7 @@ public final class ApiJson {
     return new BadInputException("expected one JSON object, as /openapi.json describes it");
   }
 
-  static byte[] object(FieldWriter fields) {
+  public static byte[] object(FieldWriter fields) {
     ByteArrayOutputStream bytes = new ByteArrayOutputStream(1024);
     try (JsonGenerator json = MAPPER.createGenerator(bytes)) {
       json.writeStartObject();

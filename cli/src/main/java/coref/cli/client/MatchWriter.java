@@ -1,0 +1,74 @@
+package coref.cli.client;
+
+import static java.util.stream.Collectors.joining;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.model.mentions.Mention;
+import coref.server.client.MatchClient;
+import java.io.IOException;
+import java.io.Writer;
+import java.util.List;
+import java.util.Locale;
+import java.util.regex.Pattern;
+import java.util.stream.Stream;
+
+/** Writes the matches of a screening: the API's lines, or a table that is safe in a spreadsheet. */
+final class MatchWriter implements MatchClient.AnswerConsumer {
+  /**
+   * A spreadsheet runs a cell that starts so, and one that splits at other marks finds such cells.
+   */
+  private static final Pattern FORMULA_START = Pattern.compile("(?<=^|;)(?=[ \"]*[-=+@－＝＋＠])");
+
+  private static final List<String> COLUMNS =
+      List.of("id", "name", "rank", "entity", "entity_name", "size", "confidence", "name_score");
+
+  private final Writer out;
+
+  /** Null for NDJSON. */
+  private final String separator;
+
+  private long rows;
+  private long matched;
+
+  /** The end of the file's name says which format it has. */
+  MatchWriter(Writer out, String fileName) throws IOException {
+    String name = fileName.toLowerCase(Locale.ROOT);
+    this.out = out;
+    this.separator = name.endsWith(".csv") ? "," : name.endsWith(".tsv") ? "\t" : null;
+    if (separator != null) {
+      out.write(String.join(separator, COLUMNS) + "\n");
+    }
+  }
+
+  @Override
+  public void accept(Mention row, JsonNode answer) throws IOException {
+    JsonNode matches = answer.path("matches");
+    rows++;
+    matched += matches.isEmpty() ? 0 : 1;
+    if (separator == null) {
+      out.write(answer + "\n");
+      return;
+    }
+    // A row without a match gets a line too, which shows that it was screened.
+    for (int i = 0; i < Math.max(1, matches.size()); i++) {
+      JsonNode match = matches.path(i);
+      Stream<String> cells =
+          Stream.concat(
+              Stream.of(row.id(), row.name(), matches.isEmpty() ? "" : Integer.toString(i + 1)),
+              Stream.of("/entity/id", "/entity/name", "/entity/size", "/confidence", "/name_score")
+                  .map(field -> match.at(field).asText()));
+      out.write(cells.map(MatchWriter::cell).collect(joining(separator, "", "\n")));
+    }
+  }
+
+  String summary() {
+    return "Screened %d rows; %d have a candidate.".formatted(rows, matched);
+  }
+
+  private static String cell(String text) {
+    String inert = FORMULA_START.matcher(text.replaceAll("\\p{Cc}", " ")).replaceAll("'");
+    return inert.contains(",") || inert.contains("\"")
+        ? '"' + inert.replace("\"", "\"\"") + '"'
+        : inert;
+  }
+}

@@ -1,0 +1,74 @@
+"""The call of `Client` that screens a list."""
+
+import json
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+
+from .errors import BadInput, Refused
+from .inputs import Input, lines_of
+from .reading import Reader
+from .records import Entity, Json, parse
+
+# Few enough that a busy service answers before it is taken for silent.
+_REQUEST_ROWS = 250
+_REQUEST_BYTES = 1 << 19
+
+
+@dataclass(frozen=True)
+class Match:
+    """`confidence` is the model's probability, at most 0.99. `name_score` is 100 for the very name."""
+
+    entity: Entity
+    confidence: float
+    name_score: int
+    terms: Mapping[str, int]
+    estimated: bool
+
+
+@dataclass(frozen=True)
+class Screened:
+    """A row's id, and its matches, the best first."""
+
+    id: str
+    matches: list[Match]
+
+
+class Screening(Reader):
+    def match(self, rows: Input, *, limit: int = 5) -> list[Screened]:
+        """The entities that each row may be about. It takes what `ingest` takes, and stores nothing."""
+        screened: list[Screened] = []
+        with lines_of(rows, None) as lines:
+            for batch in _batches(lines):
+                screened += self._screen(batch, limit, len(screened))
+        return screened
+
+    def _screen(self, batch: list[bytes], limit: int, before: int) -> list[Screened]:
+        try:
+            answer = self._transport.send("POST", "/v1/matches", {"limit": limit}, b"\n".join(batch))
+        except BadInput as refusal:
+            if not (errors := refusal.problem.get("errors")):
+                raise
+            detail = f"The row at index {before + errors[0]['line'] - 1}: {errors[0]['detail']}."
+            raise BadInput(detail, refusal.status, refusal.problem) from None
+        lines = answer.body.splitlines()
+        if "Coref-Epoch" not in answer.headers or len(lines) != len(batch):
+            raise Refused(f"{answer.url} did not answer as coref does; check the URL.", answer.status, {})
+        return [_screened(json.loads(line), int(answer.headers["Coref-Epoch"])) for line in lines]
+
+
+def _screened(line: Json, epoch: int) -> Screened:
+    matches = (match | {"entity": parse(Entity, {"epoch": epoch, **match["entity"]})} for match in line["matches"])
+    return Screened(line["id"], [parse(Match, match) for match in matches])
+
+
+def _batches(lines: Iterable[bytes]) -> Iterator[list[bytes]]:
+    batch: list[bytes] = []
+    size = 0
+    for line in lines:
+        batch.append(line)
+        size += len(line)
+        if len(batch) == _REQUEST_ROWS or size >= _REQUEST_BYTES:
+            yield batch
+            batch, size = [], 0
+    if batch:
+        yield batch

@@ -1,0 +1,59 @@
+package coref.query.screening;
+
+import coref.inference.dataflow.Sharding;
+import coref.model.mentions.Mention;
+import coref.query.index.NameIndexKey;
+import coref.query.names.SearchName;
+import coref.query.names.WeightedName;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Set;
+
+/** Where the name index may have a name's aliases. Each anchor is a question to one shard. */
+final class AliasAnchors {
+  private static final int MAX_WORDS = 4;
+  private static final int MIN_ACRONYM = 3;
+
+  private AliasAnchors() {}
+
+  static Set<NameIndexKey> of(WeightedName reading, Mention.Type type, Sharding sharding) {
+    SearchName name = reading.name();
+    List<String> all = name.words();
+    Set<NameIndexKey> anchors = new LinkedHashSet<>(NameIndexKey.keysToSearch(name, sharding));
+    anchors.removeIf(anchor -> all.contains(anchor.text()));
+    List<String> words =
+        new ArrayList<>(
+            name.majorWords().stream()
+                .distinct()
+                .sorted(Comparator.comparingDouble(word -> -reading.weightOf(word)))
+                .limit(MAX_WORDS)
+                .toList());
+    // A shorter name in another romanization has no word in common with this one.
+    for (String leftOut : words.size() > 2 ? words : List.<String>of()) {
+      List<String> rest = new ArrayList<>(all);
+      rest.remove(leftOut);
+      anchors.addAll(NameIndexKey.keysOfSounds(new SearchName(rest)));
+    }
+    boolean company = type == Mention.Type.COMPANY;
+    if (words.size() > 1) {
+      // A company's first words are often run together, and a person's last.
+      int first = company ? 0 : all.size() - 2;
+      words.add(all.get(first) + all.get(first + 1));
+    }
+    if (company && reading.acronym().length() >= MIN_ACRONYM) {
+      words.add(reading.acronym());
+      anchors.addAll(NameIndexKey.keysOfSounds(new SearchName(List.of(reading.acronym()))));
+    }
+    for (int part = 0; part < sharding.keyParts(); part++) {
+      for (String word : words) {
+        anchors.add(new NameIndexKey(word, part));
+      }
+      if (company) {
+        anchors.add(NameIndexKey.ofLoneWordsBeginningLike(name.outerWord(true), part));
+      }
+    }
+    return anchors;
+  }
+}

@@ -1,0 +1,152 @@
+package coref.query.screening;
+
+import coref.model.features.AttributeKeys;
+import coref.model.features.MentionAttributes;
+import coref.model.mentions.Mention;
+import coref.query.CompletableFutures;
+import coref.query.MatchProbability;
+import coref.query.MentionScorer;
+import coref.query.MentionScorer.EntityScore;
+import coref.query.Reconciler;
+import coref.query.SearchRequest;
+import coref.query.SnapshotReader;
+import coref.query.SnapshotReader.SearchHit;
+import coref.query.index.AttributeTerms;
+import coref.query.names.SearchName;
+import coref.query.names.WeightedName;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.function.ToIntFunction;
+
+/**
+ * Finds the entities that one row of a list may be about. A missed match does more harm here than a
+ * false one, so an entity with a like name is kept even if the model would never join the two.
+ *
+ * @param executor compares the names
+ */
+public record Screener(SnapshotReader reader, MentionScorer scorer, Executor executor) {
+  public static final int MAX_MATCHES = 20;
+
+  /** So many more are scored than are asked for, since rivals lower a match's confidence. */
+  private static final int EXTRA_CANDIDATES = 5;
+
+  private static final int MAX_HOLDERS = 5;
+  private static final int MAX_NARROWING_KEYS = 4;
+  private static final List<String> NARROWING_FIRST =
+      List.of("birth_date", "postcode", "org", "city");
+
+  /** Names that are so alike differ by a typo or a minor word at most. */
+  private static final int NEAR_SCORE = 80;
+
+  private static final double MAX_CONFIDENCE = 0.99;
+
+  /**
+   * One entity that a row may be about.
+   *
+   * @param confidence in whole hundredths, so that those which the model rules out rank by their
+   *     names
+   * @param nameScore how alike the entity's nearest name is, from 0 to 100
+   */
+  public record Match(EntityScore fit, double confidence, int nameScore) {
+    private static final Comparator<Match> BEST_FIRST =
+        Comparator.comparingDouble(Match::confidence)
+            .thenComparingInt(Match::nameScore)
+            .thenComparingLong(match -> match.fit.gain())
+            .reversed();
+  }
+
+  /** The best first. */
+  public CompletableFuture<List<Match>> matches(Mention row, int limit) {
+    AliasFinder aliases = new AliasFinder(reader.shards(), scorer, row.type(), executor);
+    List<WeightedName> readings = aliases.readingsOf(row.name());
+    int most = limit + EXTRA_CANDIDATES;
+    return aliases
+        .find(readings, most)
+        .thenCompose(
+            named ->
+                CompletableFutures.all(
+                        furtherSearches(row, named, most).stream().map(this::find).toList())
+                    .thenCompose(
+                        found -> {
+                          found.forEach(
+                              some ->
+                                  some.forEach((id, score) -> named.merge(id, score, Math::max)));
+                          return scorer.entityScores(row, List.copyOf(named.keySet()));
+                        })
+                    .thenApply(fits -> rank(fits, named, name -> aliases.score(readings, name))))
+        .thenApply(matches -> matches.subList(0, Math.min(limit, matches.size())));
+  }
+
+  /**
+   * Finds the holders of the row's values. Where more entities have its name than can be scored,
+   * finds those that agree with it. Where no name is near, tries the typos that only a search sees.
+   */
+  private static List<SearchRequest> furtherSearches(
+      Mention row, Map<String, Integer> named, int most) {
+    Map<String, List<String>> attrs = new TreeMap<>();
+    MentionAttributes.of(row)
+        .forEach((key, value) -> attrs.put(key, AttributeTerms.partsOf(value)));
+    attrs.values().removeIf(List::isEmpty);
+    List<SearchRequest> searches = Reconciler.searchesByValue(row.type(), attrs, MAX_HOLDERS);
+    long near = named.values().stream().filter(score -> score >= NEAR_SCORE).count();
+    if (near == 0) {
+      searches.add(new SearchRequest(row.name(), row.type(), Map.of(), MAX_HOLDERS));
+    } else if (near == most) {
+      attrs.keySet().stream()
+          .sorted(
+              Comparator.comparing(key -> !NARROWING_FIRST.contains(AttributeKeys.identity(key))))
+          .limit(MAX_NARROWING_KEYS)
+          .forEach(
+              key ->
+                  searches.add(
+                      new SearchRequest(
+                          row.name(),
+                          row.type(),
+                          Map.of(key, attrs.get(key).get(0)),
+                          MAX_HOLDERS)));
+    }
+    return searches;
+  }
+
+  /** The entities, each with {@link SearchName#EXACT} if it has the very name, and otherwise 0. */
+  private CompletableFuture<Map<String, Integer>> find(SearchRequest search) {
+    return reader
+        .search(search)
+        .thenApply(
+            hits -> {
+              Map<String, Integer> found = new LinkedHashMap<>();
+              for (SearchHit hit : hits) {
+                found.put(
+                    hit.entity().id(),
+                    search.hasName() && hit.score() == SearchName.EXACT ? SearchName.EXACT : 0);
+              }
+              return found;
+            });
+  }
+
+  /** An entity whose name has no score yet gets that of its usual name. */
+  private static List<Match> rank(
+      List<EntityScore> fits, Map<String, Integer> named, ToIntFunction<String> nameScore) {
+    List<EntityScore> kept =
+        fits.stream()
+            .filter(fit -> fit.gain() > 0 || named.containsKey(fit.entity().id()))
+            .toList();
+    MatchProbability probability = new MatchProbability(kept);
+    List<Match> matches = new ArrayList<>();
+    for (EntityScore fit : kept) {
+      int known = named.getOrDefault(fit.entity().id(), 0);
+      double confidence = Math.min(MAX_CONFIDENCE, Math.floor(100 * probability.of(fit)) / 100);
+      matches.add(
+          new Match(
+              fit, confidence, known > 0 ? known : nameScore.applyAsInt(fit.entity().name())));
+    }
+    matches.sort(Match.BEST_FIRST);
+    return matches;
+  }
+}

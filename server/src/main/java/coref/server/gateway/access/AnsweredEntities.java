@@ -1,0 +1,65 @@
+package coref.server.gateway.access;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.MappingIterator;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import com.fasterxml.jackson.databind.ObjectReader;
+import coref.model.mentions.MentionJson;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.stream.Stream;
+
+/**
+ * Finds the entities that an answer shows, for the audit trail. They are taken from the answer,
+ * since a request may give a retired id, or a mention's.
+ */
+final class AnsweredEntities {
+  private static final ObjectReader JSON =
+      new ObjectMapper(MentionJson.factoryForAnswers()).readerFor(JsonNode.class);
+
+  /** By route, where its answers have entities' ids. A star stands for each item or field. */
+  private static final Map<String, List<String>> PLACES =
+      Map.of(
+          "/v1/search", List.of("entities/*/id"),
+          "/v1/reconcile", List.of("*/result/*/id"),
+          "/v1/matches", List.of("matches/*/entity/id"),
+          "/v1/entities/{id}", List.of("id"),
+          "/v1/entities/{id}/profile", List.of("id"),
+          "/v1/entities/{id}/links", List.of("id", "shared_with/id", "links/*/entity/id"),
+          "/v1/documents/{id}", List.of("mentions/*/entity"),
+          "/v1/mentions/{id}", List.of("entity"),
+          "/v1/mentions/{id}/explanation", List.of("entity", "alternatives/*/entity"));
+
+  private AnsweredEntities() {}
+
+  static boolean areShownBy(String route) {
+    return PLACES.containsKey(route);
+  }
+
+  /** The body is one JSON value, or one on each line. */
+  static List<String> in(String route, byte[] body) {
+    Set<String> ids = new LinkedHashSet<>();
+    try (MappingIterator<JsonNode> answers = JSON.readValues(body)) {
+      answers.forEachRemaining(
+          answer -> PLACES.get(route).forEach(place -> ids.addAll(at(place, answer))));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+    return List.copyOf(ids);
+  }
+
+  private static List<String> at(String place, JsonNode answer) {
+    Stream<JsonNode> found = Stream.of(answer);
+    for (String step : place.split("/", -1)) {
+      found =
+          step.equals("*")
+              ? found.flatMap(JsonNode::valueStream)
+              : found.map(node -> node.path(step));
+    }
+    return found.filter(JsonNode::isTextual).map(JsonNode::textValue).toList();
+  }
+}
