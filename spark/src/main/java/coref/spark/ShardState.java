@@ -10,16 +10,13 @@ public final class ShardState {
   private final int index;
   private final ShardRunner runner;
   private final List<byte[]> writes;
-  private final long startNanos;
   private List<Packet> received;
 
-  ShardState(
-      int index, ShardRunner runner, List<byte[]> writes, List<Packet> received, long startNanos) {
+  ShardState(int index, ShardRunner runner, List<byte[]> writes, List<Packet> received) {
     this.index = index;
     this.runner = runner;
     this.writes = writes;
     this.received = received;
-    this.startNanos = startNanos;
   }
 
   /** Runs a stage on the shard as it is now. The messages are released afterwards. */
@@ -31,10 +28,5 @@ public final class ShardState {
 
   int index() {
     return index;
-  }
-
-  /** When the task began to fetch its inputs. */
-  long startNanos() {
-    return startNanos;
   }
 }

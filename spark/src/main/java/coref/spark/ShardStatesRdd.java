@@ -1,7 +1,6 @@
 package coref.spark;
 
 import coref.inference.dataflow.Packet;
-import java.io.Serializable;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.IntFunction;
@@ -10,7 +9,6 @@ import org.apache.spark.OneToOneDependency;
 import org.apache.spark.Partition;
 import org.apache.spark.TaskContext;
 import org.apache.spark.rdd.RDD;
-import org.apache.spark.storage.StorageLevel;
 import scala.Tuple2;
 import scala.collection.Iterator;
 import scala.collection.Iterator$;
@@ -19,24 +17,15 @@ import scala.reflect.ClassTag$;
 
 /**
  * The shards between two stages, each with its writes so far and its messages. It is like zipping
- * those inputs, but asks Spark only for the writes that are not in the {@link WriteCache}.
+ * any number of inputs.
  */
 final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDependencies {
   private static final long serialVersionUID = 1L;
 
   private final RDD<ShardRunner> runners;
-  private final List<WritesRdd> writes;
+  private final List<RDD<Tuple2<Integer, byte[]>>> writes;
   private final List<RDD<Tuple2<Integer, byte[]>>> messages;
   private final transient IntFunction<byte[]> piggyback;
-  private transient volatile boolean retired;
-
-  /**
-   * One stage's writes, by shard.
-   *
-   * @param key theirs in the {@link WriteCache}, or null if Spark caches them
-   */
-  record WritesRdd(RDD<Tuple2<Integer, byte[]>> rdd, WriteCache.StageKey key)
-      implements Serializable {}
 
   /**
    * @param parents in the order of the dependencies
@@ -49,7 +38,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
    */
   ShardStatesRdd(
       RDD<ShardRunner> runners,
-      List<WritesRdd> writes,
+      List<RDD<Tuple2<Integer, byte[]>>> writes,
       List<RDD<Tuple2<Integer, byte[]>>> messages,
       IntFunction<byte[]> piggyback) {
     super(runners, ClassTag$.MODULE$.apply(ShardState.class));
@@ -61,7 +50,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
 
   private List<RDD<?>> parents() {
     List<RDD<?>> parents = new ArrayList<>(List.of(runners));
-    writes.forEach(stage -> parents.add(stage.rdd()));
+    parents.addAll(writes);
     parents.addAll(messages);
     return parents;
   }
@@ -88,15 +77,13 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
 
   @Override
   public Iterator<ShardState> compute(Partition partition, TaskContext context) {
-    long startNanos = System.nanoTime();
     StatePartition inputs = (StatePartition) partition;
     java.util.Iterator<Partition> parents = List.of(inputs.parents()).iterator();
     ShardRunner runner = runners.iterator(parents.next(), context).next();
     List<byte[]> earlier = new ArrayList<>();
-    for (WritesRdd stage : writes) {
-      byte[] bytes = read(stage, parents.next(), context);
-      if (bytes.length > 0) {
-        earlier.add(bytes);
+    for (RDD<Tuple2<Integer, byte[]>> stage : writes) {
+      for (var records = stage.iterator(parents.next(), context); records.hasNext(); ) {
+        earlier.add(records.next()._2());
       }
     }
     List<Packet> received = new ArrayList<>();
@@ -106,35 +93,7 @@ final class ShardStatesRdd extends RDD<ShardState> implements ScalaSeqs.HasDepen
         PacketBatches.decode(records.next()._2(), received);
       }
     }
-    ShardState state = new ShardState(inputs.index(), runner, earlier, received, startNanos);
+    ShardState state = new ShardState(inputs.index(), runner, earlier, received);
     return Iterator$.MODULE$.single(state);
-  }
-
-  private static byte[] read(WritesRdd stage, Partition shard, TaskContext context) {
-    byte[] bytes = stage.key() == null ? null : WriteCache.get(stage.key(), shard.index());
-    if (bytes == null) {
-      bytes = new byte[0];
-      for (var records = stage.rdd().iterator(shard, context); records.hasNext(); ) {
-        bytes = records.next()._2();
-      }
-      if (stage.key() != null) {
-        WriteCache.put(stage.key(), shard.index(), bytes);
-      }
-    }
-    return bytes;
-  }
-
-  /**
-   * Call it once no job needs this RDD. Spark cleans up a shuffle's ancestors once for every path
-   * to them, and the paths double with each stage. It stops at an RDD that says it is persisted, so
-   * this one then says so. Really persisting it would later cost a message to every executor.
-   */
-  void retire() {
-    retired = true;
-  }
-
-  @Override
-  public StorageLevel getStorageLevel() {
-    return retired ? StorageLevel.DISK_ONLY() : super.getStorageLevel();
   }
 }

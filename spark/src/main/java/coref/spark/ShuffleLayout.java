@@ -2,7 +2,6 @@ package coref.spark;
 
 import coref.inference.dataflow.Packet;
 import java.io.Serializable;
-import java.util.List;
 import org.apache.spark.SparkConf;
 
 /**
@@ -48,13 +47,9 @@ record ShuffleLayout(int shards, RelayGrid grid, long maxPiggybackBytes, long mi
   /** Partitions from {@code first} up to but not including {@code end}. */
   record PartitionRange(int first, int end) implements Serializable {}
 
-  /**
-   * @param executors by shard, any name for where it runs
-   */
-  static ShuffleLayout of(List<String> executors, int cores, SparkConf conf) {
-    int shards = executors.size();
+  static ShuffleLayout of(int shards, int cores, SparkConf conf) {
     boolean twoHops = shards > conf.getInt(TWO_HOPS_ABOVE, 64);
-    RelayGrid grid = new RelayGrid(executors, cores, conf.getInt(SHARDS_PER_RELAY, 4));
+    RelayGrid grid = new RelayGrid(shards, cores, conf.getInt(SHARDS_PER_RELAY, 4));
     long minDirectBytes = twoHops ? shards * conf.getSizeAsBytes(MIN_DIRECT_BLOCK, "64k") : 0;
     long maxPiggybackBytes =
         Math.min(conf.getSizeAsBytes(MAX_PIGGYBACK, "16k"), MAX_PIGGYBACK_TOTAL / shards);

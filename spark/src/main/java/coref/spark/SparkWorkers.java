@@ -9,7 +9,6 @@ import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
 import coref.spark.ShuffleLayout.Delivery;
 import java.io.Serializable;
-import java.security.SecureRandom;
 import java.util.ArrayList;
 import java.util.EnumSet;
 import java.util.Iterator;
@@ -19,12 +18,7 @@ import java.util.Set;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.ExecutionException;
 import java.util.concurrent.Future;
-import java.util.concurrent.TimeUnit;
-import java.util.concurrent.TimeoutException;
-import java.util.function.IntFunction;
-import java.util.stream.IntStream;
 import org.apache.spark.HashPartitioner;
-import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaPairRDD;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -40,30 +34,19 @@ import scala.Tuple2;
  * both go into one shuffle, so all state is in Spark's lineage: scheduling, retries, speculation
  * and the recomputation of lost output are Spark's. Counters return by accumulator.
  */
-public final class SparkWorkers implements Workers, AutoCloseable {
-  /**
-   * Executors keep the stages' writes in a {@link WriteCache} until those amount to this for each
-   * core. Later ones go to Spark's cache, which can spill. By default all do.
-   */
-  public static final String WRITE_CACHE_PER_CORE = "spark.coref.writeCachePerCore";
-
+public final class SparkWorkers implements Workers {
   private static final long POLL_MILLIS = 100;
-  private static final long LAST_COUNT_MILLIS = 1_000;
+
+  private record CompletedStage(String name, List<TaskReport> tasks) {}
 
   private final JavaSparkContext spark;
   private final RDD<ShardRunner> runners;
-  private final IntFunction<List<String>> locations;
   private final ShuffleLayout layout;
-  private final long name = new SecureRandom().nextLong();
   private final TaskFailureListener failures = new TaskFailureListener();
-  private final ZombieTaskListener zombies = new ZombieTaskListener();
   private final List<CompletedStage> completed = new ArrayList<>();
-  private final List<Future<Long>> jobs = new ArrayList<>();
-  private final List<RDD<?>> shuffles = new ArrayList<>();
-  private final List<ShardStatesRdd> states = new ArrayList<>();
 
   /** Of the stages so far that wrote anything. */
-  private final List<ShardStatesRdd.WritesRdd> writes = new ArrayList<>();
+  private final List<RDD<Tuple2<Integer, byte[]>>> writes = new ArrayList<>();
 
   /** By stage. Spark holds them weakly, and a task of any earlier stage may have to run again. */
   private final List<TaskReportAccumulator> reports = new ArrayList<>();
@@ -71,36 +54,18 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   /** The shards with those writes, and the last stage's messages. */
   private JavaRDD<ShardState> delivered;
 
-  private long writeCacheLeft;
-
   /**
    * A task prefers the executor that has cached its shard's writes.
    *
    * @param shards one runner in each partition, in the order of the shards
    */
   public SparkWorkers(JavaRDD<ShardRunner> shards) {
-    this(shards, shard -> List.of());
-  }
-
-  /**
-   * @param locations where a shard's tasks prefer to run, in Spark's notation. Spark asks anew
-   *     whenever it submits a stage, also one that it has to run again
-   */
-  public SparkWorkers(JavaRDD<ShardRunner> shards, IntFunction<List<String>> locations) {
     spark = JavaSparkContext.fromSparkContext(shards.context());
-    runners = new LocatedRdd<>(shards, locations);
-    this.locations = locations;
-    List<String> executors =
-        IntStream.range(0, shards.getNumPartitions())
-            .mapToObj(shard -> locations.apply(shard).stream().findFirst().orElse(""))
-            .toList();
-    SparkConf conf = spark.getConf();
-    int cores = Math.min(executors.size(), spark.defaultParallelism());
-    layout = ShuffleLayout.of(executors, cores, conf);
-    writeCacheLeft = cores * conf.getSizeAsBytes(WRITE_CACHE_PER_CORE, "0");
+    runners = shards.rdd();
+    layout =
+        ShuffleLayout.of(shards.getNumPartitions(), spark.defaultParallelism(), spark.getConf());
     delivered = shards();
     spark.sc().addSparkListener(failures);
-    spark.sc().addSparkListener(zombies);
   }
 
   @Override
@@ -109,35 +74,30 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   }
 
   /**
-   * @throws StageFailedException once Spark has used up its attempts. Close these workers then
+   * @throws StageFailedException once Spark has used up its attempts
    */
   @Override
   public Counters run(Stage stage) {
-    long began = System.nanoTime();
     TaskReportAccumulator accumulator = new TaskReportAccumulator(layout.shards());
     spark.sc().register(accumulator);
     reports.add(accumulator);
-    WriteCache.StageKey cacheKey =
-        writeCacheLeft > 0 ? new WriteCache.StageKey(name, reports.size()) : null;
     RDD<Tuple2<Integer, byte[]>> output =
         shuffle(
-            delivered.mapPartitionsToPair(new StageTask(stage, layout, cacheKey, accumulator)),
+            delivered.mapPartitionsToPair(new StageTask(stage, layout, accumulator)),
             layout.partitions());
     materialize(stage.name(), output, accumulator);
 
     List<TaskReport> inOrderOfArrival = accumulator.value();
     TaskReport[] byShard = new TaskReport[layout.shards()];
-    String lastExecutor = null;
     for (TaskReport report : inOrderOfArrival) {
       if (byShard[report.shard()] == null) {
         byShard[report.shard()] = report;
-        lastExecutor = report.executor();
       }
     }
     List<TaskReport> tasks = List.of(byShard);
-    keepWrites(output, tasks, cacheKey);
+    keepWrites(output, tasks);
     deliverMessages(output, tasks);
-    completed.add(new CompletedStage(stage.name(), System.nanoTime() - began, tasks, lastExecutor));
+    completed.add(new CompletedStage(stage.name(), tasks));
     checkReruns();
     Counters counters = new Counters();
     tasks.forEach(task -> counters.add(task.counters()));
@@ -150,7 +110,6 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     spark.setJobDescription(name);
     Future<Long> job = new AfterShuffleRdd(output).toJavaRDD().countAsync();
     failures.watch(job);
-    jobs.add(job);
     try {
       while (!accumulator.awaitAll(POLL_MILLIS)) {
         if (job.isDone()) {
@@ -167,16 +126,9 @@ public final class SparkWorkers implements Workers, AutoCloseable {
     }
   }
 
-  private void keepWrites(
-      RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks, WriteCache.StageKey cacheKey) {
-    long bytes = tasks.stream().mapToLong(TaskReport::bytesWritten).sum();
-    if (bytes > 0) {
-      RDD<Tuple2<Integer, byte[]>> ofStage = select(output, layout.writes());
-      if (cacheKey == null) {
-        ofStage.persist(StorageLevel.MEMORY_AND_DISK());
-      }
-      writes.add(new ShardStatesRdd.WritesRdd(ofStage, cacheKey));
-      writeCacheLeft -= bytes;
+  private void keepWrites(RDD<Tuple2<Integer, byte[]>> output, List<TaskReport> tasks) {
+    if (tasks.stream().anyMatch(task -> task.bytesWritten() > 0)) {
+      writes.add(select(output, layout.writes()).persist(StorageLevel.MEMORY_AND_DISK()));
     }
   }
 
@@ -192,11 +144,7 @@ public final class SparkWorkers implements Workers, AutoCloseable {
       messages.add(select(output, layout.direct()));
     }
     if (routes.contains(Delivery.RELAYED)) {
-      JavaRDD<Tuple2<Integer, byte[]>> relays =
-          new LocatedRdd<>(
-                  select(output, layout.relays()).toJavaRDD(),
-                  relay -> locations.apply(layout.grid().hostShardOf(relay)))
-              .toJavaRDD();
+      JavaRDD<Tuple2<Integer, byte[]>> relays = select(output, layout.relays()).toJavaRDD();
       messages.add(shuffle(relays.mapPartitionsToPair(new RelayFunction()), layout.shards()));
     }
     delivered = shardsWith(messages, piggyback);
@@ -211,7 +159,6 @@ public final class SparkWorkers implements Workers, AutoCloseable {
             writes,
             messages,
             shard -> PacketBatches.encode(byShard.getOrDefault(shard, List.of())));
-    states.add(shards);
     return shards.toJavaRDD();
   }
 
@@ -231,10 +178,9 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   }
 
   /** A record's key is its partition. */
-  private RDD<Tuple2<Integer, byte[]>> shuffle(JavaPairRDD<Integer, byte[]> input, int partitions) {
-    RDD<Tuple2<Integer, byte[]>> output = input.partitionBy(new HashPartitioner(partitions)).rdd();
-    shuffles.add(output);
-    return output;
+  private static RDD<Tuple2<Integer, byte[]>> shuffle(
+      JavaPairRDD<Integer, byte[]> input, int partitions) {
+    return input.partitionBy(new HashPartitioner(partitions)).rdd();
   }
 
   private static RDD<Tuple2<Integer, byte[]>> select(
@@ -264,41 +210,5 @@ public final class SparkWorkers implements Workers, AutoCloseable {
   /** Each shard as the stages so far have left it, one in each partition, to read results from. */
   public JavaRDD<ShardState> shards() {
     return shardsWith(List.of(), List.of());
-  }
-
-  public List<CompletedStage> completed() {
-    return List.copyOf(completed);
-  }
-
-  /** Has the executors drop the cached writes and the shuffle files, without waiting for them. */
-  @Override
-  public void close() {
-    spark.sc().removeSparkListener(failures);
-    spark.sc().removeSparkListener(zombies);
-    if (spark.sc().isStopped()) {
-      return;
-    }
-    // They would miss the files that are deleted here, and Spark would exclude healthy executors.
-    zombies.ids().forEach(id -> spark.sc().killTaskAttempt(id, true, "its job has ended"));
-    endJobs();
-    writes.stream()
-        .filter(stage -> stage.key() == null)
-        .forEach(stage -> stage.rdd().unpersist(false));
-    states.forEach(ShardStatesRdd::retire);
-    shuffles.forEach(shuffled -> shuffled.cleanShuffleDependencies(false));
-  }
-
-  /** A count that outlived its shuffle would have Spark compute all the stages again. */
-  private void endJobs() {
-    for (Future<Long> job : jobs) {
-      try {
-        job.get(LAST_COUNT_MILLIS, TimeUnit.MILLISECONDS);
-      } catch (ExecutionException | CancellationException | TimeoutException e) {
-        job.cancel(true);
-      } catch (InterruptedException e) {
-        job.cancel(true);
-        Thread.currentThread().interrupt();
-      }
-    }
   }
 }

@@ -1,44 +1,34 @@
 package coref.spark;
 
-import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Packet;
 import coref.inference.dataflow.Stage;
 import coref.spark.ShuffleLayout.Delivery;
 import java.io.IOException;
 import java.util.Iterator;
 import java.util.List;
-import org.apache.spark.SparkEnv;
-import org.apache.spark.TaskContext;
 import org.apache.spark.api.java.function.PairFlatMapFunction;
 import org.apache.spark.util.CollectionAccumulator;
-import org.apache.spark.util.TaskCompletionListener;
 import scala.Tuple2;
 
-/**
- * The executor's side: runs a stage on one shard, and keys its output by shuffle partition.
- *
- * @param cacheKey for its writes, or null if Spark is to cache them
- */
-record StageTask(
-    Stage stage,
-    ShuffleLayout layout,
-    WriteCache.StageKey cacheKey,
-    CollectionAccumulator<TaskReport> reports)
+/** The executor's side: runs a stage on one shard, and keys its output by shuffle partition. */
+record StageTask(Stage stage, ShuffleLayout layout, CollectionAccumulator<TaskReport> reports)
     implements PairFlatMapFunction<Iterator<ShardState>, Integer, byte[]> {
 
   @Override
   public Iterator<Tuple2<Integer, byte[]>> call(Iterator<ShardState> only) throws IOException {
     ShardState shard = only.next();
-    long began = System.nanoTime();
     ShardRunner.Result result = shard.run(stage);
     long bytesSent = result.sent().stream().mapToLong(packet -> packet.bytes().length).sum();
-    long stageNanos = System.nanoTime() - began;
-    if (cacheKey != null) {
-      WriteCache.put(cacheKey, shard.index(), result.writes());
-    }
     Delivery route = layout.route(bytesSent);
     List<Packet> piggyback = route == Delivery.PIGGYBACK ? result.sent() : List.of();
-    reportAtEnd(shard, result, stageNanos, bytesSent, PacketBatches.encode(piggyback));
+    // Spark drops the report of a task that fails.
+    reports.add(
+        new TaskReport(
+            shard.index(),
+            result.counters(),
+            bytesSent,
+            result.writes().length,
+            PacketBatches.encode(piggyback)));
 
     Iterator<Tuple2<Integer, byte[]>> messages =
         PacketBatches.encode(
@@ -61,34 +51,5 @@ record StageTask(
         return writes.hasNext() ? writes.next() : messages.next();
       }
     };
-  }
-
-  /** By then the shuffle file is written. Spark drops the report of a task that fails. */
-  private void reportAtEnd(
-      ShardState shard,
-      ShardRunner.Result result,
-      long stageNanos,
-      long bytesSent,
-      byte[] piggyback) {
-    int index = shard.index();
-    long startNanos = shard.startNanos();
-    Counters counters = result.counters();
-    long bytesWritten = result.writes().length;
-    String executor = SparkEnv.get().executorId();
-    TaskCompletionListener report =
-        context -> {
-          long exchangeNanos = System.nanoTime() - startNanos - stageNanos;
-          reports.add(
-              new TaskReport(
-                  index,
-                  executor,
-                  counters,
-                  stageNanos,
-                  exchangeNanos,
-                  bytesSent,
-                  bytesWritten,
-                  piggyback));
-        };
-    TaskContext.get().addTaskCompletionListener(report);
   }
 }

@@ -27,7 +27,6 @@ final class TaskFailureListener extends SparkListener {
    */
   private static final int MAX_FAILED_EXECUTORS = 2;
 
-  private final Set<String> failedExecutors = new HashSet<>();
   private final Set<String> executorsOutOfMemory = new HashSet<>();
   private final Map<String, Set<String>> executorsWithBugByTask = new HashMap<>();
   private Future<?> job;
@@ -39,7 +38,6 @@ final class TaskFailureListener extends SparkListener {
     this.job = job;
     reason = null;
     thrown = null;
-    failedExecutors.clear();
     executorsOutOfMemory.clear();
     executorsWithBugByTask.clear();
   }
@@ -65,7 +63,6 @@ final class TaskFailureListener extends SparkListener {
   }
 
   private synchronized void record(String executor, String latest) {
-    failedExecutors.add(executor);
     if (executorsOutOfMemory.isEmpty()) {
       reason = latest;
     }
@@ -94,8 +91,6 @@ final class TaskFailureListener extends SparkListener {
         stage,
         outOfMemory ? "an executor ran out of memory: " + firstLine : firstLine,
         outOfMemory,
-        thrown != null,
-        failedExecutors.size(),
         thrown == null ? fromSpark : thrown);
   }
 

@@ -16,36 +16,28 @@ import java.nio.file.Files;
 import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.Collections;
-import java.util.HashMap;
-import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
-import java.util.Set;
 import java.util.SplittableRandom;
-import java.util.concurrent.CountDownLatch;
 import java.util.concurrent.atomic.AtomicInteger;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.apache.spark.SparkConf;
 import org.apache.spark.api.java.JavaSparkContext;
 import org.junit.jupiter.api.AfterAll;
+import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeAll;
-import org.junit.jupiter.api.MethodOrderer;
-import org.junit.jupiter.api.Order;
 import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
-import org.junit.jupiter.api.TestMethodOrder;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 import scala.Tuple2;
 
-/** The engine in one JVM. The cluster's tests have real executors fail under it. */
+/** The stages on Spark, in one JVM. The acceptance tests have real executors. */
 @Timeout(120)
-@TestMethodOrder(MethodOrderer.OrderAnnotation.class)
 @Tag("slow")
 final class SparkWorkersTest {
   private static final int TWO_HOPS_ABOVE = 4;
@@ -100,28 +92,6 @@ final class SparkWorkersTest {
     }
   }
 
-  /** The first task deletes the mail that later ones need, and never ends unless it is killed. */
-  private record ZombieStage() implements Stage {
-    static final CountDownLatch DELETED = new CountDownLatch(1);
-    static final CountDownLatch KILLED = new CountDownLatch(1);
-
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      try {
-        if (TASKS.incrementAndGet() == 1) {
-          deleteShuffleFiles();
-          DELETED.countDown();
-          Thread.sleep(Long.MAX_VALUE);
-        }
-        DELETED.await();
-      } catch (InterruptedException e) {
-        KILLED.countDown();
-      } catch (IOException e) {
-        throw new UncheckedIOException(e);
-      }
-    }
-  }
-
   @BeforeAll
   static void start() {
     spark =
@@ -135,10 +105,16 @@ final class SparkWorkersTest {
                 .set("spark.local.dir", scratch.toString())
                 .set(ShuffleLayout.TWO_HOPS_ABOVE, "" + TWO_HOPS_ABOVE)
                 .set(ShuffleLayout.SHARDS_PER_RELAY, "1")
-                // The first stages' writes are in our cache, and the later ones' in Spark's.
-                .set(SparkWorkers.WRITE_CACHE_PER_CORE, "20b")
                 .set(ShuffleLayout.MAX_PIGGYBACK, "200b")
                 .set(ShuffleLayout.MIN_DIRECT_BLOCK, "1k"));
+  }
+
+  /** A count that is still running would run its stage again once the next test deletes files. */
+  @AfterEach
+  void awaitJobs() throws InterruptedException {
+    while (spark.statusTracker().getActiveJobIds().length > 0) {
+      Thread.sleep(20);
+    }
   }
 
   @AfterAll
@@ -146,22 +122,16 @@ final class SparkWorkersTest {
     spark.close();
   }
 
-  /** First, since Spark deletes no file on an executor that it has just failed to fetch from. */
-  @Order(1)
   @ParameterizedTest
   @ValueSource(ints = {1, TWO_HOPS_ABOVE, 11})
-  void talliesAreThoseOfAPlainLoopAndNoShuffleFileIsLeft(int shards) throws Exception {
+  void talliesAreThoseOfAPlainLoop(int shards) throws Exception {
     List<Map<String, Long>> tallies = new ArrayList<>();
-    try (SparkWorkers workers = workers(shards)) {
-      for (int stage = 0; stage < STAGES; stage++) {
-        tallies.add(workers.run(NOTHING).sums());
-      }
-      assertThat(shuffleFiles()).isNotEmpty();
+    SparkWorkers workers = workers(shards);
+    for (int stage = 0; stage < STAGES; stage++) {
+      tallies.add(workers.run(NOTHING).sums());
     }
+    assertThat(shuffleFiles()).isNotEmpty();
     assertThat(tallies).isEqualTo(inAPlainLoop(shards));
-    while (!shuffleFiles().isEmpty()) {
-      Thread.sleep(20);
-    }
   }
 
   @ParameterizedTest
@@ -174,10 +144,9 @@ final class SparkWorkersTest {
       Stage faulty = new ShuffleLosingStage(1 + random.nextInt(tasks), 1 + random.nextInt(tasks));
       TASKS.set(0);
       List<Map<String, Long>> tallies = new ArrayList<>();
-      try (SparkWorkers workers = workers(shards)) {
-        for (int stage = 0; stage < STAGES; stage++) {
-          tallies.add(workers.run(faulty).sums());
-        }
+      SparkWorkers workers = workers(shards);
+      for (int stage = 0; stage < STAGES; stage++) {
+        tallies.add(workers.run(faulty).sums());
       }
       assertThat(tallies).as("seed %d", seed).isEqualTo(inAPlainLoop(shards));
       assertThat(TASKS.get()).as("seed %d", seed).isGreaterThan(tasks);
@@ -185,31 +154,19 @@ final class SparkWorkersTest {
   }
 
   @Test
-  void noTaskOfAFailedAttemptOutlivesItsShuffleFiles() throws InterruptedException {
-    try (SparkWorkers workers = workers(TWO_HOPS_ABOVE)) {
-      workers.run(NOTHING);
-      TASKS.set(0);
-      workers.run(new ZombieStage());
-      assertThat(ZombieStage.KILLED.getCount()).isOne();
-    }
-    ZombieStage.KILLED.await();
-  }
-
-  @Test
   void aStageThatIsNotPureFailsTheEpochWhenItRunsAgain() throws IOException {
     Stage impure =
         (shard, exchange, counters) -> exchange.send(1, 0).bytes(new byte[TASKS.incrementAndGet()]);
-    try (SparkWorkers workers = workers(2)) {
-      workers.run(impure);
-      deleteShuffleFiles();
-      assertThatThrownBy(() -> workers.run(NOTHING)).hasMessageContaining("not deterministic");
-    }
+    SparkWorkers workers = workers(2);
+    workers.run(impure);
+    deleteShuffleFiles();
+    assertThatThrownBy(() -> workers.run(NOTHING)).hasMessageContaining("not deterministic");
   }
 
   @Test
   void withManyShardsLightMailReachesAShardFromFewRelays() {
     int shards = 400;
-    ShuffleLayout layout = ShuffleLayout.of(Collections.nCopies(shards, ""), 1, new SparkConf());
+    ShuffleLayout layout = ShuffleLayout.of(shards, 1, new SparkConf());
     assertThat(layout.route(1 << 10)).isEqualTo(ShuffleLayout.Delivery.PIGGYBACK);
     assertThat(layout.route(1 << 20)).isEqualTo(ShuffleLayout.Delivery.RELAYED);
     assertThat(layout.route(100 << 20)).isEqualTo(ShuffleLayout.Delivery.DIRECT);
@@ -218,47 +175,6 @@ final class SparkWorkersTest {
                 .map(from -> layout.relayPartition(new Packet(from, 7, 0, 0, new byte[0])))
                 .distinct())
         .hasSize(10);
-  }
-
-  /** It would not end if Spark followed every path of the lineage. */
-  @Test
-  void aLongEpochCanBeClosed() {
-    try (SparkWorkers workers = workers(2)) {
-      for (int stage = 0; stage < 50; stage++) {
-        workers.run(NOTHING);
-      }
-    }
-  }
-
-  @Test
-  void writesThatAnExecutorHasDroppedAreReadFromTheShuffle() {
-    Stage evicting =
-        (shard, exchange, counters) -> WriteCache.put(new WriteCache.StageKey(0, 0), 0, null);
-    List<Map<String, Long>> tallies = new ArrayList<>();
-    try (SparkWorkers workers = workers(TWO_HOPS_ABOVE)) {
-      for (int stage = 0; stage < STAGES; stage++) {
-        tallies.add(workers.run(evicting).sums());
-      }
-    }
-    assertThat(tallies).isEqualTo(inAPlainLoop(TWO_HOPS_ABOVE));
-  }
-
-  @Test
-  void anExecutorHasOneRelayAndFetchesFromFewOthers() {
-    List<String> executors = IntStream.range(0, 400).mapToObj(shard -> "" + shard % 100).toList();
-    RelayGrid grid = new RelayGrid(executors, 135, 4);
-    Map<String, Set<String>> sources = new HashMap<>();
-    for (int from = 0; from < executors.size(); from++) {
-      for (int to = 0; to < executors.size(); to++) {
-        int relay = grid.relayOf(new Packet(from, to, 0, 0, new byte[0]));
-        String via = executors.get(grid.hostShardOf(relay));
-        sources.computeIfAbsent(via, any -> new HashSet<>()).add(executors.get(from));
-        sources.computeIfAbsent(executors.get(to), any -> new HashSet<>()).add(via);
-      }
-    }
-    assertThat(sources.values()).allSatisfy(set -> assertThat(set).hasSizeLessThanOrEqualTo(20));
-    assertThat(IntStream.range(0, grid.size()).map(grid::hostShardOf).mapToObj(executors::get))
-        .doesNotHaveDuplicates();
   }
 
   @Test
@@ -281,11 +197,10 @@ final class SparkWorkersTest {
         (shard, exchange, counters) -> {
           throw new UncheckedIOException(new IOException("No space left on device"));
         };
-    try (SparkWorkers workers = workers(2)) {
-      assertThatThrownBy(() -> workers.run(failing))
-          .isInstanceOf(StageFailedException.class)
-          .hasMessageEndingWith("No space left on device");
-    }
+    SparkWorkers workers = workers(2);
+    assertThatThrownBy(() -> workers.run(failing))
+        .isInstanceOf(StageFailedException.class)
+        .hasMessageEndingWith("No space left on device");
   }
 
   @Test
