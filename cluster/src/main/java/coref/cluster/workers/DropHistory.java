@@ -22,6 +22,9 @@ final class DropHistory {
   /** A node that has been neither dropped nor wrong for so long starts afresh. */
   private static final Duration MEMORY = Duration.ofMinutes(10);
 
+  /** About as long as the bisection of an epoch takes. */
+  private static final Duration OUT_OF_MEMORY_SUSPICION = Duration.ofMinutes(5);
+
   private static final class Entry {
     final Set<PeerAddress> wronglyAccused = new HashSet<>();
     long changedAt;
@@ -32,6 +35,7 @@ final class DropHistory {
 
   private final Scheduler clock;
   private final Map<PeerAddress, Entry> nodes = new HashMap<>();
+  private Long workOutOfMemoryAt;
 
   DropHistory(Scheduler clock) {
     this.clock = clock;
@@ -61,6 +65,19 @@ final class DropHistory {
   synchronized void forgive(PeerAddress node) {
     Entry entry = change(node);
     entry.drops = Math.max(0, entry.drops - 1);
+  }
+
+  /** It does not prolong a suspicion, so one node with too small a heap cannot keep that up. */
+  synchronized void onWorkOutOfMemory() {
+    if (!suspectsWorkOfExhaustingMemory()) {
+      workOutOfMemoryAt = clock.nanoTime();
+    }
+  }
+
+  /** Whether an attempt has lately failed for lack of memory, after it had lost several workers. */
+  synchronized boolean suspectsWorkOfExhaustingMemory() {
+    return workOutOfMemoryAt != null
+        && clock.since(workOutOfMemoryAt).compareTo(OUT_OF_MEMORY_SUSPICION) < 0;
   }
 
   synchronized void onSlow(PeerAddress node) {

@@ -33,6 +33,9 @@ import org.slf4j.LoggerFactory;
  *       so a silent rack costs two timeouts, and not one for each node.
  *   <li>The attempt fails if a task throws on two nodes, or if two workers die while they run the
  *       same shard. Such a shard would go on to kill all the others.
+ *   <li>Once that was for lack of memory, the next attempts fail with the first worker that runs
+ *       out. The shard's other holder then goes on with the bisection, while the first one
+ *       restarts.
  * </ul>
  */
 final class StageFailures {
@@ -90,6 +93,9 @@ final class StageFailures {
       default -> {}
     }
     if (died) {
+      if (registry.drops.suspectsWorkOfExhaustingMemory()) {
+        failIfOutOfMemory(List.of(node));
+      }
       failIfSecondRunnerDied(node);
     }
     Set<PeerAddress> leaving = new LinkedHashSet<>(List.of(node));
@@ -165,6 +171,7 @@ final class StageFailures {
       for (PeerAddress node : List.copyOf(undecided)) {
         WorkerExit exit = exitOf(node);
         if (exit == WorkerExit.OUT_OF_MEMORY) {
+          registry.drops.onWorkOutOfMemory();
           String message = "the worker of " + registry.nameOf(node) + " ran out of memory";
           throw fail(Reason.OUT_OF_MEMORY, message, null);
         }

@@ -206,6 +206,41 @@ class ResidentFaultsTest {
     assertThat(engine.slow()).isEmpty();
   }
 
+  @Test
+  void afterTwoWorkersRanOutOfMemoryOneIsEnoughForAWhile() {
+    start(5);
+    assertThat(exitsOfAnAttemptThatRunsOutOfMemory()).isEqualTo(2);
+    for (int minute = 0; minute < 4; minute++) {
+      cluster.network.pass(ofSeconds(60));
+      assertThat(exitsOfAnAttemptThatRunsOutOfMemory()).isEqualTo(1);
+    }
+
+    cluster.network.pass(ofSeconds(10));
+    try (EpochWorkers attempt = underWay()) {
+      node(2).exit(KILLED);
+      attempt.run(SCATTER);
+      assertThat(nodesIn(attempt)).isEqualTo(4);
+    }
+
+    cluster.network.pass(ofSeconds(60));
+    assertThat(exitsOfAnAttemptThatRunsOutOfMemory()).isEqualTo(2);
+  }
+
+  private int exitsOfAnAttemptThatRunsOutOfMemory() {
+    int before = cluster.nodes.stream().mapToInt(node -> node.exits).sum();
+    try (EpochWorkers attempt = underWay()) {
+      cluster.beforeTask =
+          (node, task) -> {
+            if (task.shard() == 1) {
+              node.exit(WorkerExit.OUT_OF_MEMORY_CODE);
+            }
+          };
+      assertThat(failureOf(attempt, SCATTER).isOutOfMemory()).isTrue();
+    }
+    cluster.beforeTask = (node, task) -> {};
+    return cluster.nodes.stream().mapToInt(node -> node.exits).sum() - before;
+  }
+
   private record FailingStage(RuntimeException thrown) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
