@@ -187,7 +187,7 @@ public final class LedgerInventory {
     String id = bookie.getId();
     int colon = id.lastIndexOf(':');
     int port = Integer.parseInt(id.substring(colon + 1));
-    return new NodeAddress(id.substring(0, colon), port - NodePort.BOOKIE.ordinal());
+    return new NodeAddress(id.substring(0, colon), port - NodePort.BOOKIE.offset());
   }
 
   public static Set<BookieId> bookiesOf(LedgerMetadata ledger) {

@@ -83,7 +83,7 @@ public record VoterEnsemble(
     SortedMap<Long, NodeAddress> voters = new TreeMap<>();
     SortedMap<Long, NodeAddress> joining = new TreeMap<>();
     for (Matcher server = SERVER.matcher(config); server.find(); ) {
-      int basePort = Integer.parseInt(server.group(3)) - NodePort.VOTER_QUORUM.ordinal();
+      int basePort = Integer.parseInt(server.group(3)) - NodePort.VOTER_QUORUM.offset();
       (server.group(4).equals("observer") ? joining : voters)
           .put(Long.parseLong(server.group(1)), new NodeAddress(server.group(2), basePort));
     }
