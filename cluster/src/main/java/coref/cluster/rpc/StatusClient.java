@@ -1,5 +1,6 @@
 package coref.cluster.rpc;
 
+import com.google.common.primitives.Bytes;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.ObjectMapper;
@@ -30,11 +31,18 @@ public final class StatusClient {
 
   private final NodeConfig self;
   private final RpcClient client;
+  private final RpcClient voterClient;
   private volatile String cluster = "";
 
   private StatusClient(NodeConfig node) throws IOException {
     self = node;
     client = new RpcClient(LOOP, node, MAX_SILENCE, MAX_IDLE);
+    voterClient = new RpcClient(LOOP, node, MAX_SILENCE.multipliedBy(2), MAX_IDLE);
+  }
+
+  /** The thread on which all answers arrive. */
+  public static EventLoop loop() {
+    return LOOP;
   }
 
   /** The one that all parts of this process share, when they ask on behalf of this node. */
@@ -77,7 +85,7 @@ public final class StatusClient {
   public <T> CompletableFuture<Optional<T>> askAsync(
       NodeAddress node, NodePort port, RpcMethod call, Class<T> type) {
     ObjectReader reader = JSON.readerFor(type);
-    return call(node, port, call, cluster().getBytes(UTF_8))
+    return call(node, port, call, StatusServer.prefixOf(cluster()))
         .<Optional<T>>thenApply(json -> parse(reader, json))
         .exceptionally(failure -> Optional.empty());
   }
@@ -86,6 +94,17 @@ public final class StatusClient {
   public CompletableFuture<byte[]> call(
       NodeAddress node, NodePort port, RpcMethod method, byte[] payload) {
     return client.call(new PeerAddress(node.host(), node.port(port)), method, payload);
+  }
+
+  /**
+   * A call that only a voter of this cluster answers. It may take any time, as long as the voter
+   * answers pings.
+   */
+  public CompletableFuture<byte[]> callVoter(NodeAddress voter, RpcMethod method, byte[] payload) {
+    return voterClient.call(
+        new PeerAddress(voter.host(), voter.port(NodePort.VOTER_STATUS)),
+        method,
+        Bytes.concat(StatusServer.prefixOf(cluster()), payload));
   }
 
   /** A folder gets its cluster once. */

@@ -34,24 +34,31 @@ public final class StatusServer implements AutoCloseable {
   public StatusServer(
       NodeConfig node, NodePort port, Supplier<?> status, RpcServer.RpcHandler others)
       throws IOException {
-    // To a node of another cluster a voter has no status, and so counts for nothing there.
-    byte[] cluster = NodeIdentity.clusterOf(node).getBytes(UTF_8);
-    Predicate<byte[]> mayAsk = of -> port != NodePort.VOTER_STATUS || Arrays.equals(of, cluster);
+    RpcServer.RpcHandler all =
+        (call, payload) ->
+            call == RpcMethod.STATUS ? toJson(status.get()) : others.answer(call, payload);
     try {
-      new RpcServer(
-              loop,
-              node,
-              (call, payload) ->
-                  !mayAsk.test(payload)
-                      ? toJson(null)
-                      : call == RpcMethod.STATUS
-                          ? toJson(status.get())
-                          : others.answer(call, payload))
+      new RpcServer(loop, node, port == NodePort.VOTER_STATUS ? forOwnCluster(node, all) : all)
           .listen(node.address().socket(port));
     } catch (IOException e) {
       loop.close();
       throw e;
     }
+  }
+
+  /** To a node of another cluster a voter has no status, and so counts for nothing there. */
+  private static RpcServer.RpcHandler forOwnCluster(NodeConfig node, RpcServer.RpcHandler handler)
+      throws IOException {
+    byte[] prefix = prefixOf(NodeIdentity.clusterOf(node));
+    return (call, payload) ->
+        Arrays.equals(Arrays.copyOf(payload, prefix.length), prefix)
+            ? handler.answer(call, Arrays.copyOfRange(payload, prefix.length, payload.length))
+            : failedFuture(new IOException("this voter belongs to another cluster"));
+  }
+
+  /** Each call to a voter begins with this. */
+  static byte[] prefixOf(String cluster) {
+    return (cluster + "\n").getBytes(UTF_8);
   }
 
   public static CompletableFuture<byte[]> toJson(Object status) {

@@ -1,5 +1,8 @@
 package coref.cluster.storage;
 
+import coref.cluster.register.RegisterValue;
+import java.util.Optional;
+import com.google.common.primitives.Ints;
 import static java.nio.charset.StandardCharsets.US_ASCII;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.util.concurrent.CompletableFuture.failedFuture;
@@ -42,9 +45,6 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
 
   private static final long[] GEAR = new Random(0).longs(256).toArray();
 
-  /** A transaction that makes the next version, and that version. */
-  record Replacement(List<Op> ops, ChunkedZnode next) {}
-
   static ChunkedZnode absent(String path) {
     return new ChunkedZnode(path, Versioned.NONE, Map.of());
   }
@@ -63,7 +63,7 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
   }
 
   /** The transaction fails unless this version is the present one. */
-  Replacement replaceBy(byte[] bytes) {
+  List<Op> replaceBy(byte[] bytes) {
     Map<String, byte[]> next = new HashMap<>();
     byte[] data = cutInto(next, bytes);
     List<Op> ops = new ArrayList<>();
@@ -75,7 +75,7 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
     chunks.keySet().stream()
         .filter(name -> !next.containsKey(name))
         .forEach(name -> ops.add(Op.delete(path + "/" + name, -1)));
-    return new Replacement(ops, new ChunkedZnode(path, new Versioned(version + 1, bytes), next));
+    return ops;
   }
 
   /** Returns the list. */
@@ -98,82 +98,33 @@ record ChunkedZnode(String path, Versioned document, Map<String, byte[]> chunks)
     return list.toString().getBytes(US_ASCII);
   }
 
-  /** The version that the session's voter has. Only the chunks that this one lacks are fetched. */
-  CompletableFuture<ChunkedZnode> fetch(ZooKeeper session) {
-    return get(session, path)
-        .handle(
-            (znode, failure) -> {
-              if (failure instanceof KeeperException.NoNodeException) {
-                return completedFuture(absent(path));
-              }
-              return failure == null
-                  ? assemble(session, znode)
-                  : CompletableFuture.<ChunkedZnode>failedFuture(failure);
-            })
-        .thenCompose(fetched -> fetched);
+  /** The znodes of the chunks, in order, given the data of the document's own. */
+  static List<String> chunkZnodes(String path, byte[] data) {
+    String text = new String(data, US_ASCII);
+    return text.startsWith(LIST)
+        ? text.lines().skip(1).map(name -> path + "/" + name).toList()
+        : List.of();
   }
 
-  private CompletableFuture<ChunkedZnode> assemble(ZooKeeper session, Versioned znode) {
-    String text = new String(znode.bytes(), US_ASCII);
-    if (!text.startsWith(LIST)) {
-      return completedFuture(new ChunkedZnode(path, znode, Map.of()));
+  /** The name under which a register has the znode's version. */
+  static String versionPart(String path) {
+    return "version of " + path;
+  }
+
+  static ChunkedZnode in(RegisterValue value, String path) {
+    Optional<byte[]> data = value.part(path);
+    if (data.isEmpty()) {
+      return absent(path);
     }
-    List<String> names = text.lines().skip(1).toList();
-    List<CompletableFuture<byte[]>> parts =
-        names.stream().map(name -> chunk(session, name)).toList();
-    return CompletableFuture.allOf(parts.toArray(CompletableFuture[]::new))
-        .thenApply(
-            all -> {
-              Map<String, byte[]> found = new HashMap<>();
-              ByteArrayOutputStream bytes = new ByteArrayOutputStream();
-              for (int i = 0; i < names.size(); i++) {
-                found.put(names.get(i), parts.get(i).join());
-                bytes.writeBytes(parts.get(i).join());
-              }
-              return new ChunkedZnode(
-                  path, new Versioned(znode.version(), bytes.toByteArray()), found);
-            })
-        .exceptionallyCompose(
-            // A change may have deleted a chunk meanwhile.
-            failure ->
-                get(session, path)
-                    .thenCompose(
-                        now ->
-                            now.isSameAs(znode)
-                                ? failedFuture(failure)
-                                : withFetched(names, parts).assemble(session, now)));
-  }
-
-  /** So that a reader catches up with a run of changes. */
-  private ChunkedZnode withFetched(List<String> names, List<CompletableFuture<byte[]>> parts) {
-    Map<String, byte[]> fetched = new HashMap<>();
-    for (int i = 0; i < names.size(); i++) {
-      if (!parts.get(i).isCompletedExceptionally()) {
-        fetched.put(names.get(i), parts.get(i).join());
-      }
+    Map<String, byte[]> chunks = new HashMap<>();
+    ByteArrayOutputStream joined = new ByteArrayOutputStream();
+    for (String znode : chunkZnodes(path, data.get())) {
+      byte[] chunk = value.part(znode).orElseThrow();
+      chunks.put(znode.substring(path.length() + 1), chunk);
+      joined.writeBytes(chunk);
     }
-    return new ChunkedZnode(path, document, fetched);
-  }
-
-  private CompletableFuture<byte[]> chunk(ZooKeeper session, String name) {
-    return chunks.containsKey(name)
-        ? completedFuture(chunks.get(name))
-        : get(session, path + "/" + name).thenApply(Versioned::bytes);
-  }
-
-  private static CompletableFuture<Versioned> get(ZooKeeper session, String znode) {
-    CompletableFuture<Versioned> result = new CompletableFuture<>();
-    session.getData(
-        znode,
-        false,
-        (code, path, context, bytes, stat) -> {
-          if (Code.get(code) == Code.OK) {
-            result.complete(new Versioned(stat.getVersion(), bytes));
-          } else {
-            result.completeExceptionally(KeeperException.create(Code.get(code), path));
-          }
-        },
-        null);
-    return result;
+    int version = Ints.fromByteArray(value.part(versionPart(path)).orElseThrow());
+    byte[] bytes = chunks.isEmpty() ? data.get() : joined.toByteArray();
+    return new ChunkedZnode(path, new Versioned(version, bytes), chunks);
   }
 }

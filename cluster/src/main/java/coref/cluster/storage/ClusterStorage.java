@@ -88,7 +88,7 @@ public final class ClusterStorage implements Storage {
             ? Optional.of(
                 new ReplicaStore(node, curator, ledgers::get, new LedgerBlobStore(node, ledgers)))
             : Optional.empty();
-    EpochPointerReader latest = new EpochPointerReader(node, blobs(node, ledgers, replicas), null);
+    EpochPointerReader latest = new EpochPointerReader(node, blobs(node, ledgers, replicas));
     return new ClusterStorage(node, curator, ledgers, replicas, latest, Optional.empty());
   }
 

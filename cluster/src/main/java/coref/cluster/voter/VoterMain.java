@@ -38,7 +38,7 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The voter's process: a ZooKeeper server, and the {@link EnsembleReconfigurer} while it leads. */
+/** The voter's process: a ZooKeeper server, a register, and the {@link EnsembleReconfigurer} while it leads. */
 public final class VoterMain {
   /** It grows on demand, for ledgers' metadata and ten minutes of manifests. */
   private static final int HEAP_MB = 384;
@@ -75,6 +75,7 @@ public final class VoterMain {
   private final long id;
   private final VoterFolder folder;
   private final RecoveringQuorumPeer peer;
+  private final VoterRegister register;
   private int outdatedChecks;
 
   private VoterMain(NodeConfig node, long id) throws IOException {
@@ -82,6 +83,7 @@ public final class VoterMain {
     this.id = id;
     this.folder = new VoterFolder(node, id);
     this.peer = new RecoveringQuorumPeer(node, folder);
+    this.register = new VoterRegister(node, peer);
   }
 
   public static ChildSpec child(NodeConfig node, BooleanSupplier isVoter) {
@@ -108,10 +110,11 @@ public final class VoterMain {
 
   private void run(VoterEnsemble known) throws Exception {
     ScheduledExecutorService chores =
-        Executors.newScheduledThreadPool(4, ThreadUtils.newGenericThreadFactory("voter-checks"));
+        Executors.newScheduledThreadPool(5, ThreadUtils.newGenericThreadFactory("voter-checks"));
     repeat(chores, new EnsembleReconfigurer(node, peer)::step, Duration.ofSeconds(2));
     repeat(chores, new LeaderConnectivityCheck(node, peer)::step, LeaderConnectivityCheck.INTERVAL);
     repeat(chores, new TreeDivergenceCheck(node, peer, folder)::step, Duration.ofSeconds(2));
+    repeat(chores, register::reloadIfChanged, Duration.ofSeconds(1));
     repeat(chores, this::exitIfOutdated, Duration.ofSeconds(2));
     repeat(chores, this::spendLostVoters, Duration.ofSeconds(2));
     repeat(chores, this::logLoad, Duration.ofSeconds(10));
@@ -129,9 +132,11 @@ public final class VoterMain {
   }
 
   private CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
-    return call == RpcMethod.VOTER_DISK
-        ? StatusServer.toJson(peer.disk().orElse(null))
-        : CompletableFuture.failedFuture(new IOException(call + " is not for this port"));
+    return switch (call) {
+      case VOTER_DISK -> StatusServer.toJson(peer.disk().orElse(null));
+      case REGISTER_VERSION, REGISTER_VALUE -> register.answer(call, payload);
+      default -> CompletableFuture.failedFuture(new IOException(call + " is not for this port"));
+    };
   }
 
   private static void repeat(ScheduledExecutorService chores, Runnable chore, Duration pause) {

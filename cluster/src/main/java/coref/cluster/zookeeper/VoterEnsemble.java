@@ -74,7 +74,8 @@ public record VoterEnsemble(
     DurableFiles.replaceChecked(node.path(FILE), firstHand ? text() : text() + HEARSAY);
   }
 
-  String text() {
+  /** What {@link #parse} reads. */
+  public String text() {
     return String.join("\n", servers()) + "\nversion=" + Long.toHexString(version) + "\n";
   }
 

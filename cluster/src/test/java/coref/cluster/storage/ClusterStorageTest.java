@@ -237,7 +237,7 @@ class ClusterStorageTest extends StorageContract {
         };
     Class<?>[] type = {BlobStore.class};
     var lossy = (BlobStore) Proxy.newProxyInstance(type[0].getClassLoader(), type, losing);
-    try (EpochPointerReader latest = new EpochPointerReader(fixture.node(0), blobs, null)) {
+    try (EpochPointerReader latest = new EpochPointerReader(fixture.node(0), blobs)) {
       var pointer = new ZooKeeperEpochPointer(curator, latest, lossy, Optional.of("/leader"), null);
       assertThatThrownBy(() -> pointer.publish(next)).isInstanceOf(DeposedException.class);
     }
@@ -332,6 +332,7 @@ class ClusterStorageTest extends StorageContract {
       assertThat(StorageTestCluster.retry(there::readUsers).bytes()).isEqualTo(table);
       curator.transaction().forOperations(curator.transactionOp().check().forPath("/coref"));
       curator.delete().deletingChildrenIfNeeded().forPath("/coref/users");
+      here.awaitDurable(); // Voters that have lost their disks would load their registers anew.
     }
   }
 
@@ -538,29 +539,6 @@ class ClusterStorageTest extends StorageContract {
       Thread.sleep(50); // For the reader to see this epoch.
     }
     reading.get();
-  }
-
-  /** No time passes here, which is what the reader's clocks say after a hidden pause. */
-  @Test
-  void aReaderThatIsCutOffAnswersNothingFromWhatItKnew() throws Exception {
-    AtomicBoolean cutOff = new AtomicBoolean();
-    try (HedgedSessions rounds =
-            new HedgedSessions(fixture.node(0)) {
-              @Override
-              <T> T call(Function<ZooKeeper, CompletableFuture<T>> request) throws IOException {
-                if (cutOff.get()) {
-                  throw new IOException("no quorum");
-                }
-                return super.call(request);
-              }
-            };
-        EpochPointerReader reader = new EpochPointerReader(fixture.node(0), null, rounds)) {
-      for (int read = 0; read < 3; read++) {
-        StorageTestCluster.retry(reader::read);
-      }
-      cutOff.set(true);
-      assertThatThrownBy(reader::read).isInstanceOf(IOException.class);
-    }
   }
 
   @Test

@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import coref.cluster.zookeeper.HedgedSessions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;

@@ -1,5 +1,6 @@
 package coref.cluster.patches.zookeeper;
 
+import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
 import static com.google.common.base.Preconditions.checkState;
 import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
@@ -85,6 +86,9 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
 
   /** The term in which this process first caught up with a leader, or 0. */
   private volatile long firstTerm;
+
+  private volatile long lastLevelTerm;
+  private volatile long acceptedVoters;
 
   /** Empty until it has made a {@link RecoveryQuorum#fullPoll}. */
   private volatile Optional<LogPosition> fullPoll = Optional.empty();
@@ -217,6 +221,29 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
             new VoterDisk(getMyId(), ((FailStopTxnLog) getTxnFactory()).synced(), firstTerm));
   }
 
+  /** The last term in which this process has caught up with a leader, or 0. */
+  public long lastLevelTerm() {
+    return lastLevelTerm;
+  }
+
+  /** The version of the last list of voters that this one has been proposed. */
+  public long acceptedVoters() {
+    return acceptedVoters;
+  }
+
+  /** ZooKeeper calls this before it acknowledges a change of the voters, or a new leader. */
+  @Override
+  public void setLastSeenQuorumVerifier(QuorumVerifier voters, boolean writeToDisk) {
+    acceptedVoters = voters.getVersion();
+    super.setLastSeenQuorumVerifier(voters, writeToDisk);
+  }
+
+  /** The last transaction that changed the znode in this voter's own tree, or 0. */
+  public long lastChangeOf(String znode) {
+    DataNode found = tree().getNode(znode);
+    return found == null ? 0 : found.stat.getMzxid();
+  }
+
   public VoterEnsemble ensemble() {
     return VoterEnsemble.parse(getQuorumVerifier().toString());
   }
@@ -231,6 +258,7 @@ public final class RecoveringQuorumPeer extends QuorumPeer {
       // Not at the end of an election: a leader that leaves names its successor without one.
       noteLeader(getCurrentVote().getId());
     } else if (state == ZabState.BROADCAST) {
+      lastLevelTerm = term();
       firstTerm = firstTerm == 0 ? term() : firstTerm;
       caughtUp = true;
       memory = Memory.NONE;

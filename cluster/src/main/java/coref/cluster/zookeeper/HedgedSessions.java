@@ -1,10 +1,14 @@
-package coref.cluster.storage;
+package coref.cluster.zookeeper;
 
+import java.util.Map;
+import java.util.HashMap;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import org.apache.zookeeper.OpResult.GetDataResult;
+import org.apache.zookeeper.OpResult.ErrorResult;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
-import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.config.NodeConfig;
-import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -23,22 +27,18 @@ import org.apache.zookeeper.ZooKeeper;
  * Two sessions with different voters. A session takes seconds to leave a silent voter, and a query
  * cannot wait so long: a request that is late on one is repeated on the other.
  */
-class HedgedSessions implements AutoCloseable {
+public final class HedgedSessions implements AutoCloseable {
   private static final Duration HEDGE_AFTER = Duration.ofMillis(100);
   private static final Duration DEADLINE = Duration.ofMillis(1_800);
   private static final Duration RETRY_AFTER = Duration.ofMillis(20);
-
-  /** After this long without an answer the node is cut off, and no request is kept waiting. */
-  private static final Duration ELECTION_TIMEOUT = Duration.ofSeconds(6);
 
   private static final int FIRST_CONNECT_MILLIS = 5_000;
 
   private final List<CuratorFramework> sessions = new ArrayList<>();
   private volatile int preferred;
-  private volatile long answeredNanos = System.nanoTime();
 
   /** Waits a little for a connection, so that the first request need not fail. */
-  HedgedSessions(NodeConfig node) throws IOException {
+  public HedgedSessions(NodeConfig node) throws IOException {
     int millis = ZooKeeperClients.shortSessionMillis(node);
     sessions.add(ZooKeeperClients.connect(node, millis, at -> at % 2 == 0));
     sessions.add(ZooKeeperClients.connect(node, millis, at -> at % 2 == 1));
@@ -47,16 +47,13 @@ class HedgedSessions implements AutoCloseable {
   }
 
   /** The first success of a request that is safe to repeat. A short election only delays it. */
-  <T> T call(Function<ZooKeeper, CompletableFuture<T>> request) throws IOException {
+  public <T> T call(Function<ZooKeeper, CompletableFuture<T>> request) throws IOException {
     long deadline = System.nanoTime() + DEADLINE.toNanos();
     while (true) {
       try {
         return race(request, deadline);
       } catch (IOException e) {
-        long now = System.nanoTime();
-        if (!isLostConnection(e)
-            || now - deadline > 0
-            || now - answeredNanos > ELECTION_TIMEOUT.toNanos()) {
+        if (!isLostConnection(e) || System.nanoTime() - deadline > 0) {
           throw e;
         }
         LockSupport.parkNanos(RETRY_AFTER.toNanos());
@@ -75,11 +72,24 @@ class HedgedSessions implements AutoCloseable {
     AtomicInteger failures = new AtomicInteger();
     int first = preferred;
     try {
-      return LedgerClient.await(send(first, request, result, failures), HEDGE_AFTER);
+      return await(send(first, request, result, failures), HEDGE_AFTER);
     } catch (IOException lateOrFailed) {
       var unused = send(1 - first, request, result, failures);
-      return LedgerClient.await(result, Duration.ofNanos(deadline - System.nanoTime()));
+      return await(result, Duration.ofNanos(deadline - System.nanoTime()));
     }
+  }
+
+  private static <T> T await(CompletableFuture<T> reply, Duration limit) throws IOException {
+    return ZooKeeperClients.call(
+        () -> {
+          try {
+            return reply.get(limit.toMillis(), MILLISECONDS);
+          } catch (ExecutionException e) {
+            throw new IOException(e.getCause().getMessage(), e.getCause());
+          } catch (TimeoutException e) {
+            throw new IOException("ZooKeeper did not answer in time", e);
+          }
+        });
   }
 
   private <T> CompletableFuture<T> send(
@@ -97,21 +107,48 @@ class HedgedSessions implements AutoCloseable {
         (value, failure) -> {
           if (failure == null && result.complete(value)) {
             preferred = session;
-            answeredNanos = System.nanoTime();
           } else if (failure != null && failures.incrementAndGet() == sessions.size()) {
             result.completeExceptionally(failure);
           }
         });
   }
 
-  static CompletableFuture<Code> commit(ZooKeeper session, Op... ops) {
+  public static CompletableFuture<Code> commit(ZooKeeper session, Op... ops) {
     CompletableFuture<Code> result = new CompletableFuture<>();
     session.multi(
         List.of(ops), (code, path, context, all) -> result.complete(Code.get(code)), null);
     return result;
   }
 
-  static CompletableFuture<byte[]> read(ZooKeeper session, String znode) {
+  /** Those of the znodes that exist, all from one state of the tree. */
+  public static CompletableFuture<Map<String, GetDataResult>> readAll(
+      ZooKeeper session, List<String> znodes) {
+    CompletableFuture<Map<String, GetDataResult>> result = new CompletableFuture<>();
+    session.multi(
+        znodes.stream().map(Op::getData).toList(),
+        (code, path, context, all) -> {
+          if (all == null) {
+            result.completeExceptionally(KeeperException.create(Code.get(code)));
+            return;
+          }
+          Map<String, GetDataResult> found = new HashMap<>();
+          for (int i = 0; i < all.size(); i++) {
+            if (all.get(i) instanceof GetDataResult znode) {
+              found.put(znodes.get(i), znode);
+            } else if (all.get(i) instanceof ErrorResult error
+                && error.getErr() != Code.NONODE.intValue()) {
+              result.completeExceptionally(KeeperException.create(Code.get(error.getErr())));
+            }
+          }
+          result.complete(found);
+        },
+        null);
+    return result;
+  }
+
+  /** The session's voter first catches up with its leader, which takes no transaction. */
+  public static CompletableFuture<byte[]> readSynced(ZooKeeper session, String znode) {
+    session.sync(znode, (code, path, context) -> {}, null);
     CompletableFuture<byte[]> result = new CompletableFuture<>();
     session.getData(
         znode,
