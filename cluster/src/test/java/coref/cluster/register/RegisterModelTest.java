@@ -54,7 +54,6 @@ class RegisterModelTest {
     assertThat(canGoBack(1) || canGoBack(2)).isEqualTo(bug != Bug.NONE);
     if (bug == Bug.NONE) {
       assertThat(seen.longStream().anyMatch(it -> get(it, CONFIRMED) == COMMITS)).isTrue();
-      System.out.println("STATES " + seen.size());
     }
   }
 
