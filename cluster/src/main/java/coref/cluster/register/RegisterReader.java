@@ -51,6 +51,7 @@ public final class RegisterReader {
   private final Multiset<NodeAddress> unanswered = HashMultiset.create();
   private final Set<NodeAddress> fetchingFrom = new HashSet<>();
   private RegisterValue confirmed = RegisterValue.EMPTY;
+  private volatile RegisterValue lastRead = RegisterValue.EMPTY;
   private int failedRounds;
 
   /**
@@ -68,6 +69,11 @@ public final class RegisterReader {
    */
   public CompletableFuture<RegisterValue> read() {
     return CompletableFuture.supplyAsync(this::nextRead, transport).thenCompose(read -> read);
+  }
+
+  /** What the last {@link #read} to succeed has found. */
+  public RegisterValue lastRead() {
+    return lastRead;
   }
 
   /** Makes every later read show all that ZooKeeper has committed before this call. */
@@ -198,6 +204,7 @@ public final class RegisterReader {
       Set<NodeAddress> holding = holders.get(value.version());
       if (own.byId().values().stream().filter(holding::contains).count() >= own.quorum()) {
         confirmed = value;
+        lastRead = reload ? lastRead : value; // Only reads end in the order in which they began.
         failedRounds = 0;
         cancelRetry.run();
         result.complete(value);

@@ -103,7 +103,11 @@ class RegisterFaultsTest {
     curator.create().forPath(EpochPointerState.outlineZnode(2), second.toOutline());
     byte[] moved = new EpochPointerState(2, 0, Set.of()).toBytes();
     curator.setData().forPath(EpochPointerState.ZNODE, moved);
-    await("the epoch of a writer that died", () -> pointer.latest().epoch() == 2);
+    await(
+        "a read of the users that finds the epoch of a writer that died",
+        () -> access.readUsers().version() == 0 && pointer.latestAsOfUsers().isEmpty());
+    assertThat(pointer.latest().epoch()).isEqualTo(2);
+    assertThat(pointer.latestAsOfUsers().map(Manifest::epoch)).contains(2L);
 
     for (RpcMethod call : List.of(RpcMethod.REGISTER_VERSION, RpcMethod.REGISTER_VALUE)) {
       var answer =

@@ -15,6 +15,14 @@ public interface EpochPointer {
     return Optional.empty();
   }
 
+  /**
+   * A snapshot at least as new as any that was published before this storage's last successful read
+   * of the users began, if one is known without waiting for anything.
+   */
+  default Optional<Manifest> latestAsOfUsers() {
+    return Optional.empty();
+  }
+
   /** How often a gateway that has no requests looks for a new epoch. */
   default Duration pollInterval() {
     return Duration.ofMillis(500);

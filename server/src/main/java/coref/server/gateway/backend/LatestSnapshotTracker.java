@@ -56,6 +56,14 @@ final class LatestSnapshotTracker implements AutoCloseable {
         .orElseGet(this::joinNextRead);
   }
 
+  /** The same for a request during which the users were read. That read may serve for both. */
+  CompletableFuture<Manifest> getAfterUsers() {
+    return pointer
+        .latestAsOfUsers()
+        .map(known -> completedFuture(recordSnapshot(known)))
+        .orElseGet(this::get);
+  }
+
   private synchronized CompletableFuture<Manifest> joinNextRead() {
     if (nextRead == null || nextRead.isDone()) {
       nextRead = new CompletableFuture<Manifest>().orTimeout(TIMEOUT_MILLIS, MILLISECONDS);

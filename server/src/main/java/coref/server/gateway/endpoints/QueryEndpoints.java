@@ -123,7 +123,7 @@ public final class QueryEndpoints {
       ResultWriter<T> writer) {
     SnapshotSelector.SnapshotHandler reading = reading(request, items, query, writer);
     return cursor == null
-        ? epochs.readLatest(reading)
+        ? epochs.readLatest(request, reading)
         : epochs.readWholeAt(cursor.epoch(), reading);
   }
 

@@ -32,4 +32,9 @@ public record Caller(
   public boolean seesReplacedBodies() {
     return rights.contains(Right.ADMIN);
   }
+
+  /** Whether the users were read to admit this caller, as for every token but the admin token. */
+  public boolean isFromTableOfUsers() {
+    return !token.equals(TokenRole.ADMIN.label());
+  }
 }
