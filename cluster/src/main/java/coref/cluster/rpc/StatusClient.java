@@ -1,10 +1,8 @@
 package coref.cluster.rpc;
 
-import com.google.common.primitives.Bytes;
-import static java.nio.charset.StandardCharsets.UTF_8;
-
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.ObjectReader;
+import com.google.common.primitives.Bytes;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.config.NodeIdentity;

@@ -12,7 +12,6 @@ import coref.cluster.config.NodePort;
 import java.io.IOException;
 import java.util.Arrays;
 import java.util.concurrent.CompletableFuture;
-import java.util.function.Predicate;
 import java.util.function.Supplier;
 
 /** Tells a process's status, as JSON, for what nodes must learn while ZooKeeper is down. */

@@ -1,13 +1,10 @@
 package coref.cluster.storage;
 
-import coref.cluster.register.RegisterValue;
-import java.util.Optional;
-import com.google.common.primitives.Ints;
 import static java.nio.charset.StandardCharsets.US_ASCII;
-import static java.util.concurrent.CompletableFuture.completedFuture;
-import static java.util.concurrent.CompletableFuture.failedFuture;
 
 import com.google.common.hash.Hashing;
+import com.google.common.primitives.Ints;
+import coref.cluster.register.RegisterValue;
 import coref.store.AccessStore.Versioned;
 import java.io.ByteArrayOutputStream;
 import java.util.ArrayList;
@@ -15,13 +12,10 @@ import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Random;
 import java.util.UUID;
-import java.util.concurrent.CompletableFuture;
-import org.apache.zookeeper.KeeperException;
-import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
-import org.apache.zookeeper.ZooKeeper;
 
 /**
  * One version of a document in ZooKeeper that is large, and changes a little at a time. A voter

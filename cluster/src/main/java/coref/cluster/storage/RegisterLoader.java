@@ -1,12 +1,11 @@
 package coref.cluster.storage;
 
-import com.google.common.collect.Lists;
-import com.google.common.primitives.Ints;
-import java.util.function.ToLongFunction;
 import static coref.cluster.storage.EpochPointerReader.create;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.CompletableFuture.failedFuture;
 
+import com.google.common.collect.Lists;
+import com.google.common.primitives.Ints;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.register.RegisterValue;
 import coref.cluster.zookeeper.HedgedSessions;
@@ -19,6 +18,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.ToLongFunction;
 import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.KeeperException.Code;
 import org.apache.zookeeper.Op;
@@ -47,7 +47,8 @@ public final class RegisterLoader {
   /** The last transaction that changed the pointer or the users, given that of each znode. */
   public static long lastChange(ToLongFunction<String> ofZnode) {
     return Math.max(
-        ofZnode.applyAsLong(EpochPointerState.ZNODE), ofZnode.applyAsLong(ClusterAccessStore.USERS));
+        ofZnode.applyAsLong(EpochPointerState.ZNODE),
+        ofZnode.applyAsLong(ClusterAccessStore.USERS));
   }
 
   /** Of the table of users, only the chunks that the last value lacks are fetched. */

@@ -38,7 +38,10 @@ import org.apache.zookeeper.server.util.ZxidUtils;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
-/** The voter's process: a ZooKeeper server, a register, and the {@link EnsembleReconfigurer} while it leads. */
+/**
+ * The voter's process: a ZooKeeper server, a register, and the {@link EnsembleReconfigurer} while
+ * it leads.
+ */
 public final class VoterMain {
   /** It grows on demand, for ledgers' metadata and ten minutes of manifests. */
   private static final int HEAP_MB = 384;

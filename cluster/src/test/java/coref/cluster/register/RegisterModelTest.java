@@ -9,9 +9,9 @@ import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.EnumSource;
 
 /**
- * Visits every state of a small model of the registers: four machines, of which three vote, and
- * two commits, either of which replaces a voter. A value is the number of commits that it has.
- * Any step may be put off for ever, which covers pauses, lost messages and writers that die.
+ * Visits every state of a small model of the registers: four machines, of which three vote, and two
+ * commits, either of which replaces a voter. A value is the number of commits that it has. Any step
+ * may be put off for ever, which covers pauses, lost messages and writers that die.
  *
  * <p>Rounds change no register, since those may load, catch up and restart at any time anyway. So
  * following one round at a time is enough.
@@ -112,7 +112,8 @@ class RegisterModelTest {
     if (bug == Bug.RESTART_COPIES_THE_OTHER_REGISTERS
         && machine < 3
         && get(state, COMMITTED) < changeOfVoters) {
-      int newest = Math.max(get(state, HELD + (machine + 1) % 3), get(state, HELD + (machine + 2) % 3));
+      int newest =
+          Math.max(get(state, HELD + (machine + 1) % 3), get(state, HELD + (machine + 2) % 3));
       reach(with(empty, HELD + machine, newest));
     }
   }

@@ -1,6 +1,5 @@
 package coref.cluster.storage;
 
-import coref.cluster.zookeeper.HedgedSessions;
 import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static org.apache.zookeeper.CreateMode.PERSISTENT;
 import static org.apache.zookeeper.ZooDefs.Ids.OPEN_ACL_UNSAFE;
@@ -12,6 +11,7 @@ import coref.cluster.bookkeeper.naming.LedgerZnodes;
 import coref.cluster.config.NodePort;
 import coref.cluster.patches.zookeeper.RecoveringQuorumPeer;
 import coref.cluster.voter.VoterMain;
+import coref.cluster.zookeeper.HedgedSessions;
 import coref.cluster.zookeeper.LostVoters;
 import coref.cluster.zookeeper.VoterStatus;
 import coref.cluster.zookeeper.ZooKeeperClients;

@@ -56,6 +56,7 @@ import java.net.URI;
 import java.util.List;
 import java.util.Map;
 import java.util.Optional;
+import java.util.concurrent.CompletableFuture;
 
 /** The HTTP API of one node, or of {@code coref serve}. */
 public final class Gateway implements AutoCloseable {
@@ -89,7 +90,7 @@ public final class Gateway implements AutoCloseable {
     healthMetrics = new HealthMetrics(deployment, metrics);
     AccessStore access = deployment.access();
     users = new UserCache(access);
-    audit = new AuditTrail(access);
+    audit = new AuditTrail(access, deployment::forwardLoggedRead);
     Tickets tickets = new Tickets(deployment, blocking);
     UserEndpoints userEndpoints = new UserEndpoints(users, uploads, tickets);
     ingest = new IngestEndpoint(deployment, epochs, uploads, limits, metrics);
@@ -266,6 +267,11 @@ public final class Gateway implements AutoCloseable {
   /** How many queries this gateway has put to shards. */
   public long queries() {
     return queries.asked();
+  }
+
+  /** Completes once the entry that another gateway has forwarded is in the audit trail. */
+  public CompletableFuture<Void> storeLoggedRead(byte[] entry) {
+    return audit.storeRead(entry);
   }
 
   /** How much this gateway has taken in that no snapshot holds, in ordinary mentions. */

@@ -1,6 +1,5 @@
 package coref.cluster.patches.zookeeper;
 
-import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
 import static com.google.common.base.Preconditions.checkState;
 import static coref.cluster.zookeeper.VoterStatus.DigestAgreement.SAME;
 import static coref.cluster.zookeeper.VoterStatus.NOBODY;
@@ -49,6 +48,7 @@ import org.apache.zookeeper.server.quorum.QuorumPeer;
 import org.apache.zookeeper.server.quorum.QuorumPeerConfig;
 import org.apache.zookeeper.server.quorum.QuorumPeerMain;
 import org.apache.zookeeper.server.quorum.Vote;
+import org.apache.zookeeper.server.quorum.flexible.QuorumVerifier;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

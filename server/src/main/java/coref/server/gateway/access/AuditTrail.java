@@ -68,13 +68,15 @@ public final class AuditTrail implements AutoCloseable {
   private record WaitingRead(byte[] entry, CompletableFuture<Void> stored) {}
 
   private final AccessStore store;
+  private final AuditForwarder forwarder;
   private final BoundedThreadPool appenders = new BoundedThreadPool("audit", 4);
   private final BlockingQueue<WaitingRead> waitingReads =
       new ArrayBlockingQueue<>(MAX_WAITING_READS);
   private final AtomicBoolean flushDue = new AtomicBoolean();
   private final BoundedThreadPool flusher = new BoundedThreadPool("audit-flush", 1);
 
-  public AuditTrail(AccessStore store) {
+  public AuditTrail(AccessStore store, AuditForwarder.Writer writer) {
+    this.forwarder = new AuditForwarder(writer, System::nanoTime);
     this.store = store;
   }
 
@@ -159,6 +161,11 @@ public final class AuditTrail implements AutoCloseable {
   }
 
   private CompletableFuture<Void> enqueue(byte[] entry) {
+    return forwarder.forward(entry, this::storeRead);
+  }
+
+  /** Stores the entry for a read at this gateway or another. */
+  public CompletableFuture<Void> storeRead(byte[] entry) {
     WaitingRead read = new WaitingRead(entry, new CompletableFuture<>());
     if (!waitingReads.offer(read)) {
       throw cannotLog();

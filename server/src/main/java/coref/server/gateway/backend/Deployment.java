@@ -23,6 +23,11 @@ public interface Deployment {
     return storage().log().appender();
   }
 
+  /** Has another gateway store the audit entry of a read. Empty if this one is to store it. */
+  default Optional<CompletableFuture<Void>> forwardLoggedRead(byte[] entry) {
+    return Optional.empty();
+  }
+
   /**
    * The shards of a published snapshot.
    *
