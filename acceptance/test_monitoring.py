@@ -71,6 +71,7 @@ TROUBLES = [
     (6, {"coref_cluster_epoch_mentions": "5x40", "coref_epoch": "8+1x40"}, ""),
     (6, {"coref_cluster_epoch_mentions": "0x35 5x4"}, ""),
     (1, {"coref_disk_free_bytes": "10x40"}, "DiskFilling"),
+    (1, {"coref_disk_free_bytes": "5e8x40", "coref_disk_size_bytes": "1e9x40"}, "DiskFilling"),
     (1, {"coref_disk_capacity_mentions": "0x40"}, "DiskFull"),
     (1, {'coref_request_seconds_count,status="503"': "4+1x40"}, "RequestsRefused"),
     (1, {'coref_request_seconds_count,status="500"': "1x30 2x9"}, "InternalErrors"),

@@ -90,10 +90,13 @@ groups:
         annotations: {summary: "An epoch has been under way for half an hour."}
 
       - alert: CorefDiskFilling
-        expr: coref_disk_free_bytes / coref_disk_size_bytes < 0.2
+        # Ingest stops while a rebuild still fits. The capacity counts 10 KiB for each mention.
+        expr: >-
+          coref_disk_free_bytes / coref_disk_size_bytes < 0.2
+          or (coref_disk_capacity_mentions > 0) * 10240 / coref_disk_size_bytes < 0.08
         for: 15m
         labels: {severity: warning}
-        annotations: {summary: "{{ $labels.instance }} has under a fifth of its disk free."}
+        annotations: {summary: "{{ $labels.instance }} is running out of disk for new mentions."}
 
       - alert: CorefDiskFull
         expr: coref_disk_capacity_mentions == 0

@@ -24,6 +24,12 @@ So the reserve is 1.3 times the derived tables, and one shard's record. It was n
 - **A node checks before it claims its folder,** and `serve` before it listens. After a refusal the older version can go on.
   A node cannot read a manifest yet, so it asks for 0.6 times its segments, the derived tables' share of all bytes in a generated corpus. That is less than the reserve, so that a cluster which kept the reserve passes.
 
+## What it costs
+
+The first run on real machines with the reserve stopped at 2.36 million mentions for each disk of 8 GiB, with 3.7 GiB free. The release before had taken 3.4 million there. We had worked the figure out, and not held it against the full-size plan.
+The clients said nothing for eight minutes, since they retry a 429 for ever, and the alert for a filling disk waited for a fifth to be left. Both now speak up.
+`rebuild-reserve=off` lets an operator who can add disk at short notice use the rest. A rebuild that frees old tables shard by shard would need no reserve, but derived rows move between shards, so every old table is needed until the end.
+
 ## Options that lost
 
 - **A reserve from the size of the node's folder** needs no field in the manifest. But the folder also holds retired snapshots and a refit's second generation. By the planning figures, a disk of the planned size would have refused ingest during each refit.

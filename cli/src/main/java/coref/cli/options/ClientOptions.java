@@ -29,7 +29,10 @@ public final class ClientOptions {
   /** A client with this timeout, unless the user has asked for another. */
   public CorefClient client(Duration timeout) {
     return new CorefClient(
-        urls, token(), retrySeconds == null ? timeout : Duration.ofSeconds(retrySeconds));
+        urls,
+        token(),
+        retrySeconds == null ? timeout : Duration.ofSeconds(retrySeconds),
+        System.err::println);
   }
 
   public static String token() {

@@ -68,6 +68,7 @@ public record NodeConfig(
     parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
     erasureDeadlineIn(settings);
     segmentStoreIn(settings);
+    keepsRebuildReserveIn(settings);
     if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
       throw new BadInputException(
           "The zone is \"%s\"; use letters, digits, dots, dashes and underscores."
@@ -156,6 +157,23 @@ public record NodeConfig(
           "segment-store is \"%s\"; expected \"ledgers\" or \"replicas\".".formatted(store));
     }
     return store;
+  }
+
+  /** Whether ingest leaves the disk space free that an upgrade or a salvage needs. */
+  public boolean keepsRebuildReserve() {
+    return keepsRebuildReserveIn(settings);
+  }
+
+  private static boolean keepsRebuildReserveIn(Map<String, String> settings) {
+    // With "off", a disk takes about 1.8 times as many mentions. That is not the default, since an
+    // upgrade, a purge or a salvage then has to wait for more disk. Choose it if you can add disk
+    // or nodes at short notice. See journal/room-for-a-rebuild.md.
+    String value = settings.getOrDefault("rebuild-reserve", "on");
+    if (!value.matches("on|off")) {
+      throw new BadInputException(
+          "rebuild-reserve is \"%s\"; expected \"on\" or \"off\".".formatted(value));
+    }
+    return value.equals("on");
   }
 
   public Duration lostAfter() {

@@ -107,10 +107,16 @@ public final class CorefClient {
   private final GatewayBalancer gateways;
   private final String token;
   private final Duration retryTimeout;
+  private final RefusalNotice refusalNotice;
   private final Semaphore slowUploads = new Semaphore(1, true);
   private volatile boolean reached;
 
   public CorefClient(List<URI> urls, String token, Duration timeout) {
+    this(urls, token, timeout, notice -> {});
+  }
+
+  /** A client that tells {@code user} why it waits, when a request gets 429 for minutes. */
+  public CorefClient(List<URI> urls, String token, Duration timeout, Consumer<String> user) {
     this(
         HttpClient.newBuilder()
             .version(HttpClient.Version.HTTP_1_1)
@@ -118,10 +124,13 @@ public final class CorefClient {
             .build(),
         urls,
         token,
-        timeout);
+        timeout,
+        user);
   }
 
-  private CorefClient(HttpClient http, List<URI> urls, String token, Duration timeout) {
+  private CorefClient(
+      HttpClient http, List<URI> urls, String token, Duration timeout, Consumer<String> user) {
+    this.refusalNotice = new RefusalNotice(user, System::nanoTime);
     this.http = http;
     this.gateways = new GatewayBalancer(urls.stream().map(CorefClient::checked).toList());
     this.token = token;
@@ -138,7 +147,7 @@ public final class CorefClient {
 
   /** A client that asks this gateway alone, and does not wait for it. */
   CorefClient pinnedTo(URI url) {
-    return new CorefClient(http, List.of(url), token, Duration.ZERO);
+    return new CorefClient(http, List.of(url), token, Duration.ZERO, notice -> {});
   }
 
   /** Text as one segment of a path, or as the value of a parameter. */
@@ -376,6 +385,7 @@ public final class CorefClient {
       String path, HttpRequest.Builder request, ResponseReceiver receiver)
       throws IOException, InterruptedException {
     request.header("Authorization", "Bearer " + token);
+    long firstSentAt = System.nanoTime();
     long failingSince = 0;
     int refusals = 0;
     int slowTries = 0;
@@ -392,6 +402,8 @@ public final class CorefClient {
         if (response.statusCode() != 429) {
           return response;
         }
+        refusalNotice.refused(
+            firstSentAt, ErrorResponseException.message(gateway, 429, parse(response.body())));
         failures = 0;
         pause = 1000 * response.headers().firstValueAsLong("Retry-After").orElse(1);
         pause *= Math.min(1 + refusals++ / REFUSALS_PER_BACKOFF_STEP, MAX_BACKOFF_STEPS);

@@ -17,7 +17,7 @@ public final class ErrorResponseException extends IOException {
     this.problem = problem;
   }
 
-  private static String message(URI gateway, int status, JsonNode problem) {
+  static String message(URI gateway, int status, JsonNode problem) {
     String detail = problem.path("detail").asText("that is no answer of coref; check the URL.");
     if (status == 401) {
       return gateway + " refused the token in COREF_TOKEN: " + detail;

@@ -30,6 +30,6 @@ public record ServiceUnderTest(List<URI> urls, String token, int cores, Supplier
     List<URI> own = new ArrayList<>(urls);
     Collections.rotate(own, (int) -part.from(urls.size()));
     long share = Math.max(MIN_GATEWAYS, part.to(urls.size()) - part.from(urls.size()));
-    return new CorefClient(own.stream().limit(share).toList(), token, TIMEOUT);
+    return new CorefClient(own.stream().limit(share).toList(), token, TIMEOUT, System.err::println);
   }
 }
