@@ -22,7 +22,7 @@ import java.util.concurrent.CompletableFuture;
  *       A majority does so before the list changes, so replaced voters confirm nothing.
  * </ul>
  *
- * <p>Used on the transport's thread only.
+ * <p>Thread-safe. It changes on the transport's thread only.
  */
 public final class Register {
   /** What a register needs of ZooKeeper. None of it may block. */
@@ -47,7 +47,7 @@ public final class Register {
   private final RegisterTransport transport;
   private final Set<NodeAddress> fetchingFrom = new HashSet<>();
   private final SharedCall<Void> loads = new SharedCall<>(this::load);
-  private Held held = new Held(RegisterValue.EMPTY, 0);
+  private volatile Held held = new Held(RegisterValue.EMPTY, 0);
 
   Register(Source source, RegisterTransport transport) {
     this.source = source;
@@ -61,21 +61,29 @@ public final class Register {
    * @param ahead voters whose values the caller has found to be newer
    */
   CompletableFuture<Version> ask(boolean reload, List<NodeAddress> ahead) {
-    ahead.forEach(this::catchUpWith);
-    return reload || !mayAnswer() ? loads.next().thenCompose(loaded -> answer()) : answer();
+    RegisterValue value = held.value;
+    if (!ahead.isEmpty()) {
+      transport.execute(() -> ahead.forEach(this::catchUpWith));
+    }
+    if (!reload && mayAnswer(value)) {
+      return completedFuture(value.version());
+    }
+    return completedFuture(loads)
+        .thenComposeAsync(SharedCall::next, transport)
+        .thenCompose(loaded -> answer());
   }
 
   Held held() {
     return held;
   }
 
-  private boolean mayAnswer() {
-    return !held.value.equals(RegisterValue.EMPTY)
-        && held.value.voters().version() >= source.acceptedVoters();
+  private boolean mayAnswer(RegisterValue value) {
+    return !value.equals(RegisterValue.EMPTY)
+        && value.voters().version() >= source.acceptedVoters();
   }
 
   private CompletableFuture<Version> answer() {
-    return mayAnswer()
+    return mayAnswer(held.value)
         ? completedFuture(held.value.version())
         : failedFuture(new IOException("the voters are being changed"));
   }

@@ -55,21 +55,15 @@ public final class RpcRegisters implements RegisterTransport {
 
     /** Loads the register anew, unless nobody has ever needed it. */
     public CompletableFuture<?> reload() {
-      return completedFuture(register)
-          .thenComposeAsync(
-              it ->
-                  it.held().value().equals(RegisterValue.EMPTY)
-                      ? completedFuture(null)
-                      : it.ask(true, List.of()),
-              transport);
+      return register.held().value().equals(RegisterValue.EMPTY)
+          ? completedFuture(null)
+          : register.ask(true, List.of());
     }
 
     @Override
     public CompletableFuture<byte[]> answer(RpcMethod call, byte[] payload) {
-      return completedFuture(new ByteReader(payload))
-          .thenComposeAsync(
-              in -> call == RpcMethod.REGISTER_VERSION ? version(in) : completedFuture(value(in)),
-              transport);
+      ByteReader in = new ByteReader(payload);
+      return call == RpcMethod.REGISTER_VERSION ? version(in) : completedFuture(value(in));
     }
 
     private CompletableFuture<byte[]> version(ByteReader in) {
@@ -88,8 +82,9 @@ public final class RpcRegisters implements RegisterTransport {
       while (in.hasMore()) {
         known.add(HashCode.fromBytes(in.bytes()));
       }
-      ByteWriter out = new ByteWriter().varint(register.held().term());
-      register.held().value().writeTo(out, known);
+      Register.Held held = register.held();
+      ByteWriter out = new ByteWriter().varint(held.term());
+      held.value().writeTo(out, known);
       return out.toBytes();
     }
   }
