@@ -2,9 +2,7 @@ package coref.cluster.replicas.folder;
 
 import coref.cluster.replicas.PlanStamp;
 import coref.cluster.replicas.ReplicaOrders;
-import coref.store.DurableFiles;
 import java.io.IOException;
-import java.nio.file.Path;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -19,16 +17,16 @@ import org.slf4j.LoggerFactory;
 final class FollowedHistory {
   private static final Logger LOG = LoggerFactory.getLogger(FollowedHistory.class);
 
-  private final Path file;
+  private final HistoryFile file;
   private PlanStamp stamp;
   private long epoch;
   private PlanStamp savedStamp;
   private long savedEpoch;
   private volatile boolean inDoubt;
 
-  FollowedHistory(Path file) throws IOException {
+  FollowedHistory(HistoryFile file) throws IOException {
     this.file = file;
-    String[] saved = DurableFiles.readChecked(file).orElse("0 0 0").strip().split(" ", -1);
+    String[] saved = file.read().orElse("0 0 0").strip().split(" ", -1);
     this.stamp = new PlanStamp(Long.parseLong(saved[0]), Long.parseLong(saved[1]));
     this.epoch = Long.parseLong(saved[2]);
     this.savedStamp = stamp;
@@ -91,8 +89,7 @@ final class FollowedHistory {
   private void save() {
     try {
       if (!stamp.equals(savedStamp) || epoch != savedEpoch) {
-        DurableFiles.replaceChecked(
-            file, stamp.term() + " " + stamp.version() + " " + epoch + "\n");
+        file.write(stamp.term() + " " + stamp.version() + " " + epoch + "\n");
         savedStamp = stamp;
         savedEpoch = epoch;
       }

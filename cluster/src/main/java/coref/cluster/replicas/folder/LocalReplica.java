@@ -43,11 +43,14 @@ public final class LocalReplica implements ReplicaPeer {
   private volatile boolean firstTermAllowed;
 
   /**
-   * @param historyFile see {@link FollowedHistory}
    * @param cache the folder in which the node's other processes write and fetch segments
    */
   public LocalReplica(
-      NodeAddress self, ReplicaFolder folder, Path historyFile, Path cache, ReplicaNetwork network)
+      NodeAddress self,
+      ReplicaFolder folder,
+      HistoryFile historyFile,
+      Path cache,
+      ReplicaNetwork network)
       throws IOException {
     this.folder = folder;
     this.cache = cache;

@@ -60,7 +60,8 @@ public final class ReplicaService {
 
     ReplicaNetwork network = RemoteReplica.network(loop, node);
     LocalReplica replica =
-        new LocalReplica(node.address(), folder, historyFile(node), node.segments(), network);
+        new LocalReplica(
+            node.address(), folder, HistoryFile.at(historyFile(node)), node.segments(), network);
     replica.refuseBefore(purgedEpoch);
     new RpcServer(loop, node, new ReplicaCallHandler(replica, node))
         .listen(node.address().socket(NodePort.REPLICAS));

@@ -57,6 +57,9 @@ final class LedgerMigration {
       LOG.info(
           "Took over {} of {} blobs from their ledgers", segments.size() + others, left.size());
     }
+    if (left.isEmpty()) {
+      LOG.info("No blob is a ledger any more");
+    }
     return left.isEmpty();
   }
 

@@ -1,0 +1,51 @@
+package coref.cluster.replicas;
+
+import static org.assertj.core.api.Assertions.assertThat;
+
+import coref.store.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Path;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.EnumSource;
+
+/** For a longer search, give {@code -Dreplica.seeds=N}, and {@code -Dreplica.firstSeed=N}. */
+final class ReplicaSimulationTest {
+  private static final int STEPS = 1500;
+  private static final int MAX_SEEDS_TO_FIND_A_BUG = 60;
+
+  @TempDir Path folder;
+
+  @Test
+  void noNeededCopyIsDeletedAndEveryFolderComesToMatch() throws IOException {
+    long first = Long.getLong("replica.firstSeed", 0);
+    for (long seed = first; seed < first + Integer.getInteger("replica.seeds", 20); seed++) {
+      assertThat(failureOf(seed, ReplicaSimulation.PlantedBug.NONE)).as("seed %d", seed).isNull();
+    }
+  }
+
+  @ParameterizedTest
+  @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
+  void aPlantedBugLosesACopy(ReplicaSimulation.PlantedBug bug) throws IOException {
+    AssertionError found = null;
+    int seed = 0;
+    while (found == null && seed < MAX_SEEDS_TO_FIND_A_BUG) {
+      found = failureOf(seed++, bug);
+    }
+    System.out.println(bug + " took " + seed + " seeds");
+    assertThat(found).hasMessageContaining("and is owed");
+  }
+
+  private AssertionError failureOf(long seed, ReplicaSimulation.PlantedBug bug) throws IOException {
+    Path run = folder.resolve("run");
+    try {
+      new ReplicaSimulation(run, seed, bug).run(STEPS);
+      return null;
+    } catch (AssertionError e) {
+      return e;
+    } finally {
+      DurableFiles.deleteTree(run);
+    }
+  }
+}
