@@ -33,6 +33,11 @@ public interface SegmentCatalogue {
    */
   default void update(Manifest newest, Stream<Segment> segments, long unknownThrough) {}
 
+  /** Whether the last {@link #update} named a segment that was written for an earlier epoch. */
+  default boolean namesSegmentBefore(long epoch) {
+    return false;
+  }
+
   /** The segments that were written for epochs which are not known to be published. */
   default List<BlobStore.ListedBlob> listUnpublished() throws IOException {
     return List.of();

@@ -33,7 +33,7 @@ public final class NodeDrain implements AutoCloseable {
 
   private NodeAddress address;
 
-  /** The newest epoch when the replicas were first asked about, or -1. */
+  /** The newest epoch when the node last had other duties, or -1. */
   private long epoch = -1;
 
   /** Reaches the cluster as {@code via} does, which may be the node to drain or any other. */
@@ -116,17 +116,18 @@ public final class NodeDrain implements AutoCloseable {
     if (held > 0) {
       duties.add(held + " ledgers");
     }
-    PlanZnode.requireSameStore(via, ledgers.zooKeeper());
-    if (replicas.isPresent()) {
-      epoch = epoch < 0 ? replicas.get().pointer().latest().epoch() : epoch;
-      replicas.get().replicaDutyOf(address, epoch).ifPresent(duties::add);
-    }
+
     int shards = placements.current().shardsStoredOn(id).size();
     if (shards > 0) {
       duties.add(shards + " shards");
     }
     if (membership.get().voters().contains(address)) {
       duties.add("voting");
+    }
+    PlanZnode.requireSameStore(via, ledgers.zooKeeper());
+    if (replicas.isPresent()) {
+      epoch = epoch < 0 || !duties.isEmpty() ? replicas.get().pointer().latest().epoch() : epoch;
+      replicas.get().replicaDutyOf(address, epoch).ifPresent(duties::add);
     }
     return duties;
   }

@@ -91,8 +91,8 @@ final class ReplicaSimulation {
   private final Random random;
   private final PlantedBug bug;
 
-/** With few, a shard often returns to a node that is just handing it over. */
-private final int plannedNodes;
+  /** With few, a shard often returns to a node that is just handing it over. */
+  private final int plannedNodes;
 
   private final List<Leader> deposed = new ArrayList<>();
   private final List<Step> lateMessages = new ArrayList<>();
@@ -116,7 +116,7 @@ private final int plannedNodes;
     this.folder = folder;
     this.random = new Random(Hashes.of(seed, 0));
     this.bug = bug;
-this.plannedNodes = random.nextBoolean() ? NODES : REPLICATION_FACTOR + 1;
+    this.plannedNodes = random.nextBoolean() ? NODES : REPLICATION_FACTOR + 1;
     for (int i = 0; i < NODES; i++) {
       var node =
           new SimulatedNode(new NodeAddress("node" + i, 1), folder.resolve("" + i), this::network);
@@ -513,7 +513,9 @@ this.plannedNodes = random.nextBoolean() ? NODES : REPLICATION_FACTOR + 1;
       lateMessages.add(() -> deliver(node, method, arguments));
     }
     boolean paused = busy.contains(node.replica) && method.getName().equals("follow");
-if (!node.reachable || (paused && tree.plan.version() % 2 == 0) || (faulty && random.nextInt(30) == 0)) {
+    if (!node.reachable
+        || (paused && tree.plan.version() % 2 == 0)
+        || (faulty && random.nextInt(30) == 0)) {
       throw new IOException("the request was lost");
     }
     Object reply = deliver(node, method, arguments);

@@ -253,11 +253,12 @@ public final class GarbageCollector implements AutoCloseable {
     storage.pointer().retireBefore(erasures.purgedEpoch());
     index(latest);
     deleteBlobs(latest);
+    updateCatalogue(latest);
     storage.log().trim(latest.cut());
     if (Collections.disjoint(sealed, storage.log().streams())
         && storage.blobs().list().stream()
-            .allMatch(blob -> blob.epoch() >= erasures.rewrittenEpoch())) {
-      updateCatalogue(latest);
+            .allMatch(blob -> blob.epoch() >= erasures.rewrittenEpoch())
+        && !storage.blobs().catalogue().namesSegmentBefore(erasures.rewrittenEpoch())) {
       storage.pointer().purges().markCollected(erasures);
       LOG.info("the log and the blobs hold nothing of the first {} erasures", erasures.rewritten());
     }

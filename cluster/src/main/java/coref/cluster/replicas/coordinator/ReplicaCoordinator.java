@@ -52,6 +52,9 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   private static final Duration MIN_UPDATE_INTERVAL = Duration.ofSeconds(1);
   private static final Duration MAX_UPDATE_INTERVAL = Duration.ofSeconds(30);
 
+  /** Between two exchanges with a node that takes long to list its folder. */
+  private static final Duration MAX_PAUSE = Duration.ofSeconds(3);
+
   /** Making and sending the lists takes time in their size, so long ones are made less often. */
   private static final int UPDATE_TIME_FACTOR = 20;
 
@@ -59,6 +62,8 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   private static final class Contact {
     final AtomicBoolean busy = new AtomicBoolean();
     volatile ReplicaReport report = ReplicaReport.empty(0);
+    volatile long endedAt;
+    volatile long pauseNanos;
 
     /** Since when the node has failed every exchange. */
     volatile OptionalLong silentSince = OptionalLong.empty();
@@ -149,7 +154,9 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
                       .map(it -> it.wantedOn(node.address(), last.digest()))
                       .orElse(ReplicaOrders.Wanted.UNKNOWN),
                   own);
-      if (contact.busy.compareAndSet(false, true)) {
+      boolean rests =
+          contact.pauseNanos > 0 && network.now() - contact.endedAt < contact.pauseNanos;
+      if (!rests && contact.busy.compareAndSet(false, true)) {
         network.threads().execute(() -> exchange(node.address(), contact, orders));
       }
     }
@@ -192,12 +199,16 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   private void exchange(
       NodeAddress node, Contact contact, Function<ReplicaReport, ReplicaOrders> ordersAfter) {
     try {
+      long start = network.now();
       ReplicaOrders orders = ordersAfter.apply(contact.report);
       ReplicaReport report = send(node, orders);
       if (report.term() != term || report.digest() != orders.wanted().digest()) {
         report = send(node, ordersAfter.apply(report));
       }
       contact.report = report;
+      contact.endedAt = network.now();
+      contact.pauseNanos =
+          Math.min(MAX_PAUSE.toNanos(), UPDATE_TIME_FACTOR * (contact.endedAt - start));
       contact.silentSince = OptionalLong.empty();
       if (report.awaitsDiscard()) {
         discardRequested.set(true);
@@ -217,6 +228,11 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
       metadata.confirm(); // The unknown term may be a successor's, which is no cause for alarm.
     }
     return network.at(node).follow(orders);
+  }
+
+  @Override
+  public boolean namesSegmentBefore(long epoch) {
+    return retained.namesSegmentBefore(epoch);
   }
 
   @Override

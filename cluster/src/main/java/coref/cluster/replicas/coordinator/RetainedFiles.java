@@ -76,6 +76,10 @@ final class RetainedFiles {
     return shardById.get(id);
   }
 
+  boolean namesSegmentBefore(long first) {
+    return shardById.keySet().longStream().anyMatch(id -> LedgerIds.epochOf(id) < first);
+  }
+
   /** Whether a registered blob is needed now, and not only by older snapshots. */
   boolean isCurrent(long blob) {
     return models.contains(blob) || !BlobFile.belongsToAnEpoch(blob);

@@ -10,7 +10,9 @@ import java.io.OutputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayDeque;
 import java.util.ArrayList;
+import java.util.Deque;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -23,6 +25,9 @@ import org.slf4j.LoggerFactory;
 /** Fetches a file from whichever node has it intact. It never gives wrong bytes. Thread-safe. */
 public final class ReplicaReader {
   private static final Logger LOG = LoggerFactory.getLogger(ReplicaReader.class);
+
+  /** A source that takes longer to say anything is asked again after the others. */
+  private static final Duration PROBE_TIMEOUT = Duration.ofMillis(500);
 
   /** Every source was tried. A failure of the reader's own disk is not of this kind. */
   public static final class NoIntactCopyException extends IOException {
@@ -67,7 +72,14 @@ public final class ReplicaReader {
     Map<NodeAddress, String> answers = new LinkedHashMap<>();
     List<Path> damaged = new ArrayList<>();
     try {
-      for (NodeAddress node : soundFirst(sources)) {
+      Deque<NodeAddress> queue = new ArrayDeque<>(soundFirst(sources));
+      for (int probes = queue.size() - 1; !queue.isEmpty(); probes--) {
+        NodeAddress node = queue.remove();
+        if (probes > 0 && !answersSoon(node, file)) {
+          avoided.add(node);
+          queue.add(node);
+          continue;
+        }
         try {
           ReplicaPeer peer = network.at(node);
           if (download(file, node, at -> peer.read(file.id(), at, chunkAt(file, at)), target)) {
@@ -108,6 +120,12 @@ public final class ReplicaReader {
     return Stream.concat(sources.stream().filter(it -> !avoids(it)), sources.stream())
         .distinct()
         .toList();
+  }
+
+  private boolean answersSoon(NodeAddress node, BlobFile file) throws InterruptedIOException {
+    return !network
+        .askAll(List.of(node), PROBE_TIMEOUT, it -> network.at(it).holding(List.of(file.id())))
+        .isEmpty();
   }
 
   private static int chunkAt(BlobFile file, long offset) {
