@@ -14,6 +14,8 @@ import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.inference.schema.ResolutionState.Slice;
 import coref.model.mentions.Mention;
 import coref.store.BlobStore;
+import coref.store.SegmentCatalogue;
+import coref.store.Storage;
 import coref.store.log.LogEntry;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochPin;
@@ -24,13 +26,18 @@ import coref.store.snapshot.ErasureState.PurgeProgress;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import java.io.IOException;
+import java.lang.reflect.Proxy;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.concurrent.atomic.AtomicLong;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
 import org.junit.jupiter.api.BeforeEach;
 import org.junit.jupiter.api.Test;
@@ -135,6 +142,63 @@ final class PurgeStepTest {
     }
     assertThat(pointer.at(1)).isEmpty();
     assertThat(pointer.latest().blobs().boxed()).containsAll(storedBlobsOf(1));
+  }
+
+  @Test
+  void aCatalogueNamesWhatAnExportHoldsAndKeepsAPurgeOpenWhileItNamesAnOlderSegment()
+      throws Exception {
+    Set<Long> named = new HashSet<>();
+    AtomicBoolean namesOlder = new AtomicBoolean(true);
+    SegmentCatalogue catalogue =
+        new SegmentCatalogue() {
+          @Override
+          public boolean isReadyForUpdate() {
+            return true;
+          }
+
+          @Override
+          public void update(Manifest newest, Stream<Segment> segments, long unknownThrough) {
+            named.clear();
+
+            segments.forEach(segment -> named.add(segment.blob()));
+          }
+
+          @Override
+          public boolean namesSegmentBefore(long epoch) {
+            return namesOlder.get();
+          }
+        };
+    BlobStore blobs = answering(BlobStore.class, local.storage.blobs(), "catalogue", catalogue);
+    collector =
+        new GarbageCollector(
+            answering(Storage.class, local.storage, "blobs", blobs), RETENTION, clock::get);
+    Set<Long> segments = new HashSet<>();
+    for (int i = 0; i < 20; i++) {
+      publish(ERASED).segments().get(0).forEach(segment -> segments.add(segment.blob()));
+      pointer.leases().renew(1);
+      collectAfter(RETENTION);
+      assertThat(local.storage.blobs().list())
+          .extracting(BlobStore.ListedBlob::id)
+          .filteredOn(segments::contains)
+          .hasSameElementsAs(named);
+    }
+
+    publish(ERASED.afterEpoch(0, 1, 1, 0).afterPurge(REWRITING, 21));
+    collectAfter(RETENTION);
+    assertThat(pointer.purges().collected()).isZero();
+    namesOlder.set(false);
+    collectAfter(RETENTION);
+    assertThat(pointer.purges().collected()).isOne();
+  }
+
+  /** The same object, but for the result of one method. */
+  private static <T> T answering(Class<T> type, T real, String name, Object result) {
+    return type.cast(
+        Proxy.newProxyInstance(
+            type.getClassLoader(),
+            new Class<?>[] {type},
+            (proxy, method, arguments) ->
+                method.getName().equals(name) ? result : method.invoke(real, arguments)));
   }
 
   @Test

@@ -164,8 +164,9 @@ public final class GarbageCollector implements AutoCloseable {
         try {
           if (tick % ticks == 0) {
             collect();
+          } else {
+            updateCatalogueIfDue();
           }
-          updateCatalogueIfDue();
         } catch (IOException | RuntimeException e) {
           if (!closed) {
             LOG.warn("collection failed, and will be repeated: {}", e.toString());
@@ -218,6 +219,7 @@ public final class GarbageCollector implements AutoCloseable {
             >= erasures.purgedEpoch()) {
       collectPurged(latest);
     }
+    updateCatalogueIfDue();
   }
 
   private void updateCatalogueIfDue() throws IOException {
