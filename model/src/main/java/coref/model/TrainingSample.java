@@ -109,7 +109,11 @@ public final class TrainingSample {
   /** Offers a mention in its binary form, of which no more is decoded than the sample needs. */
   public void offer(byte[] mention) {
     Mention head = Mention.readHead(new ByteReader(mention));
-    offer(head, ParsedName.of(head), () -> Mention.readFrom(new ByteReader(mention)));
+    offer(mention, head, ParsedName.of(head));
+  }
+
+  void offer(byte[] mention, Mention head, ParsedName name) {
+    offer(head, name, () -> Mention.readFrom(new ByteReader(mention)));
   }
 
   private void offer(Mention mention, ParsedName name, Supplier<Mention> whole) {
@@ -266,7 +270,12 @@ public final class TrainingSample {
 
   /** Whether it is so small a share of the corpus that {@link WordCounts} would tell more. */
   public boolean isSparse() {
-    return offered() > SPARSE_RATIO * UNIFORM;
+    return isSparseAmong(offered());
+  }
+
+  /** The same for the sample of a corpus of this size. */
+  public static boolean isSparseAmong(long mentions) {
+    return mentions > SPARSE_RATIO * UNIFORM;
   }
 
   /** Gives it the counts of the whole corpus. */

@@ -1,5 +1,6 @@
 package coref.model;
 
+import coref.model.features.ParsedName;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
@@ -19,10 +20,10 @@ public record TrainingSampleBySource(SourceClassifier sources, List<TrainingSamp
     this(sources, Stream.generate(() -> new TrainingSample(parts)).limit(sources.count()).toList());
   }
 
-  /** Offers a mention in its binary form. */
-  public void offer(byte[] mention) {
+  /** Offers a mention in its binary form, with its {@linkplain Mention#readHead head} and name. */
+public void offer(byte[] mention, Mention head, ParsedName name) {
     int source = samples.size() == 1 ? 0 : sources.of(Mention.readFrom(new ByteReader(mention)));
-    samples.get(source).offer(mention);
+    samples.get(source).offer(mention, head, name);
   }
 
   /** Adds the samples of a disjoint share, as written by {@link #toBytes}. */

@@ -49,7 +49,9 @@ public record NodeConfig(
   /** The setting that names the node's rack or zone. */
   public static final String ZONE = "zone";
 
-  private static final String FILE = "node.json";
+  private static final long MIN_PASS_MENTIONS = 50_000;
+private static final int USUAL_MB_PER_CORE = 4096;
+private static final String FILE = "node.json";
   private static final int SHARDS_PER_TIMEOUT_STEP = 256;
   private static final int MAX_TIMEOUT_FACTOR = 4;
 
@@ -182,7 +184,12 @@ public record NodeConfig(
 
   /** How many mentions for each shard fill an epoch. As many again may arrive while it runs. */
   public long backlogPerShard() {
-    return setting("backlog").map(Long::parseLong).orElse(50_000L);
+    return setting("backlog").map(Long::parseLong).orElse(passMentions());
+  }
+
+  /** How many mentions of a shard one pass has the memory for, with four shards to a core. */
+  public long passMentions() {
+    return MIN_PASS_MENTIONS * Math.max(USUAL_MB_PER_CORE, memoryMb / cores) / USUAL_MB_PER_CORE;
   }
 
   /**

@@ -7,7 +7,7 @@ import java.io.Serializable;
  * How an epoch searches.
  *
  * @param rounds the most rounds in one epoch; what is left then is carried to the next
- * @param sliceMentions how many of a shard's mentions one epoch of a refit rescores
+ * @param sliceMentions how many of a shard's mentions one pass of a refit or a rebuild may rescore
  * @param fullMentions how many mentions for each shard fill an epoch of a load
  * @param taskBytes how much one task may hold in memory; see {@link ShardOverflowException}
  * @param fitBytes how much of the distributor's heap a fit may take. Its sample shrinks to suit

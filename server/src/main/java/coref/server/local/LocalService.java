@@ -120,7 +120,7 @@ public final class LocalService implements AutoCloseable {
                 Duration.ofSeconds(1),
                 Duration.ZERO,
                 STANDARD
-                    .withSliceMentions(Math.min(fits, STANDARD.sliceMentions()))
+                    .withSliceMentions(fits)
                     .withTaskBytes(taskBytes(shards.size()))
                     .withFitBytes(spareHeapBytes() / 2)
                     .withWorkerHeapBytes(spareHeapBytes()),

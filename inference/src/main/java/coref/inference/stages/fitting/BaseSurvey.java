@@ -1,5 +1,6 @@
 package coref.inference.stages.fitting;
 
+import coref.model.fitting.WordCounts;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -57,7 +58,14 @@ public record BaseSurvey(int parts, Parts arrived) {
                 sources, all, ModelFitter.divisorFor(sources.count() * wholeBytes, fitBytes));
     sample.shrinkToFit(fitBytes);
     sample.samples().forEach(own -> own.extrapolate(times));
-    return ModelFitter.withWords(sample, workers, new SendWordsStage(arrived));
+    List<TrainingSample> sparse = ModelFitter.sparseIn(sample);
+    if (!sparse.isEmpty()) {
+      WordCounts words = new WordCounts();
+      workers.run(new SendWordsStage(arrived)).payloads().forEach(words::merge);
+      SumWordCountsStage.addTo(words, workers);
+      sparse.forEach(own -> own.setWords(words));
+    }
+    return sample;
   }
 
   /**
@@ -99,7 +107,7 @@ public record BaseSurvey(int parts, Parts arrived) {
         .orElse(0);
   }
 
-  /** Takes the place of {@link CountWordsStage}. The shards share the parts among them. */
+  /** Sends the parts' counts of words. The shards share the parts among them. */
   private record SendWordsStage(Parts parts) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
@@ -107,7 +115,7 @@ public record BaseSurvey(int parts, Parts arrived) {
       for (int i = shard.index(); i < parts.count(); i += shard.sharding().shards()) {
         counter.merge(parts.words(i));
       }
-      CountWordsStage.send(counter, exchange, counters);
+      counters.addPayload(SumWordCountsStage.send(counter, exchange));
     }
   }
 }

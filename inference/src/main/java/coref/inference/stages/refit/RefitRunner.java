@@ -45,6 +45,12 @@ public final class RefitRunner {
   /** Nobody has asked for a purge's refit, so it takes little of each epoch. */
   private static final int PURGE_SLICES = 16;
 
+  /**
+   * Each slice scans all assignments and opens most blocks of text, so a large shard takes no more
+   * slices than this if its memory allows. One of them then costs about half as much as a day.
+   */
+  private static final int USUAL_SLICES = 16;
+
   private static final String NO_ROOM = "the disks had no room for it, or its epochs kept failing";
 
   private final Workers workers;
@@ -185,9 +191,12 @@ public final class RefitRunner {
       Model old = models.load(state.model().address());
       Counters survey = new Counters();
       TrainingSampleBySource sample =
-          ModelFitter.collectSample(workers, survey, settings.fitBytes());
+          ModelFitter.collectSample(workers, size.mentions(), survey, settings.fitBytes());
       long bytes = survey.get(CollectTrainingSampleStage.BYTES);
       fit.begin(state, old, sample, new BackgroundFit.Sampled(size, bytes));
+      if (slices(size) > 1) {
+        return state; // A day that has arrived meanwhile is not to wait for a slice as well.
+      }
     }
     if (!fit.isReady(state, size.mentions() > previous.mentions())) {
       return state;
@@ -247,7 +256,8 @@ public final class RefitRunner {
   /** So many that none has too many mentions for a shard, or too many bytes. */
   private long slices(CorpusSize size) {
     int shards = workers.sharding().shards();
-    long perSlice = settings.sliceMentions() * shards;
+    long wanted = Math.max(InferenceSettings.STANDARD.sliceMentions(), 1 + size.mentions() / shards / USUAL_SLICES);
+    long perSlice = Math.min(wanted, settings.sliceMentions()) * shards;
     long byCount = (size.mentions() + perSlice - 1) / perSlice;
     return Math.max(byCount, 1 + fit.sampled().bytes() / shards / settings.textBytes());
   }
@@ -361,7 +371,7 @@ public final class RefitRunner {
               sample.samples().stream().mapToLong(TrainingSample::offered).sum(),
               sample.samples().stream().mapToLong(own -> own.offered(Mention.Type.COMPANY)).sum());
     } else {
-      sample = ModelFitter.collectSample(workers, new Counters(), settings.fitBytes());
+      sample = ModelFitter.collectSample(workers, stored.mentions(), new Counters(), settings.fitBytes());
       double ahead = Math.max(1, (double) spec.expectedCorpus() / stored.mentions());
       sample.samples().forEach(own -> own.extrapolate(ahead));
     }

@@ -1,5 +1,8 @@
 package coref.inference.stages.fitting;
 
+import coref.model.TrainingSampleBySource;
+import coref.model.SourceClassifier;
+import coref.model.fitting.WordCounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.TestPopulation;
@@ -41,7 +44,9 @@ final class WordCountsTest {
       try (InMemoryWorkers workers = new InMemoryWorkers(shards, 2)) {
         workers.run(new ReadMentionsStage(TestPopulation.source(corpus), Integer.MAX_VALUE, null));
         workers.run(new AdmitMentionsStage(0));
-        sample.setWords(CountWordsStage.sum(workers, new CountWordsStage()));
+        WordCounts words = new WordCounts();
+ new CollectTrainingSampleStage(SourceClassifier.ONE, 1, /* countsWords= */ true).runOn(workers, new TrainingSampleBySource(SourceClassifier.ONE, 1), words);
+ sample.setWords(words);
       }
       Model counted = ModelFitter.fit(sample);
       assertThat(weight(counted, "Unique"))
