@@ -28,7 +28,8 @@ public record BlockingKeyUpdates(
 
   private static final int PROBE_IF_RARE = 4;
   private static final int PROBE_ALWAYS = 8;
-  private static final int FLAGS = 4;
+  private static final int PROBE_LARGER_ONLY = 16;
+private static final int FLAGS = 5;
 
   /** What an entity asks of the index. */
   public enum Operation {
@@ -46,7 +47,12 @@ public record BlockingKeyUpdates(
   public enum ProbeScope {
     NONE,
     NEW,
-    ALL
+    ALL,
+    /**
+     * By none but those that it insists on, and only for larger entities. In a review the smaller
+     * ones all have their own turn.
+     */
+    REVIEW
   }
 
   /** One entity's update for one key. */
@@ -70,6 +76,10 @@ public record BlockingKeyUpdates(
     /** Whether it looks for candidates in a block of this size. */
     public boolean probes(long holders) {
       return (flags & (holders <= MAX_RARE_BLOCK_SIZE ? PROBE_IF_RARE : PROBE_ALWAYS)) != 0;
+    }
+
+    public boolean seeksSmaller() {
+      return (flags & PROBE_LARGER_ONLY) == 0;
     }
 
     public int mismatches(KeyUpdate other) {
@@ -119,9 +129,7 @@ public record BlockingKeyUpdates(
       if (order != 0 || probes != 0 || reranked) {
         send(
             key,
-            order < 0 ? Operation.REMOVE : order > 0 ? Operation.ADD : Operation.UPSERT,
-            probes,
-            rank);
+            order < 0 ? Operation.REMOVE : order > 0 ? Operation.ADD : Operation.UPSERT, probes != 0 && probeScope == ProbeScope.REVIEW ? probes | PROBE_LARGER_ONLY : probes, rank);
       }
       if (probes != 0) {
         probing.add(key);
