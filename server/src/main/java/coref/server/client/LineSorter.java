@@ -1,5 +1,7 @@
 package coref.server.client;
 
+import java.util.stream.LongStream;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -29,8 +31,8 @@ import java.util.PriorityQueue;
 final class LineSorter implements Closeable {
   private static final int BLOCK_BYTES = 64 << 10;
 
-  /** What a line takes in memory besides its bytes. */
-  private static final int LINE_OVERHEAD = 72;
+  /** What a line takes in memory besides its packed bytes. */
+private static final int LINE_OVERHEAD = 28;
 
   /**
    * @param position what the lines are sorted by
@@ -38,13 +40,42 @@ final class LineSorter implements Closeable {
    */
   record Line(long position, long nameKey, int file, long number, byte[] bytes) {}
 
+  /**
+   * Lines as the file has them, which spares the collector two objects for each.
+   *
+   * @param offsets where each begins, and where the last ends
+   */
+  private record PackedLines(long[] positions, int[] offsets, byte[] bytes) {
+    static PackedLines of(List<Line> lines) {
+      long[] positions = new long[lines.size()];
+      int[] offsets = new int[lines.size() + 1];
+      ByteWriter out = new ByteWriter(lines.stream().mapToInt(line -> line.bytes.length + LINE_OVERHEAD).sum());
+      for (int i = 0; i < positions.length; i++) {
+        Line line = lines.get(i);
+        out.fixed64(line.position).varint(line.nameKey ^ line.position).varint(line.file).varint(line.number);
+        positions[i] = line.position;
+        offsets[i + 1] = out.bytes(line.bytes).size();
+      }
+      return new PackedLines(positions, offsets, out.toBytes());
+    }
+
+    static Line read(ByteReader in) {
+      long position = in.fixed64();
+      return new Line(position, in.varint() ^ position, (int) in.varint(), in.varint(), in.bytes());
+    }
+
+    void copy(int index, ByteWriter out) {
+      out.raw(bytes, offsets[index], offsets[index + 1] - offsets[index]);
+    }
+  }
+
   private record Block(long offset, int storedBytes, int plainBytes) {}
 
   private final long runBytes;
   private final Path path;
   private final FileChannel spill;
   private final List<List<Block>> runs = new ArrayList<>();
-  private List<Line> held = new ArrayList<>();
+  private List<PackedLines> held = new ArrayList<>();
   private long heldBytes;
 
   /** It holds about so many bytes of lines in memory, and as many for each run being written. */
@@ -56,12 +87,11 @@ final class LineSorter implements Closeable {
 
   /** The thread that fills a run writes it, while the others fill the next. */
   void addAll(List<Line> lines) throws IOException {
-    List<Line> full;
+    PackedLines packed = PackedLines.of(lines);
+    List<PackedLines> full;
     synchronized (this) {
-      for (Line line : lines) {
-        held.add(line);
-        heldBytes += line.bytes.length + LINE_OVERHEAD;
-      }
+      held.add(packed);
+      heldBytes += packed.bytes.length + (long) LINE_OVERHEAD * lines.size();
       if (heldBytes < runBytes) {
         return;
       }
@@ -70,22 +100,27 @@ final class LineSorter implements Closeable {
     writeRun(full);
   }
 
-  private synchronized List<Line> takeHeld() {
-    List<Line> lines = held;
+  private synchronized List<PackedLines> takeHeld() { List<PackedLines> lines = held;
     held = new ArrayList<>();
     heldBytes = 0;
     return lines;
   }
 
-  private void writeRun(List<Line> lines) throws IOException {
-    lines.sort(Comparator.comparingLong(Line::position));
+  private void writeRun(List<PackedLines> batches) throws IOException {
+    long[] positions = batches.stream().flatMapToLong(it -> LongStream.of(it.positions)).toArray();
+    // Each has the index of a batch above that of one of its lines.
+    long[] lines = new long[positions.length];
+    for (int batch = 0, next = 0; batch < batches.size(); batch++) {
+      for (int line = 0; line < batches.get(batch).positions.length; line++) {
+        lines[next++] = (long) batch << Integer.SIZE | line;
+      }
+    }
+    LongArrays.radixSort(positions, lines);
     List<Block> blocks = new ArrayList<>();
     ByteWriter out = new ByteWriter(2 * BLOCK_BYTES);
-    for (int i = 0; i < lines.size(); i++) {
-      Line line = lines.get(i);
-      out.fixed64(line.position).fixed64(line.nameKey).varint(line.file).varint(line.number);
-      out.bytes(line.bytes);
-      if (out.size() >= BLOCK_BYTES || i == lines.size() - 1) {
+    for (int i = 0; i < lines.length; i++) {
+      batches.get((int) (lines[i] >>> Integer.SIZE)).copy((int) lines[i], out);
+      if (out.size() >= BLOCK_BYTES || i == lines.length - 1) {
         blocks.add(write(Zstd.compress(out.toBytes(), 1), out.size()));
         out.clear();
       }
@@ -164,7 +199,7 @@ final class LineSorter implements Closeable {
         }
         in = new ByteReader(read(blocks.remove()));
       }
-      current = new Line(in.fixed64(), in.fixed64(), (int) in.varint(), in.varint(), in.bytes());
+      current = PackedLines.read(in);
       return true;
     }
 
