@@ -60,7 +60,7 @@ record BaseLoad(BaseSurvey survey) {
   }
 
   private static boolean awaitsMore(ResolutionState held) {
-    return held.model() != null && held.mentions() < held.model().corpusSize();
+    return held.mentionsAwaited() > 0;
   }
 
   /** The kind of the pass that follows this state. */

@@ -99,6 +99,11 @@ public record ResolutionState(
     return with(epoch, entities, score, quarantine);
   }
 
+  /** How many more mentions the model was fitted to than are stored, as in the load of a base. */
+  public long mentionsAwaited() {
+    return model == null ? 0 : Math.max(0, model.corpusSize() - mentions);
+  }
+
   /**
    * This result of one pass, with the epoch number of {@code base}, as the start of the next pass
    * of the same epoch. That pass can then tell what is still unpublished, and which entity each
