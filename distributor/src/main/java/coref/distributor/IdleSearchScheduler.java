@@ -97,8 +97,8 @@ final class IdleSearchScheduler {
     this.builder = builder;
     this.delay = delay;
     // A feed may have to wait for a slice, so more memory does not make it larger.
- long mentions = Math.min(search.sliceMentions(), InferenceSettings.STANDARD.sliceMentions());
- sliceBytes = Math.min(search.taskBytes() / 4, mentions * BYTES_PER_SLICE_MENTION);
+    long mentions = Math.min(search.sliceMentions(), InferenceSettings.STANDARD.sliceMentions());
+    sliceBytes = Math.min(search.taskBytes() / 4, mentions * BYTES_PER_SLICE_MENTION);
     retryAt = now();
     owedAt = retryAt;
     idleAt = retryAt + delayNanos();

@@ -18,13 +18,12 @@ record PassPlan(LogMentionInput cut, int passes, boolean byStretches) {
   /** For each pass and stream. Fewer would make uneven passes. */
   private static final int MIN_ENTRIES = 2;
 
-  
-
   /**
    * @param sorted whether the cut belongs to a base that is sent in the order of its names
    */
   static PassPlan of(LogMentionInput cut, boolean sorted, InferenceSettings search, int shards) {
-    long mentions = sorted ? (long) (cut.mentions() / InferenceSettings.BASE_PASS_FACTOR) : cut.mentions();
+    long mentions =
+        sorted ? (long) (cut.mentions() / InferenceSettings.BASE_PASS_FACTOR) : cut.mentions();
     int passes = search.passes(mentions, shards);
     boolean divisible = cut.entries() >= (long) MIN_ENTRIES * passes * cut.ranges().size();
     return new PassPlan(cut, passes, divisible && (sorted || passes >= MANY_PASSES));

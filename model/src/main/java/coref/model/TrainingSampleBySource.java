@@ -1,8 +1,8 @@
 package coref.model;
 
-import coref.model.features.ParsedName;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.features.ParsedName;
 import coref.model.mentions.Mention;
 import java.util.List;
 import java.util.stream.Stream;
@@ -21,7 +21,7 @@ public record TrainingSampleBySource(SourceClassifier sources, List<TrainingSamp
   }
 
   /** Offers a mention in its binary form, with its {@linkplain Mention#readHead head} and name. */
-public void offer(byte[] mention, Mention head, ParsedName name) {
+  public void offer(byte[] mention, Mention head, ParsedName name) {
     int source = samples.size() == 1 ? 0 : sources.of(Mention.readFrom(new ByteReader(mention)));
     samples.get(source).offer(mention, head, name);
   }

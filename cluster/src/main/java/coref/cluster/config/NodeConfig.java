@@ -50,8 +50,8 @@ public record NodeConfig(
   public static final String ZONE = "zone";
 
   private static final long MIN_PASS_MENTIONS = 50_000;
-private static final int USUAL_MB_PER_CORE = 4096;
-private static final String FILE = "node.json";
+  private static final int USUAL_MB_PER_CORE = 4096;
+  private static final String FILE = "node.json";
   private static final int SHARDS_PER_TIMEOUT_STEP = 256;
   private static final int MAX_TIMEOUT_FACTOR = 4;
 

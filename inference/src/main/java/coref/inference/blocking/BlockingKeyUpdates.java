@@ -29,7 +29,7 @@ public record BlockingKeyUpdates(
   private static final int PROBE_IF_RARE = 4;
   private static final int PROBE_ALWAYS = 8;
   private static final int PROBE_LARGER_ONLY = 16;
-private static final int FLAGS = 5;
+  private static final int FLAGS = 5;
 
   /** What an entity asks of the index. */
   public enum Operation {
@@ -129,7 +129,9 @@ private static final int FLAGS = 5;
       if (order != 0 || probes != 0 || reranked) {
         send(
             key,
-            order < 0 ? Operation.REMOVE : order > 0 ? Operation.ADD : Operation.UPSERT, probes != 0 && probeScope == ProbeScope.REVIEW ? probes | PROBE_LARGER_ONLY : probes, rank);
+            order < 0 ? Operation.REMOVE : order > 0 ? Operation.ADD : Operation.UPSERT,
+            probes != 0 && probeScope == ProbeScope.REVIEW ? probes | PROBE_LARGER_ONLY : probes,
+            rank);
       }
       if (probes != 0) {
         probing.add(key);

@@ -45,9 +45,9 @@ public record InferenceSettings(
   private static final int MIN_PROLIFIC_BYTES = 128 << 10;
 
   /** A base does not attach first and sends less, so a pass takes this many times the mentions. */
-public static final double BASE_PASS_FACTOR = 1.6;
+  public static final double BASE_PASS_FACTOR = 1.6;
 
-public static final InferenceSettings STANDARD =
+  public static final InferenceSettings STANDARD =
       new InferenceSettings(
           0, SamplerSettings.STANDARD, PlacementStrategy.EDGES, 12, 50_000, 512 << 20);
 

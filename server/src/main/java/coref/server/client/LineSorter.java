@@ -1,7 +1,5 @@
 package coref.server.client;
 
-import java.util.stream.LongStream;
-import it.unimi.dsi.fastutil.longs.LongArrays;
 import static java.nio.file.StandardOpenOption.DELETE_ON_CLOSE;
 import static java.nio.file.StandardOpenOption.READ;
 import static java.nio.file.StandardOpenOption.WRITE;
@@ -9,6 +7,7 @@ import static java.nio.file.StandardOpenOption.WRITE;
 import com.github.luben.zstd.Zstd;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import it.unimi.dsi.fastutil.longs.LongArrays;
 import java.io.Closeable;
 import java.io.EOFException;
 import java.io.IOException;
@@ -22,6 +21,7 @@ import java.util.Comparator;
 import java.util.Deque;
 import java.util.List;
 import java.util.PriorityQueue;
+import java.util.stream.LongStream;
 
 /**
  * An external merge sort of lines. Its runs are compressed blocks in one temporary file, which has
@@ -32,7 +32,7 @@ final class LineSorter implements Closeable {
   private static final int BLOCK_BYTES = 64 << 10;
 
   /** What a line takes in memory besides its packed bytes. */
-private static final int LINE_OVERHEAD = 28;
+  private static final int LINE_OVERHEAD = 28;
 
   /**
    * @param position what the lines are sorted by
@@ -49,10 +49,14 @@ private static final int LINE_OVERHEAD = 28;
     static PackedLines of(List<Line> lines) {
       long[] positions = new long[lines.size()];
       int[] offsets = new int[lines.size() + 1];
-      ByteWriter out = new ByteWriter(lines.stream().mapToInt(line -> line.bytes.length + LINE_OVERHEAD).sum());
+      ByteWriter out =
+          new ByteWriter(lines.stream().mapToInt(line -> line.bytes.length + LINE_OVERHEAD).sum());
       for (int i = 0; i < positions.length; i++) {
         Line line = lines.get(i);
-        out.fixed64(line.position).varint(line.nameKey ^ line.position).varint(line.file).varint(line.number);
+        out.fixed64(line.position)
+            .varint(line.nameKey ^ line.position)
+            .varint(line.file)
+            .varint(line.number);
         positions[i] = line.position;
         offsets[i + 1] = out.bytes(line.bytes).size();
       }
@@ -100,7 +104,8 @@ private static final int LINE_OVERHEAD = 28;
     writeRun(full);
   }
 
-  private synchronized List<PackedLines> takeHeld() { List<PackedLines> lines = held;
+  private synchronized List<PackedLines> takeHeld() {
+    List<PackedLines> lines = held;
     held = new ArrayList<>();
     heldBytes = 0;
     return lines;

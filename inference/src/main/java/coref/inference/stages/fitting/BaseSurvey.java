@@ -1,6 +1,5 @@
 package coref.inference.stages.fitting;
 
-import coref.model.fitting.WordCounts;
 import static java.util.stream.Collectors.counting;
 import static java.util.stream.Collectors.groupingBy;
 
@@ -12,6 +11,7 @@ import coref.inference.dataflow.Workers;
 import coref.model.SourceClassifier;
 import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
+import coref.model.fitting.WordCounts;
 import coref.model.fitting.WordCounts.WordCounter;
 import coref.model.mentions.Mention;
 import java.io.Serializable;

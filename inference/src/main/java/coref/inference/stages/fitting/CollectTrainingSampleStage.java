@@ -1,21 +1,24 @@
 package coref.inference.stages.fitting;
 
-import coref.inference.dataflow.Workers;
-import coref.model.fitting.WordCounts.WordCounter;
-import coref.model.fitting.WordCounts;
-import coref.model.mentions.Mention;
-import coref.model.features.ParsedName;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
 import coref.inference.schema.InferenceTables;
 import coref.model.SourceClassifier;
 import coref.model.TrainingSampleBySource;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import coref.model.features.ParsedName;
+import coref.model.fitting.WordCounts;
+import coref.model.fitting.WordCounts.WordCounter;
+import coref.model.mentions.Mention;
 
-/** Hands the distributor this shard's share of a bounded sample of each source. In the same scan it can count the words of the names, for the {@link SumWordCountsStage}. */
+/**
+ * Hands the distributor this shard's share of a bounded sample of each source. In the same scan it
+ * can count the words of the names, for the {@link SumWordCountsStage}.
+ */
 public final class CollectTrainingSampleStage implements Stage {
   private static final long serialVersionUID = 1;
 
@@ -25,11 +28,11 @@ public final class CollectTrainingSampleStage implements Stage {
   private final byte[] sources;
 
   private final int divisor;
-private final boolean countsWords;
+  private final boolean countsWords;
 
   /** The sample is smaller than usual by the divisor. */
   CollectTrainingSampleStage(SourceClassifier sources, int divisor, boolean countsWords) {
-this.countsWords = countsWords;
+    this.countsWords = countsWords;
     this.divisor = divisor;
     ByteWriter out = new ByteWriter();
     sources.writeTo(out);
@@ -42,21 +45,27 @@ this.countsWords = countsWords;
         new TrainingSampleBySource(
             SourceClassifier.read(new ByteReader(sources)), shard.sharding().shards() * divisor);
     WordCounter words = new WordCounter();
-long[] bytes = {0};
+    long[] bytes = {0};
     shard.scan(
         InferenceTables.MENTIONS,
         (handle, row) -> {
           if (shard.get(InferenceTables.QUARANTINE, handle) == null) {
             Mention head = Mention.readHead(new ByteReader(row));
- ParsedName name = ParsedName.of(head);
- sample.offer(row, head, name);
- if (countsWords) { words.offer(head, name); }
+            ParsedName name = ParsedName.of(head);
+            sample.offer(row, head, name);
+            if (countsWords) {
+              words.offer(head, name);
+            }
             bytes[0] += row.length;
           }
           return true;
         });
     counters.add(BYTES, bytes[0]);
-    counters.addPayload(new ByteWriter().bytes(sample.toBytes()).bytes(SumWordCountsStage.send(words, exchange)).toBytes());
+    counters.addPayload(
+        new ByteWriter()
+            .bytes(sample.toBytes())
+            .bytes(SumWordCountsStage.send(words, exchange))
+            .toBytes());
   }
 
   /** Adds what the shards have found to the sample and to the counts. */

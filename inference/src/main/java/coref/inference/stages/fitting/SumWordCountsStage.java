@@ -6,15 +6,13 @@ import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Workers;
-import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MessageChannels;
-import coref.model.codec.ByteReader;
 import coref.model.fitting.WordCounts;
 import coref.model.fitting.WordCounts.WordCounter;
-import coref.model.mentions.Mention;
 
 /**
- * Adds up the counts of a word at the word's shard, so that only the commonest reach the distributor.
+ * Adds up the counts of a word at the word's shard, so that only the commonest reach the
+ * distributor.
  */
 record SumWordCountsStage() implements Stage {
   /** Runs it, just after a stage that {@linkplain #send sends} counts. */
@@ -24,7 +22,9 @@ record SumWordCountsStage() implements Stage {
 
   /** Returns the counter's totals, for {@link WordCounts#merge}. */
   static byte[] send(WordCounter counter, Exchange exchange) {
-    counter.counts().forEach(
+    counter
+        .counts()
+        .forEach(
             (word, count) ->
                 exchange
                     .send(MessageChannels.WORDS, Sharding.key(word))
@@ -32,13 +32,13 @@ record SumWordCountsStage() implements Stage {
                     .varint(count));
     counter.counts().clear();
     return counter.commonest(1);
-}
+  }
 
-    @Override
-    public void run(Shard shard, Exchange exchange, Counters counters) {
-      WordCounter counter = new WordCounter();
-      exchange.forEach(
-          MessageChannels.WORDS, (key, in) -> counter.add(key | in.varint() << 63, in.varint()));
-      counters.addPayload(counter.commonest(shard.sharding().shards()));
-}
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    WordCounter counter = new WordCounter();
+    exchange.forEach(
+        MessageChannels.WORDS, (key, in) -> counter.add(key | in.varint() << 63, in.varint()));
+    counters.addPayload(counter.commonest(shard.sharding().shards()));
+  }
 }

@@ -215,7 +215,8 @@ public final class DerivedTableRebuild {
         passes.run(
             workers ->
                 ModelFitter.fit(
-                    ModelFitter.collectSample(workers, size.mentions(), new Counters(), settings.fitBytes())));
+                    ModelFitter.collectSample(
+                        workers, size.mentions(), new Counters(), settings.fitBytes())));
     if (previous.model() == null) {
       sketch(passes.run(workers -> models.save(model)), shards);
     }

@@ -256,7 +256,10 @@ public final class RefitRunner {
   /** So many that none has too many mentions for a shard, or too many bytes. */
   private long slices(CorpusSize size) {
     int shards = workers.sharding().shards();
-    long wanted = Math.max(InferenceSettings.STANDARD.sliceMentions(), 1 + size.mentions() / shards / USUAL_SLICES);
+    long wanted =
+        Math.max(
+            InferenceSettings.STANDARD.sliceMentions(),
+            1 + size.mentions() / shards / USUAL_SLICES);
     long perSlice = Math.min(wanted, settings.sliceMentions()) * shards;
     long byCount = (size.mentions() + perSlice - 1) / perSlice;
     return Math.max(byCount, 1 + fit.sampled().bytes() / shards / settings.textBytes());
@@ -371,7 +374,9 @@ public final class RefitRunner {
               sample.samples().stream().mapToLong(TrainingSample::offered).sum(),
               sample.samples().stream().mapToLong(own -> own.offered(Mention.Type.COMPANY)).sum());
     } else {
-      sample = ModelFitter.collectSample(workers, stored.mentions(), new Counters(), settings.fitBytes());
+      sample =
+          ModelFitter.collectSample(
+              workers, stored.mentions(), new Counters(), settings.fitBytes());
       double ahead = Math.max(1, (double) spec.expectedCorpus() / stored.mentions());
       sample.samples().forEach(own -> own.extrapolate(ahead));
     }

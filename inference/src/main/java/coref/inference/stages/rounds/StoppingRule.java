@@ -49,9 +49,12 @@ public record StoppingRule(
     return new StoppingRule(2, GAIN_SHARE, mentions / 100, fewProbing, true);
   }
 
-  /** The rule for a load's pass that takes all mentions of some names. */
+  /**
+   * The rule for a load's pass that takes all mentions of some names. It leaves its second round to
+   * the first of the next epoch, which is sure to come.
+   */
   public static StoppingRule byName(long mentions) {
-    return new StoppingRule(1, GAIN_SHARE, mentions / 100, FEW, false);
+    return new StoppingRule(1, Double.POSITIVE_INFINITY, mentions / 100, FEW, false);
   }
 
   /** Given the counters of the first sampling, and of each round since. */

@@ -1,8 +1,5 @@
 package coref.inference.stages.fitting;
 
-import coref.model.TrainingSampleBySource;
-import coref.model.SourceClassifier;
-import coref.model.fitting.WordCounts;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.TestPopulation;
@@ -10,8 +7,11 @@ import coref.inference.dataflow.InMemoryWorkers;
 import coref.inference.stages.admission.AdmitMentionsStage;
 import coref.inference.stages.admission.ReadMentionsStage;
 import coref.model.Model;
+import coref.model.SourceClassifier;
 import coref.model.TrainingSample;
+import coref.model.TrainingSampleBySource;
 import coref.model.comparison.FixedPoint;
+import coref.model.fitting.WordCounts;
 import coref.model.mentions.Mention;
 import java.util.ArrayList;
 import java.util.List;
@@ -45,8 +45,9 @@ final class WordCountsTest {
         workers.run(new ReadMentionsStage(TestPopulation.source(corpus), Integer.MAX_VALUE, null));
         workers.run(new AdmitMentionsStage(0));
         WordCounts words = new WordCounts();
- new CollectTrainingSampleStage(SourceClassifier.ONE, 1, /* countsWords= */ true).runOn(workers, new TrainingSampleBySource(SourceClassifier.ONE, 1), words);
- sample.setWords(words);
+        new CollectTrainingSampleStage(SourceClassifier.ONE, 1, /* countsWords= */ true)
+            .runOn(workers, new TrainingSampleBySource(SourceClassifier.ONE, 1), words);
+        sample.setWords(words);
       }
       Model counted = ModelFitter.fit(sample);
       assertThat(weight(counted, "Unique"))
