@@ -51,6 +51,9 @@ public final class RefitRunner {
    */
   private static final int USUAL_SLICES = 16;
 
+  /** For each shard. An epoch of so many keeps nobody waiting long. */
+  private static final long SHORT_SLICE_MENTIONS = 50_000;
+
   private static final String NO_ROOM = "the disks had no room for it, or its epochs kept failing";
 
   private final Workers workers;
@@ -194,7 +197,7 @@ public final class RefitRunner {
           ModelFitter.collectSample(workers, size.mentions(), survey, settings.fitBytes());
       long bytes = survey.get(CollectTrainingSampleStage.BYTES);
       fit.begin(state, old, sample, new BackgroundFit.Sampled(size, bytes));
-      if (slices(size) > 1) {
+      if (size.mentions() / workers.sharding().shards() > SHORT_SLICE_MENTIONS) {
         return state; // A day that has arrived meanwhile is not to wait for a slice as well.
       }
     }
@@ -256,10 +259,7 @@ public final class RefitRunner {
   /** So many that none has too many mentions for a shard, or too many bytes. */
   private long slices(CorpusSize size) {
     int shards = workers.sharding().shards();
-    long wanted =
-        Math.max(
-            InferenceSettings.STANDARD.sliceMentions(),
-            1 + size.mentions() / shards / USUAL_SLICES);
+    long wanted = Math.max(SHORT_SLICE_MENTIONS, 1 + size.mentions() / shards / USUAL_SLICES);
     long perSlice = Math.min(wanted, settings.sliceMentions()) * shards;
     long byCount = (size.mentions() + perSlice - 1) / perSlice;
     return Math.max(byCount, 1 + fit.sampled().bytes() / shards / settings.textBytes());
