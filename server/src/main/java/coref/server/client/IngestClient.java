@@ -74,6 +74,10 @@ public final class IngestClient {
   private final int parallel;
   private final AtomicLong acknowledged = new AtomicLong();
   private final Set<AcknowledgingGateway> acknowledgers = ConcurrentHashMap.newKeySet();
+
+  /** Those that {@link #isWaitingAt} has to ask. A silent one is to hold it up only once. */
+  private final Set<AcknowledgingGateway> perhapsWaiting = ConcurrentHashMap.newKeySet();
+
   private volatile Repeat repeat;
 
   /** The number of the one load that all of this client's tables make, once it has begun. */
@@ -195,7 +199,9 @@ public final class IngestClient {
   private void sendBatch(IngestBatch batch) throws IOException, InterruptedException {
     long number = batch.isReplacing() ? load() : 0;
     try {
-      acknowledgers.add(client.ingest(batch.body(), number));
+      AcknowledgingGateway acknowledger = client.ingest(batch.body(), number);
+      acknowledgers.add(acknowledger);
+      perhapsWaiting.add(acknowledger);
     } catch (ErrorResponseException e) {
       JsonNode error = e.problem().path("errors").path(0);
       if (error.isMissingNode()) {
@@ -264,10 +270,11 @@ public final class IngestClient {
 
   /** Whether a gateway that has acknowledged mentions has some that this epoch lacks. */
   boolean isWaitingAt(long epoch) throws InterruptedException {
-    for (AcknowledgingGateway acknowledger : acknowledgers) {
+    for (AcknowledgingGateway acknowledger : perhapsWaiting) {
       if (coverage(acknowledger, epoch) == Coverage.WAITING) {
         return true;
       }
+      perhapsWaiting.remove(acknowledger);
     }
     return false;
   }

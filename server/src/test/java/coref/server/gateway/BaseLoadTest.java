@@ -115,7 +115,7 @@ final class BaseLoadTest {
   }
 
   @Test
-  void aFeedDuringAPauseLeavesTheModelOfTheWhole() throws Exception {
+  void aFeedDuringAPauseLeavesTheModelOfTheWholeButNotForEver() throws Exception {
     List<Mention> base = register(0, 4);
     dieAfterSurvey(base, 0, 1);
     fixture.resolve(
@@ -125,6 +125,11 @@ final class BaseLoadTest {
 
     assertThat(held().settled()).isTrue();
     assertThat(held().model().version()).isEqualTo(modelOf(base));
+
+    for (Mention more : register(4, 5).subList(1, 8)) {
+      fixture.resolve(lines(List.of(more)));
+    }
+    assertThat(held().model().corpusSize()).isLessThan(600);
   }
 
   @Test

@@ -24,6 +24,9 @@ public final class NewSourceDetector {
   /** Beside the model's kinds: a layout that the sample lacked, though it may be a likely one. */
   private static final int UNSEEN = -1;
 
+  /** Also no kind of the model's: the mentions since the last pass of an unfinished base. */
+  private static final int BESIDE_BASE = -2;
+
   /** The shares of new mentions that may be unfamiliar, and unseen beyond what the fit expects. */
   private static final double USUALLY_UNFAMILIAR = 2e-3;
 
@@ -69,6 +72,17 @@ public final class NewSourceDetector {
         Model.UNFAMILIAR, (kind, sum) -> sum - Math.round(USUALLY_UNFAMILIAR * added));
     all.values().removeIf(sum -> sum <= 0);
     return fitted.withArrived(all);
+  }
+
+  /** Counts mentions that are not of the awaited base. A pass of the base drops the count. */
+  public static ModelRef addBesideBase(ModelRef fitted, long added) {
+    Map<Integer, Long> all = new TreeMap<>(fitted.arrived());
+    all.merge(BESIDE_BASE, added, Long::sum);
+    return fitted.withArrived(all);
+  }
+
+  public static long besideBase(ModelRef fitted) {
+    return fitted.arrived().getOrDefault(BESIDE_BASE, 0L);
   }
 
   /** What is left of earlier counts. A sum that falls loses its oldest part first. */
@@ -119,7 +133,7 @@ public final class NewSourceDetector {
   /** Whether that is so, or may be, or a lesser source has at least doubled since the fit. */
   public static boolean needsRefit(ModelRef fitted, ModelStore models, long mentions) {
     return fitted.arrived().entrySet().stream()
-        .filter(kind -> isNotable(kind.getValue(), mentions))
+        .filter(kind -> kind.getKey() != BESIDE_BASE && isNotable(kind.getValue(), mentions))
         .anyMatch(
             kind -> kind.getKey() <= Model.UNFAMILIAR || hasDoubled(fitted, kind.getKey(), models));
   }

@@ -54,6 +54,9 @@ public final class RefitRunner {
   /** For each shard. An epoch of so many keeps nobody waiting long. */
   private static final long SHORT_SLICE_MENTIONS = 50_000;
 
+  /** A base has only paused, until other feeds have added this share to what it has stored. */
+  private static final double MAX_SHARE_BESIDE_BASE = 0.01;
+
   private static final String NO_ROOM = "the disks had no room for it, or its epochs kept failing";
 
   private final Workers workers;
@@ -121,6 +124,10 @@ public final class RefitRunner {
   /** Takes a refit one step on, and begins one if it is due. */
   public ModelState afterSearch(
       ModelState state, CorpusSize size, boolean needed, Counters totals) {
+    long added = size.mentions() - previous.mentions();
+    if (added > 0 && !spec.isByName() && size.mentions() < state.model().corpusSize()) {
+      state = state.with(NewSourceDetector.addBesideBase(state.model(), added));
+    }
     ModelState next = advance(state, size, needed);
     // A rescoring takes its slices by the pages, which must stay.
     return needsProlificList(state, next, totals) && !next.is(RefitPhase.RESCORING)
@@ -176,10 +183,11 @@ public final class RefitRunner {
   }
 
   private boolean isOutgrown(ModelRef model, CorpusSize size) {
-    // An epoch that adds little may be a pause in the load of a base, with a feed beside it.
+
     boolean mayBeInBase =
         spec.isByName()
-            || (size.mentions() >= previous.mentions() && RefitPolicy.isQuiet(previous, size));
+            || (size.mentions() >= previous.mentions()
+                && NewSourceDetector.besideBase(model) <= MAX_SHARE_BESIDE_BASE * size.mentions());
     return RefitPolicy.isOfAnotherSize(model, previous, size, mayBeInBase)
         || NewSourceDetector.needsRefit(model, models, size.mentions());
   }
