@@ -1,5 +1,7 @@
 package coref.distributor;
 
+import java.util.concurrent.CompletableFuture;
+import coref.store.lsm.PreparedMerges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -108,6 +110,47 @@ final class ShardTest {
               EpochReport.NONE);
       manifest = Manifest.fromBytes(next.toBytes());
       assertThat(manifest).isEqualTo(next);
+    }
+  }
+
+  @Test
+  void aSmallEpochAdoptsTheMergesThatWerePreparedAndARerunMakesThemItself() throws Exception {
+    Compactor.CompactionLimits limits = limits(8 << 10, 16 << 10);
+    PreparedMerges prepared = local.environment.segments().preparedMerges();
+    long[] keys = LongStream.generate(this::freshKey).limit(500).toArray();
+    int adoptions = 0;
+    for (int epoch = 0; adoptions < 5; epoch++) {
+      assertThat(epoch).isLessThan(1_000);
+      Map<Long, byte[]> rows = new HashMap<>();
+      for (int i = 0; i < (epoch < 3 ? 500 : 10); i++) {
+        rows.put(keys[random.nextInt(keys.length)], row(100));
+      }
+      rows.forEach((key, row) -> expected.get(PACKED).put(key, show(row)));
+      Consumer<Shard> work = shard -> rows.forEach((key, row) -> shard.put(PACKED, key, row));
+      prepared.whenIdle().get();
+      if (prepared.size() == 0) {
+        epoch(1, limits, work);
+        continue;
+      }
+      adoptions++;
+      Manifest before = manifest;
+      CompletableFuture<Void> resumed = new CompletableFuture<>();
+      prepared.forecast(Long.MAX_VALUE, resumed::join);
+      epoch(1, limits, work);
+      assertThat(prepared.size()).isZero();
+      Manifest adopted = manifest;
+      try (ShardView view = local.environment.segments().open(adopted, SHARD)) {
+        requireScan(view, PACKED, SHARDING.firstKey(SHARD), SHARDING.lastKey(SHARD));
+      }
+
+      prepared.onWriting(Long.MAX_VALUE); // Drops the forecast for the stack that is thrown away.
+      resumed.complete(null);
+      prepared.whenIdle().get();
+      manifest = before;
+      epoch(1, limits, work);
+      assertThat(manifest.segments().get(SHARD))
+          .usingRecursiveFieldByFieldElementComparatorOnFields("bytes", "firstKey", "lastKey")
+          .isEqualTo(adopted.segments().get(SHARD));
     }
   }
 

@@ -1,5 +1,7 @@
 package coref.store.compaction;
 
+import coref.store.lsm.PreparedMerges;
+import coref.store.lsm.ShardView;
 import coref.inference.dataflow.Sharding;
 import coref.model.codec.Hashes;
 import coref.store.ThreadPools;
@@ -35,6 +37,8 @@ import java.util.stream.Stream;
  *       slices. So they are written once, and what they replace is gone at once.
  *   <li>Slices are merged in full at a pace that rises with the garbage. So all shards have about
  *       as much to do in an epoch, and none keeps the others waiting.
+ *   <li>A small epoch's merges follow from the stack that it finds. So they are {@linkplain
+ *       PreparedMerges made in the background} once the epoch before has written that stack.
  * </ul>
  */
 public final class Compactor {
@@ -131,6 +135,7 @@ public final class Compactor {
   private final double ratio;
   private final double maxGarbage;
   private final TableFamily family;
+  private final Sharding sharding;
   private final int shard;
   private final KeySlice whole;
 
@@ -154,6 +159,7 @@ public final class Compactor {
     // Each of the record's files spans all slices, so a full merge holds it twice until it ends.
     this.maxGarbage =
         family == TableFamily.RECORD ? CompactionLimits.DEFAULT.maxGarbage : limits.maxGarbage;
+    this.sharding = sharding;
     this.shard = shard;
     this.whole = KeySlice.of(sharding, shard);
     this.seededRandom = (Hashes.of(Hashes.of(epoch, shard), family.tables()) >>> 11) * 0x1p-53;
@@ -166,6 +172,7 @@ public final class Compactor {
    */
   public Result add(List<Segment> segments, List<Layer> layers, List<Layer> writes) {
     List<Layer> own = writes.stream().map(layer -> FamilyLayer.of(layer, family)).toList();
+    folder.preparedMerges().onWriting(epoch);
     long cleared = own.stream().mapToLong(Layer::cleared).reduce(0, (a, b) -> a | b);
     List<Integer> places = new ArrayList<>();
     // A layer that stays may hold patches, which need what lies beneath them.
@@ -191,12 +198,7 @@ public final class Compactor {
   }
 
   private Result compact(List<Segment> segments, List<Layer> layers, List<Layer> writes) {
-    int old = segments.size();
-    while (old > 0
-        && segments.get(old - 1).bytes() < limits.youngBytes
-        && whole.isCoveredBy(layers.get(old - 1))) {
-      old--;
-    }
+    int old = countOld(segments);
     long writtenBytes = whole.bytesOf(writes);
     boolean large = writtenBytes >= limits.youngBytes;
     int kept =
@@ -205,23 +207,24 @@ public final class Compactor {
             : segments.size() - absorbed(segments.subList(old, segments.size()), writtenBytes);
     List<Layer> delta = Stream.concat(layers.stream().skip(kept), writes.stream()).toList();
     List<Layer> joining = large ? delta : List.of();
-    long budget = Math.max(limits.minBudget, BUDGET_IN_DELTAS * whole.bytesOf(delta));
+    boolean small = !large && writtenBytes > 0;
+    // A small epoch goes by the delta before its own, which is known in time to prepare the merges.
+    long deltaBytes =
+        small && old < segments.size() ? segments.get(segments.size() - 1).bytes() : whole.bytesOf(delta);
+    long budget = Math.max(limits.minBudget, BUDGET_IN_DELTAS * deltaBytes);
     List<MergePlan> merges =
         plan(segments.subList(0, old), layers.subList(0, old), joining, budget);
 
     List<Callable<Optional<Segment>>> files = new ArrayList<>();
     for (MergePlan merge : merges) {
-      List<Layer> inputs =
-          Stream.concat(merge.inputs().stream().map(layers::get), joining.stream()).toList();
-      List<Layer> beneath = merge.bottom() ? List.of() : layers.subList(0, merge.inputs().get(0));
-      files.add(() -> write(inputs, merge.slice(), beneath, inputs));
+      files.add(() -> merge(merge, segments, layers, joining));
     }
     List<Layer> beneath = layers.subList(0, kept);
     for (KeySlice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
       // Only the last file trains a dictionary, since later files reuse that of the newest.
       boolean trains = seededRandom < NEW_DICTIONARY && slice.last() == whole.last();
       List<Layer> lenders = trains ? List.of() : layers;
-      files.add(() -> write(delta, slice, beneath, lenders));
+      files.add(() -> write(slice, contentsOf(delta, slice, beneath, lenders)));
     }
     List<Optional<Segment>> written = ThreadPools.runAll(writers, files);
     List<Segment> merged = written.stream().limit(merges.size()).flatMap(Optional::stream).toList();
@@ -234,7 +237,60 @@ public final class Compactor {
     stack.addAll(merged);
     stack.addAll(segments.subList(old, kept));
     stack.addAll(added);
-    return new Result(stack, Segment.bytesOf(added), Segment.bytesOf(merged));
+    if (small && limits.minBudget == 0) {
+      Compactor next = new Compactor(folder, writers, epoch + 1, limits, family, sharding, shard);
+      folder.preparedMerges().forecast(epoch + 1, () -> next.prepareMerges(stack));
+    }
+    return new Result(List.copyOf(stack), Segment.bytesOf(added), Segment.bytesOf(merged));
+  }
+
+  private int countOld(List<Segment> segments) {
+    int old = segments.size();
+    while (old > 0 && isYoung(segments.get(old - 1))) {
+      old--;
+    }
+    return old;
+  }
+
+  private boolean isYoung(Segment segment) {
+    return segment.bytes() < limits.youngBytes
+        && new KeySlice(segment.firstKey(), segment.lastKey()).contains(whole);
+  }
+
+  /** Makes the merges that this epoch will make on this stack, if it turns out to be small. */
+  private void prepareMerges(List<Segment> stack) throws IOException {
+    List<Segment> old = stack.subList(0, countOld(stack));
+    if (old.isEmpty() || old.size() == stack.size()) {
+      return;
+    }
+    long budget = BUDGET_IN_DELTAS * stack.get(stack.size() - 1).bytes();
+    try (ShardView view = folder.open(old)) {
+      for (MergePlan merge : plan(old, view.layers(), List.of(), budget)) {
+        SegmentCache.SegmentContents contents = contentsOf(merge, view.layers(), List.of());
+        folder.preparedMerges().prepare(inputsOf(merge, old), merge.bytes(), contents);
+      }
+    }
+  }
+
+  private Optional<Segment> merge(
+      MergePlan merge, List<Segment> segments, List<Layer> layers, List<Layer> joining)
+      throws IOException, InterruptedException {
+    KeySlice slice = merge.slice();
+    Optional<PreparedMerges.Output> prepared =
+        joining.isEmpty()
+            ? folder.preparedMerges().take(inputsOf(merge, segments))
+            : Optional.empty();
+    return prepared.isPresent()
+        ? folder.adopt(epoch, shard, family, slice.first(), slice.last(), prepared.get())
+        : write(slice, contentsOf(merge, layers, joining));
+  }
+
+  private static PreparedMerges.Inputs inputsOf(MergePlan merge, List<Segment> segments) {
+    return new PreparedMerges.Inputs(
+        merge.inputsAmong(segments),
+        merge.beneathAmong(segments),
+        merge.slice().first(),
+        merge.slice().last());
   }
 
   /** How many young segments go into the delta. The tiniest count as equal, to keep tiers few. */
@@ -326,19 +382,24 @@ public final class Compactor {
     return due.subList(0, count);
   }
 
-  private Optional<Segment> write(
-      List<Layer> inputs, KeySlice slice, List<Layer> beneath, List<Layer> lenders)
+  private static SegmentCache.SegmentContents contentsOf(
+      MergePlan merge, List<Layer> layers, List<Layer> joining) {
+    List<Layer> inputs =
+        Stream.concat(merge.inputsAmong(layers).stream(), joining.stream()).toList();
+    return contentsOf(inputs, merge.slice(), merge.beneathAmong(layers), inputs);
+  }
+
+  private static SegmentCache.SegmentContents contentsOf(
+      List<Layer> inputs, KeySlice slice, List<Layer> beneath, List<Layer> lenders) {
+    return writer -> {
+      lenders.forEach(writer::reuseDictionaries);
+      new LayerStack(inputs).mergeInto(writer, slice.first(), slice.last(), beneath);
+    };
+  }
+
+  private Optional<Segment> write(KeySlice slice, SegmentCache.SegmentContents contents)
       throws IOException {
-    return folder.write(
-        epoch,
-        shard,
-        family,
-        slice.first(),
-        slice.last(),
-        writer -> {
-          lenders.forEach(writer::reuseDictionaries);
-          new LayerStack(inputs).mergeInto(writer, slice.first(), slice.last(), beneath);
-        });
+    return folder.write(epoch, shard, family, slice.first(), slice.last(), contents);
   }
 
   /** What the merges leave of the segment at this place in the stack. */

@@ -78,6 +78,15 @@ record MergePlan(
     return merges;
   }
 
+  <T> List<T> inputsAmong(List<T> stack) {
+    return inputs.stream().map(stack::get).toList();
+  }
+
+  /** What lies under the inputs, as far as it may have rows of the slice. */
+  <T> List<T> beneathAmong(List<T> stack) {
+    return bottom ? List.of() : stack.subList(0, inputs.get(0));
+  }
+
   private boolean canJoin(MergePlan next, long fileBytes) {
     return slice.last() + 1 == next.slice.first()
         && inputs.equals(next.inputs)

@@ -1,5 +1,6 @@
 package coref.store.lsm;
 
+import java.util.OptionalInt;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static java.util.stream.Collectors.toSet;
 
@@ -76,6 +77,7 @@ public final class SegmentCache implements AutoCloseable {
   private final BlobStore blobs;
   private final LongSupplier freeBytes;
   private final UnusedFileSweeper sweeper;
+  private final PreparedMerges preparedMerges = new PreparedMerges();
   private final ScheduledExecutorService timer;
   private final Map<Path, CacheEntry> uses = new HashMap<>();
   private final Set<Path> writing = new HashSet<>();
@@ -174,24 +176,69 @@ public final class SegmentCache implements AutoCloseable {
       long lastKey,
       SegmentContents contents)
       throws IOException {
+    int salt = Salt.draw();
+    return fillAndStore(
+        epoch, shard, family, firstKey, lastKey, salt, out -> encode(family, salt, contents, out));
+  }
+
+  /** The same for a merge that was made beforehand. */
+  public Optional<Segment> adopt(
+      long epoch,
+      int shard,
+      TableFamily family,
+      long firstKey,
+      long lastKey,
+      PreparedMerges.Output merged)
+      throws IOException {
+    FileFiller copy =
+        out -> {
+          merged.bytes.writeTo(out);
+          return merged.checksum;
+        };
+    return fillAndStore(epoch, shard, family, firstKey, lastKey, merged.salt, copy);
+  }
+
+  public PreparedMerges preparedMerges() {
+    return preparedMerges;
+  }
+
+  /** Returns the checksum, or nothing if the segment would change nothing. */
+  private interface FileFiller {
+    OptionalInt fill(OutputStream file) throws IOException;
+  }
+
+  static OptionalInt encode(
+      TableFamily family, int salt, SegmentContents contents, OutputStream out) throws IOException {
+    SegmentWriter writer = new SegmentWriter(out, true, salt);
+    if (family == TableFamily.RECORD) {
+      writer.addLandmarks();
+    }
+    contents.writeTo(writer);
+    return writer.isEmpty() ? OptionalInt.empty() : OptionalInt.of(writer.finish());
+  }
+
+  private Optional<Segment> fillAndStore(
+      long epoch,
+      int shard,
+      TableFamily family,
+      long firstKey,
+      long lastKey,
+      int salt,
+      FileFiller filler)
+      throws IOException {
     Path file = temporary();
     synchronized (this) {
       writing.add(file);
     }
     try {
-      int salt = Salt.draw();
       int checksum;
       ThreadPools.acquire(filling, 1);
       try (OutputStream out = DiskReserve.guard(folder, Files.newOutputStream(file))) {
-        SegmentWriter writer = new SegmentWriter(out, true, salt);
-        if (family == TableFamily.RECORD) {
-          writer.addLandmarks();
-        }
-        contents.writeTo(writer);
-        if (writer.isEmpty()) {
+        OptionalInt filled = filler.fill(out);
+        if (filled.isEmpty()) {
           return Optional.empty();
         }
-        checksum = writer.finish();
+        checksum = filled.getAsInt();
       } finally {
         filling.release();
       }
