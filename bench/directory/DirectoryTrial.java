@@ -127,7 +127,7 @@ public final class DirectoryTrial {
           written.get(WriteSegmentsStage.DELTA_BYTES)
               + written.get(WriteSegmentsStage.COMPACTED_BYTES));
       totals.add("mentions", to - from);
-      var stacks = WriteSegmentsStage.stacks(written);
+      var stacks = WriteSegmentsStage.stacks(written, manifest.segments());
       manifest = new Manifest(epoch, 0, Cut.EMPTY, ResolutionState.EMPTY, stacks, EpochReport.NONE);
     }
     views.forEach(ShardView::close);

@@ -167,7 +167,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         FusingWorkers pipeline = beginPass(workers);
         left = pass.applyAsLong(pipeline);
         Counters written = write(pipeline, limits(allowance().mergedBytes()));
-        built = built.withSegments(WriteSegmentsStage.stacks(written));
+        built = built.withSegments(WriteSegmentsStage.stacks(written, built.segments()));
         written.sums().forEach(totals::add);
         totals.add(PASSES, 1);
       }
@@ -351,7 +351,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   }
 
   private void discard(Counters written) throws IOException {
-    Set<Long> added = blobsOf(WriteSegmentsStage.stacks(written));
+    Set<Long> added = blobsOf(WriteSegmentsStage.stacks(written, built.segments()));
     added.removeAll(blobsOf(built.segments()));
     environment.storage().blobs().deleteAll(List.copyOf(added));
     environment.segments().dropCopies(added);
@@ -444,11 +444,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   /** The same epoch and cut as the base, with what the pass has resolved and written. */
   private Manifest assemble(
       PassResult outcome, Counters written, FusingWorkers pipeline, List<StageReport> stages) {
-    List<List<Segment>> stacks = WriteSegmentsStage.stacks(written);
-    if (stacks.size() != base.segments().size()) {
-      throw new IllegalStateException(
-          stacks.size() + " shards of " + base.segments().size() + " reported their segments");
-    }
+    List<List<Segment>> stacks = WriteSegmentsStage.stacks(written, built.segments());
     List<Map<String, Long>> rounds =
         outcome.rounds().stream()
             .map(round -> EpochReport.round(round.sums(), pipeline.stagesOf(round), stages))

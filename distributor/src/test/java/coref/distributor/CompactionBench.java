@@ -1,5 +1,9 @@
 package coref.distributor;
 
+import java.util.TreeMap;
+import java.util.LongSummaryStatistics;
+import coref.store.lsm.PreparedMerges;
+import java.util.concurrent.CompletableFuture;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Table;
@@ -27,10 +31,10 @@ import java.util.stream.Collectors;
  * and with limits to match. Each mention adds 350 bytes for good, and rewrites two old rows of 170.
  *
  * <p>Arguments: an empty folder, the ratio, the most garbage, and how many shards share a node's
- * mentions.
+ * mentions. With -Dscale=1 it runs at full size, and with -Dinline=true no merge is prepared.
  */
 final class CompactionBench {
-  private static final int SCALE = 16;
+  private static final int SCALE = Integer.getInteger("scale", 16);
   private static final int ROW_BYTES = 170;
   private static final Table KEPT = new Table(0, "kept", Table.Kind.PACKED);
   private static final Table CHURNED = new Table(63, "churned", Table.Kind.PACKED);
@@ -40,6 +44,9 @@ final class CompactionBench {
   private final Random random = new Random(1);
   private Manifest manifest = Manifest.empty(1, 0);
   private int mentions;
+
+  /** The milliseconds of writing each epoch of this phase, by whether it merged old segments. */
+  private final Map<Boolean, LongSummaryStatistics> millis = new TreeMap<>();
 
   private CompactionBench(LocalTestEnvironment local, Compactor.CompactionLimits limits) {
     this.local = local;
@@ -56,11 +63,18 @@ final class CompactionBench {
             Double.parseDouble(args[2]));
     try (LocalTestEnvironment local = new LocalTestEnvironment(Path.of(args[0]), 1)) {
       CompactionBench bench = new CompactionBench(local, limits);
+      if (Boolean.getBoolean("inline")) {
+        bench.prepared().forecast(Long.MAX_VALUE, new CompletableFuture<Void>()::join);
+      }
       int divisor = SCALE * Integer.parseInt(args[3]);
       bench.phase("base", 15, 200_000 / divisor);
       bench.phase("days", 10, 90_000 / divisor);
       bench.phase("paced", 2000, 750 / divisor);
     }
+  }
+
+  private PreparedMerges prepared() {
+    return local.environment.segments().preparedMerges();
   }
 
   private void phase(String name, int epochs, int mentionsEach) throws IOException {
@@ -108,6 +122,8 @@ final class CompactionBench {
         space,
         segments,
         manifestBytes);
+    millis.forEach((merged, times) -> System.out.printf("  merged %s, ms: %s%n", merged, times));
+    millis.clear();
   }
 
   /** With its key, its length, and its share of the index and the filter. */
@@ -118,14 +134,20 @@ final class CompactionBench {
   private long epoch(int count) throws IOException {
     try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
       workers.run((shard, exchange, counters) -> add(shard, count));
+      prepared().whenIdle().join(); // In a cluster, the epoch's other stages take seconds.
+      long began = System.nanoTime();
       Counters counters = workers.run(new WriteSegmentsStage(manifest.epoch() + 1, limits));
+      millis
+          .computeIfAbsent(
+              counters.get(WriteSegmentsStage.COMPACTED_BYTES) > 0, any -> new LongSummaryStatistics())
+          .accept((System.nanoTime() - began) / 1_000_000);
       manifest =
           new Manifest(
               manifest.epoch() + 1,
               0,
               Cut.EMPTY,
               ResolutionState.EMPTY,
-              WriteSegmentsStage.stacks(counters),
+              WriteSegmentsStage.stacks(counters, manifest.segments()),
               EpochReport.NONE);
       return counters.get(WriteSegmentsStage.DELTA_BYTES)
           + counters.get(WriteSegmentsStage.COMPACTED_BYTES);

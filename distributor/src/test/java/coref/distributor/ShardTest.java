@@ -106,7 +106,7 @@ final class ShardTest {
               0,
               Cut.EMPTY,
               ResolutionState.EMPTY,
-              WriteSegmentsStage.stacks(written),
+              WriteSegmentsStage.stacks(written, manifest.segments()),
               EpochReport.NONE);
       manifest = Manifest.fromBytes(next.toBytes());
       assertThat(manifest).isEqualTo(next);
@@ -458,7 +458,7 @@ final class ShardTest {
             new ShardTask(new WriteSegmentsStage(epoch, limits), sharding, shard, stack)
                 .run(local.environment, List.of(writes), List.of())
                 .counters();
-        stack = WriteSegmentsStage.stacks(counters).get(0);
+        stack = WriteSegmentsStage.stacks(counters, List.of(stack)).get(0);
         merged = counters.get(WriteSegmentsStage.COMPACTED_BYTES);
         if (merged > 0) {
           epochsOfFirstMerge.add(epoch);

@@ -111,7 +111,7 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
               pipeline.run(
                   new WriteSegmentsStage(
                       base.epoch() + 1,
-                      Compactor.CompactionLimits.DEFAULT.withUnknownFreeSpace()))));
+                      Compactor.CompactionLimits.DEFAULT.withUnknownFreeSpace())), begun.segments()));
       return result;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -46,7 +46,7 @@ record RewriteRecordStage(
 
   /** For each shard, the segments that replace its record, or none if it is not rewritten. */
   List<List<Segment>> runOn(Workers workers) {
-    return WriteSegmentsStage.stacks(workers.run(this));
+    return WriteSegmentsStage.rewrittenStacks(workers.run(this));
   }
 
   @Override

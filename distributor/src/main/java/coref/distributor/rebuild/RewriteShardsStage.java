@@ -29,7 +29,7 @@ record RewriteShardsStage(long epoch, Map<Integer, List<Segment>> stacks, Set<Ta
     implements Stage {
   /** For each shard its new segments, or none if it is not rewritten. */
   List<List<Segment>> runOn(Workers workers) {
-    return WriteSegmentsStage.stacks(workers.run(this));
+    return WriteSegmentsStage.rewrittenStacks(workers.run(this));
   }
 
   @Override

@@ -262,7 +262,7 @@ public final class Salvager {
                   damaged,
                   lostSegments(environment.storage().pointer(), published, dataLoss),
                   Set.of()));
-      rewritten = WriteSegmentsStage.stacks(notes);
+      rewritten = WriteSegmentsStage.rewrittenStacks(notes);
       notes.payloads().forEach(note -> listParts.addPayload(RewriteRecordStage.listIn(note)));
     }
     List<List<Segment>> whole =

@@ -2,6 +2,7 @@ package coref.store.lsm;
 
 import coref.store.ThreadPools;
 import org.slf4j.LoggerFactory;
+import java.time.Duration;
 import java.util.concurrent.LinkedBlockingQueue;
 import java.util.concurrent.CompletableFuture;
 import java.util.Optional;
@@ -116,6 +117,6 @@ public final class PreparedMerges {
 
   /** How many wait to be adopted. */
   public long size() {
-    return finished.size();
+    return finished.estimatedSize();
   }
 }

@@ -1,5 +1,7 @@
 package coref.store.worker;
 
+import coref.store.snapshot.StackDelta;
+import java.util.stream.IntStream;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -60,7 +62,7 @@ public record WriteSegmentsStage(
       writers.shutdownNow();
     }
     ByteWriter note = new ByteWriter();
-    Segment.write(stack, note);
+    StackDelta.between(((EpochShard) shard).segments(), stack).writeTo(note);
     counters.addPayload(note.toBytes());
   }
 
@@ -81,8 +83,20 @@ public record WriteSegmentsStage(
     return tasks;
   }
 
-  /** Every shard's new stack. */
-  public static List<List<Segment>> stacks(Counters counters) {
+  /** Every shard's new stack, given those on which the stage began. They share their entries. */
+  public static List<List<Segment>> stacks(Counters counters, List<List<Segment>> before) {
+    List<byte[]> notes = counters.payloads();
+    if (notes.size() != before.size()) {
+      throw new IllegalStateException(
+          notes.size() + " shards of " + before.size() + " reported their segments");
+    }
+    return IntStream.range(0, notes.size())
+        .mapToObj(i -> StackDelta.read(new ByteReader(notes.get(i))).applyTo(before.get(i)))
+        .toList();
+  }
+
+  /** The same for a stage that rewrites shards, and so reports their whole stacks. */
+  public static List<List<Segment>> rewrittenStacks(Counters counters) {
     return counters.payloads().stream().map(note -> Segment.read(new ByteReader(note))).toList();
   }
 }
