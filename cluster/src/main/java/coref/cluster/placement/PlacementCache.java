@@ -1,5 +1,9 @@
 package coref.cluster.placement;
 
+import java.util.HashMap;
+import java.util.ArrayList;
+import java.util.Map;
+import java.util.List;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -17,18 +21,26 @@ import org.apache.curator.framework.recipes.cache.CuratorCache;
 public final class PlacementCache implements AutoCloseable {
   static final String PATH = "/coref/placement";
 
+  /** Has the {@link PlacementChanges}. A whole placement is written together with none. */
+  static final String CHANGES = "/coref/placement-changes";
+
   /** A longer one is compressed: three processes on every node read it whenever it changes. */
   private static final int MAX_PLAIN_BYTES = 16 << 10;
 
   private static final ObjectMapper JSON = new ObjectMapper();
 
-  private final CuratorCache cache;
+  private final List<CuratorCache> caches = new ArrayList<>();
+  private final Map<String, byte[]> znodes =
+      new HashMap<>(Map.of(PATH, new byte[0], CHANGES, new byte[0]));
   private volatile ShardPlacement current = ShardPlacement.NONE;
 
   public PlacementCache(CuratorFramework curator) {
-    cache = CuratorCache.build(curator, PATH, CuratorCache.Options.SINGLE_NODE_CACHE);
-    cache.listenable().addListener((type, before, after) -> changed(after));
-    cache.start();
+    for (String path : List.of(CHANGES, PATH)) {
+      CuratorCache cache = CuratorCache.build(curator, path, CuratorCache.Options.SINGLE_NODE_CACHE);
+      cache.listenable().addListener((type, before, after) -> changed(after));
+      cache.start();
+      caches.add(cache);
+    }
   }
 
   /** Costs nothing. {@link ShardPlacement#NONE} until one has been read. */
@@ -36,9 +48,14 @@ public final class PlacementCache implements AutoCloseable {
     return current;
   }
 
-  private void changed(ChildData znode) {
+  private synchronized void changed(ChildData znode) {
     if (znode != null) {
-      current = decode(znode.getData());
+      znodes.put(znode.getPath(), znode.getData());
+      try {
+        current = PlacementChanges.apply(znodes.get(CHANGES), znodes.get(PATH)).orElse(current);
+      } catch (IOException e) {
+        throw new UncheckedIOException(e);
+      }
     }
   }
 
@@ -68,6 +85,6 @@ public final class PlacementCache implements AutoCloseable {
 
   @Override
   public void close() {
-    cache.close();
+    caches.forEach(CuratorCache::close);
   }
 }

@@ -1,5 +1,8 @@
 package coref.cluster.placement;
 
+import org.apache.curator.framework.api.transaction.TransactionOp;
+import java.util.ArrayList;
+import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.placement.ShardPlacement.Replicas;
@@ -20,6 +23,7 @@ import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
+import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.framework.CuratorFramework;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -51,6 +55,10 @@ public final class PlacementController {
   private final Map<String, ShardMove> moves = new HashMap<>();
   private Map<String, String> plannedFor = Map.of();
   private ShardPlacement stored;
+
+  /** What this controller is certain to have stored whole last, or no bytes. */
+  private byte[] storedWhole = {};
+
   private volatile ShardPlacement current;
   private volatile PlannedServers planned;
 
@@ -74,9 +82,10 @@ public final class PlacementController {
     this.servers = servers;
     this.grace = grace;
     ZooKeeperClients.ensure(curator, PlacementCache.PATH);
-    stored =
-        PlacementCache.decode(
-            ZooKeeperClients.call(() -> curator.getData().forPath(PlacementCache.PATH)));
+    ZooKeeperClients.ensure(curator, PlacementCache.CHANGES);
+    byte[] whole = ZooKeeperClients.call(() -> curator.getData().forPath(PlacementCache.PATH));
+    byte[] changes = ZooKeeperClients.call(() -> curator.getData().forPath(PlacementCache.CHANGES));
+    stored = PlacementChanges.apply(changes, whole).orElseGet(() -> PlacementCache.decode(whole));
     current =
         stored.shards() > 0
             ? stored
@@ -174,14 +183,21 @@ public final class PlacementController {
 
   private void store() throws IOException {
     if (!current.equals(stored)) {
-      byte[] bytes = PlacementCache.encode(current);
+      Optional<PlacementChanges> few = PlacementChanges.between(storedWhole, current);
+      byte[] whole = few.isPresent() ? storedWhole : PlacementCache.encode(current);
+      byte[] changes = few.orElse(PlacementChanges.none(whole)).toBytes();
+      storedWhole = new byte[0]; // The outcome may stay unknown.
       ZooKeeperClients.call(
-          () ->
-              curator
-                  .transaction()
-                  .forOperations(
-                      curator.transactionOp().check().forPath(leaderZnode),
-                      curator.transactionOp().setData().forPath(PlacementCache.PATH, bytes)));
+          () -> {
+            TransactionOp op = curator.transactionOp();
+            List<CuratorOp> writes = new ArrayList<>(List.of(op.check().forPath(leaderZnode)));
+            if (few.isEmpty()) {
+              writes.add(op.setData().forPath(PlacementCache.PATH, whole));
+            }
+            writes.add(op.setData().forPath(PlacementCache.CHANGES, changes));
+            return curator.transaction().forOperations(writes);
+          });
+      storedWhole = whole;
       stored = current;
     }
   }

@@ -76,7 +76,13 @@ public record ShardPlacement(List<Replicas> copies) {
 
   /** The shards whose files a node keeps: those it holds, and those on their way to it. */
   public Set<Integer> shardsStoredOn(String node) {
-    return byNode(Replicas::storingNodes).getOrDefault(node, Set.of());
+    Set<Integer> stored = new TreeSet<>();
+    for (int shard = 0; shard < shards(); shard++) {
+      if (copies.get(shard).holders.contains(node) || copies.get(shard).planned.contains(node)) {
+        stored.add(shard);
+      }
+    }
+    return stored;
   }
 
   /** For each node, the shards that name it in this role. */

@@ -104,6 +104,20 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void theLossOfOneNodeAmongManyIsStoredAsAFewChanges() throws IOException {
+    ShardPlacement large = loaded(plan(ShardPlacement.unplaced(4000), nodes(1000)));
+    byte[] whole = PlacementCache.encode(large);
+    ShardPlacement after = plan(large, nodes(999));
+
+    byte[] changes = PlacementChanges.between(whole, after).orElseThrow().toBytes();
+
+    assertThat(changes).hasSizeLessThan(whole.length / 10);
+    assertThat(PlacementChanges.apply(changes, whole)).contains(after);
+    assertThat(PlacementChanges.apply(changes, PlacementCache.encode(after))).isEmpty();
+    assertThat(PlacementChanges.between(whole, plan(large, nodes(500)))).isEmpty();
+  }
+
+  @Test
   void aShardsServersAreInDifferentZonesAndNodesStayEvenAlsoWhileAZoneIsLost() {
     Map<String, String> three = new TreeMap<>();
     nodes(12).forEach(node -> three.put(node, "zone" + three.size() / 4));

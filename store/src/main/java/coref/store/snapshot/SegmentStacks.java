@@ -6,6 +6,7 @@ import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import java.io.IOException;
 import java.io.UncheckedIOException;
+import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
@@ -134,6 +135,25 @@ public final class SegmentStacks {
       return segments.get(shard);
     }
     return empty.get(shard) ? List.of() : source.fetch(shard, digest);
+  }
+
+  /** A view that fetches each {@link #stack} when it is read, and so fits a server's heap. */
+  public List<List<Segment>> oneAtATime() {
+    return new AbstractList<>() {
+      @Override
+      public List<Segment> get(int shard) {
+        try {
+          return stack(shard);
+        } catch (IOException e) {
+          throw new UncheckedIOException(e);
+        }
+      }
+
+      @Override
+      public int size() {
+        return shards;
+      }
+    };
   }
 
   /** The first call may wait for the storage, and fails if the snapshot is no longer retained. */
