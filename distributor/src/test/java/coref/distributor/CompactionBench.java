@@ -1,9 +1,5 @@
 package coref.distributor;
 
-import java.util.TreeMap;
-import java.util.LongSummaryStatistics;
-import coref.store.lsm.PreparedMerges;
-import java.util.concurrent.CompletableFuture;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Table;
@@ -13,6 +9,7 @@ import coref.store.BlobStore;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
 import coref.store.lsm.LayerStack;
+import coref.store.lsm.PreparedMerges;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
@@ -22,8 +19,11 @@ import coref.store.worker.WriteSegmentsStage;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.LongSummaryStatistics;
 import java.util.Map;
 import java.util.Random;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.stream.Collectors;
 
 /**
@@ -139,7 +139,8 @@ final class CompactionBench {
       Counters counters = workers.run(new WriteSegmentsStage(manifest.epoch() + 1, limits));
       millis
           .computeIfAbsent(
-              counters.get(WriteSegmentsStage.COMPACTED_BYTES) > 0, any -> new LongSummaryStatistics())
+              counters.get(WriteSegmentsStage.COMPACTED_BYTES) > 0,
+              any -> new LongSummaryStatistics())
           .accept((System.nanoTime() - began) / 1_000_000);
       manifest =
           new Manifest(

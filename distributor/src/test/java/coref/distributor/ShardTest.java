@@ -1,7 +1,5 @@
 package coref.distributor;
 
-import java.util.concurrent.CompletableFuture;
-import coref.store.lsm.PreparedMerges;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatCode;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -21,6 +19,7 @@ import coref.store.TestSeeds;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
 import coref.store.lsm.LayerStack;
+import coref.store.lsm.PreparedMerges;
 import coref.store.lsm.ShardView;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
@@ -44,6 +43,7 @@ import java.util.NavigableMap;
 import java.util.Random;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
 import java.util.function.Consumer;
 import java.util.stream.LongStream;
 import org.junit.jupiter.api.AfterEach;

@@ -1,9 +1,5 @@
 package coref.cluster.placement;
 
-import java.util.HashMap;
-import java.util.ArrayList;
-import java.util.Map;
-import java.util.List;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import java.io.ByteArrayInputStream;
 import java.io.ByteArrayOutputStream;
@@ -11,6 +7,10 @@ import java.io.IOException;
 import java.io.InputStream;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
+import java.util.ArrayList;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
 import java.util.zip.GZIPInputStream;
 import java.util.zip.GZIPOutputStream;
 import org.apache.curator.framework.CuratorFramework;
@@ -36,7 +36,8 @@ public final class PlacementCache implements AutoCloseable {
 
   public PlacementCache(CuratorFramework curator) {
     for (String path : List.of(CHANGES, PATH)) {
-      CuratorCache cache = CuratorCache.build(curator, path, CuratorCache.Options.SINGLE_NODE_CACHE);
+      CuratorCache cache =
+          CuratorCache.build(curator, path, CuratorCache.Options.SINGLE_NODE_CACHE);
       cache.listenable().addListener((type, before, after) -> changed(after));
       cache.start();
       caches.add(cache);

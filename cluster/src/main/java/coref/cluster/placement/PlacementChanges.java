@@ -1,13 +1,14 @@
 package coref.cluster.placement;
 
-import java.util.ArrayList;
-import java.io.IOException;
-import coref.model.codec.Hashes;
-import java.util.Optional;
-import java.util.TreeMap;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.model.codec.Hashes;
+import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
+import java.util.TreeMap;
+
 /**
  * The shards that have moved since the placement was last stored whole. Thousands of processes read
  * each new placement, and the loss of a node moves about a dozen shards.

@@ -1,8 +1,5 @@
 package coref.cluster.placement;
 
-import org.apache.curator.framework.api.transaction.TransactionOp;
-import java.util.ArrayList;
-import java.util.Optional;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.cluster.placement.ShardPlacement.Replicas;
@@ -14,17 +11,20 @@ import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.CompletableFuture;
 import java.util.function.Predicate;
 import java.util.function.Supplier;
-import org.apache.curator.framework.api.transaction.CuratorOp;
 import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.api.transaction.CuratorOp;
+import org.apache.curator.framework.api.transaction.TransactionOp;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 

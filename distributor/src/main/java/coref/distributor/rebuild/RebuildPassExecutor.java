@@ -110,8 +110,8 @@ public final class RebuildPassExecutor implements DerivedTableRebuild.PassExecut
           WriteSegmentsStage.stacks(
               pipeline.run(
                   new WriteSegmentsStage(
-                      base.epoch() + 1,
-                      Compactor.CompactionLimits.DEFAULT.withUnknownFreeSpace())), begun.segments()));
+                      base.epoch() + 1, Compactor.CompactionLimits.DEFAULT.withUnknownFreeSpace())),
+              begun.segments()));
       return result;
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -1,12 +1,12 @@
 package coref.store.compaction;
 
-import coref.store.lsm.PreparedMerges;
-import coref.store.lsm.ShardView;
 import coref.inference.dataflow.Sharding;
 import coref.model.codec.Hashes;
 import coref.store.ThreadPools;
 import coref.store.lsm.LayerStack;
+import coref.store.lsm.PreparedMerges;
 import coref.store.lsm.SegmentCache;
+import coref.store.lsm.ShardView;
 import coref.store.segment.Layer;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
@@ -210,7 +210,9 @@ public final class Compactor {
     boolean small = !large && writtenBytes > 0;
     // A small epoch goes by the delta before its own, which is known in time to prepare the merges.
     long deltaBytes =
-        small && old < segments.size() ? segments.get(segments.size() - 1).bytes() : whole.bytesOf(delta);
+        small && old < segments.size()
+            ? segments.get(segments.size() - 1).bytes()
+            : whole.bytesOf(delta);
     long budget = Math.max(limits.minBudget, BUDGET_IN_DELTAS * deltaBytes);
     List<MergePlan> merges =
         plan(segments.subList(0, old), layers.subList(0, old), joining, budget);

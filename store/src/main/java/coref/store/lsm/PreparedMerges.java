@@ -1,24 +1,25 @@
 package coref.store.lsm;
 
-import coref.store.ThreadPools;
-import org.slf4j.LoggerFactory;
-import java.time.Duration;
-import java.util.concurrent.LinkedBlockingQueue;
-import java.util.concurrent.CompletableFuture;
-import java.util.Optional;
-import coref.store.snapshot.TableFamily;
-import java.util.List;
-import coref.store.snapshot.Segment;
-import java.io.ByteArrayOutputStream;
-import java.util.concurrent.ThreadPoolExecutor;
-import coref.store.segment.SegmentBytes.Salt;
-import java.util.concurrent.Executor;
-import org.slf4j.Logger;
-import java.util.OptionalInt;
 import static java.util.concurrent.TimeUnit.MINUTES;
-import java.io.IOException;
+
 import com.github.benmanes.caffeine.cache.Cache;
 import com.github.benmanes.caffeine.cache.Caffeine;
+import coref.store.ThreadPools;
+import coref.store.segment.SegmentBytes.Salt;
+import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
+import java.io.ByteArrayOutputStream;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Optional;
+import java.util.OptionalInt;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.Executor;
+import java.util.concurrent.LinkedBlockingQueue;
+import java.util.concurrent.ThreadPoolExecutor;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
 
 /**
  * Merges that this process makes in the background, for the next epoch to adopt. Among thousands of
@@ -51,7 +52,9 @@ public final class PreparedMerges {
       new ThreadPoolExecutor(
           0, 1, 1, MINUTES, new LinkedBlockingQueue<>(), ThreadPools.daemons("merges"));
   private final Cache<Inputs, Output> finished =
-      Caffeine.newBuilder().executor(Runnable::run).expireAfterWrite(Duration.ofMinutes(2))
+      Caffeine.newBuilder()
+          .executor(Runnable::run)
+          .expireAfterWrite(Duration.ofMinutes(2))
           .softValues()
           .maximumWeight(MAX_BYTES)
           .<Inputs, Output>weigher((inputs, output) -> output.bytes.size())

@@ -1,7 +1,5 @@
 package coref.store.worker;
 
-import coref.store.snapshot.StackDelta;
-import java.util.stream.IntStream;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -14,12 +12,14 @@ import coref.store.lsm.SegmentCache;
 import coref.store.segment.Layer;
 import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Segment;
+import coref.store.snapshot.StackDelta;
 import coref.store.snapshot.TableFamily;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.concurrent.Callable;
 import java.util.concurrent.ExecutorService;
 import java.util.concurrent.Executors;
+import java.util.stream.IntStream;
 
 /**
  * An epoch's last stage: makes the shard's writes durable, compacts a little, and reports the new

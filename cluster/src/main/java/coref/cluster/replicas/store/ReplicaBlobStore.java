@@ -24,7 +24,7 @@ import java.util.function.Predicate;
  * other blobs from the {@link BlobRegistry}. Those that a {@link LedgerMigration} has yet to
  * register are read from their ledgers.
  */
-final class ReplicaBlobStore implements BlobStore {
+public final class ReplicaBlobStore implements BlobStore {
   private final ReplicaStore store;
   private final BlobRegistry registry;
   private final BlobStore ledgers;
