@@ -142,3 +142,74 @@ Each had five nodes, and ran beside the full tests on 16 shared cores. None judg
 - P192 held as far as tried. P193 to P195 were exercised, but their times and counts of epochs were not judged. `ingest --base` (P196 to P198) was not tried under faults.
 - A last reading found two tests that are easier than they were. `nodesLostOneAfterAnotherLoseNothing` now kills its first founder after there is a fourth voter, since `cluster up` waits for that.
   `revisions-outgrow-their-room` gets so few revisions acknowledged that it may miss its bug; nobody has planted the bug to see.
+
+## A reading of the resident workers and of `ingest --base`
+
+A reader who wrote neither tried to make them lose data, answer wrongly or stop. Each run had five nodes on 4 cores of a machine at a load of 50 to 140. None was repeated.
+
+| seed | product | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7301 | `5c77558f` | 4 | 86,789 | 1,077,463 | 27 | **Failed on `progress`:** mentions waited 182 s for an epoch, where 120 s are allowed. No other violation |
+| 7302 | `fad2720e` | 20 | 76,404 | 65,786 | 161 | No violation. It judged no speed |
+| 7303 | `595da563` | 9 | 57,171 | 221,770 | 120 | No violation. It judged no speed |
+| 7304 | `474f825c`, planted | | | | | Under way |
+
+    checker/check local --at-size --seed 7301 --set engine=resident --jobs 4 --seconds 420 --kinds kill-executor,kill-node-of-distributor,pause-executor,deposed-distributor-mid-round,split,empty-disk,pause-node-of-zookeeper-leader,power-loss-on-all
+    READ="$SMALL --loads 2 --jobs 4 --stall 0 --export-every 3600"
+    checker/check local --seed 7302 $READ --timeout 400 --base 10000 --stream-every 30 --seconds 960 --kinds kill-every-executor,executors-die-while-writes-fail,freeze-two-disks,block-distributor,broken-link,purge-and-kill-distributor,pause-every-executor-and-kill-distributor,deposed-distributor-wakes,refit-and-kill,all-disks-full,pause-successor-and-distributor,block-executor,paused-distributor-loses-workers,corrupt-segments-in-use,hang-every-executor,idle-interrupted,salvage-one-shard
+    checker/check local --seed 7303 $READ --timeout 600 --base 200000 --hot-name 0.05 --stream-every 120 --seconds 780 --kinds base-under-kills,pause-executors-at-any-stage,split,power-loss-on-all,empty-disk,search-disks
+    checker/check local --seed 7304 $READ --timeout 400 --failing-name 'Planted Hoard' --kinds failing-mentions     # with planted/failing-stage.patch
+
+- **Seed 7301 is the first run of a cluster with a million mentions that reached its last snapshot.** That held all that was acknowledged, after every node had lost its fetched segments, and its export verified. `--seconds` cut off the last five kinds.
+  The long wait followed the restart of all nodes: 80 s until a distributor was elected, and 91 s for an epoch whose tasks each got about 5% of a core.
+  The reader was running a case on the same four cores at that time, which was a mistake. So starvation is the likely cause, but no run has shown that the limit holds at this size.
+- In seed 7302, `block-distributor` drew a brief fault, so it did not show that a distributor without workers makes way.
+- In seed 7303 three clients sent the base. The distributor was killed in the first epoch, and later a worker, the distributor's node and two of the clients. The first model was of all 200,000, and in the end no disk had an erased mention.
+  Moved shards caught up 15 times, on up to 33 stages, with the same rows and mail.
+
+### What was found
+
+The reading of the workers' code found no loss and no wrong answer. All findings are in the base load, and were shown on `serve`.
+
+| case | what went wrong | state |
+| --- | --- | --- |
+| `base-resumed-beside-a-feed` | After a kill at 7% and three mentions of a feed, the same command was refused (P197) | Mended in `e1415618` |
+| `base-with-late-parts` | Of parts with 20%, 50% and 30%, sent in turn, the last was refused (P197) | Mended there |
+| `base-with-revisions` | Six revisions of each of 15,000 mentions counted as 90,000, so the base never ended. F1 was .969 against .972 | Mended there |
+| none any more | After one erasure, a complete service no longer refused `--base` (P198) | The refusal was removed, since it caused the first two |
+| `base-that-is-given-up` | After the first mend, a model of a base that never came whole was kept under a steady feed. F1 was .955 against .973 | **Open.** `POST /v1/refit` mends a service |
+
+**Suspicions that were wrong.** An interrupted task cannot close a segment for the other tasks, since `FileBytes` uses a channel that ignores interrupts.
+No serializable class of a stage or an exception declares a field of a type that `ObjectCodec` refuses; lambdas were not scanned. A killed worker's spilled files go when it starts again. A base that was divided by type had the F1 of a whole one, .972.
+
+**A gap in the checker.** Its faults strike within a second of an epoch's start or end. So shards caught up only five times in seeds 7301 and 7302 together.
+`pause-executors-at-any-stage` closes that gap, and every run now fails if a log says that two runs of a task differed.
+
+**Another gap: a loss of power also took the logs,** which are not synced. So their search for secrets, for a lack of memory and for differing tasks saw little from before it, in every run with that fault.
+Seed 7303 thus does not show that no attempt failed on a difference. The logs are now copied before the power is cut. That change has not run on a cluster, and has had no second reader.
+
+**Not tried.** Mail that takes two hops, which needs over 24 nodes. A worker that runs out of memory, or collects garbage for longer than its peers wait. A restore, an upgrade and `failing-mentions` on resident workers. A first load of a million under faults.
+
+### The tests that replaced those of Spark
+
+This covers `fad2720e` and `01fc5f7e`. The cases and Java tests were read, and not run. Seed 7302 ran eight of the new or changed kinds.
+
+| test | verdict |
+| --- | --- |
+| the checker's kinds for a master, now for the next candidate; `kill-every-*`, `pause-every-*`, `deposed-distributor-wakes` | As strict. Lengths and expectations are the same |
+| `executors-die-while-writes-fail`, `executor-never-removed`, `read-only-worker-folder`, `paused-distributor-loses-workers` | Stricter: they also ask that every worker is back, or that epochs go on |
+| `block-distributor` | As strict. A distributor has no port now, so its calls are dropped instead |
+| `pause-supervisor`, `block-supervisor`, for Spark's worker | As strict with four nodes or more. With three they ask for no epoch during the fault, which fits a node that may end itself |
+| `unauthenticated-peers`, `strangers-endless-frames` | As strict for the ports that are left. Any byte after the challenge counts as served |
+| `frozen-disk`, `paused-supervisor`, `forgetful-bookie-index`, `promises-of-a-cluster`, `MainJobTest`, `WithoutNodeTlsTest` | As strict. Only checks of Spark's ports, pages and files went |
+| `driver-registered-twice`, `passed-over-executor-stays`, `spark-pages-in-clear`, the tests of Spark's masters and settings | Deleted with their mechanisms |
+| `SparkDriverTest` | **Less strict.** It met a lack of memory, a stage that throws and full disks in real JVMs. The workers have tests of each, but in a simulation, where an exit code is made up |
+| `old-copies-of-the-founders`, and the kinds that declare a voter lost | As strict, and the case's control is stricter: it no longer removes a setting |
+
+### A second reading of "reconciled gain" in `random-histories`
+
+**The change of `14faaf4f` is justified, and is not as strict.** `Model.summarizeQuery` counts all evidence on purpose, while a stored mention of a new source has only the safe evidence, so the old check asked for something untrue.
+The bound of 1,000 mentions is the model's own, and the three terms are those of the name and the fields, which `SafeEvidence` cuts. Below that bound, in all other terms, and after the last refit, it is as strict as before.
+
+Two things can now go unseen. The allowance covers every mention, also one that the model was fitted to, so a stale weight in those terms passes if a refit mends it. And with over 40,000 mentions there is no last refit, so nothing is asked again.
+To close the first, the case would have to note which bodies each finished refit had seen, and allow them nothing. That was not done.

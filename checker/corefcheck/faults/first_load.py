@@ -83,7 +83,7 @@ def base_under_kills(injector: Injector) -> None:
             ]
             _kill_in_first_epoch(injector)
             fitted_to = injector.read("/v1/base")["fitted_to"]
-            injector.record.probe("loads", fitted_to == size, f"the first model is of all {size}, not {fitted_to}")
+            injector.record.probe("loads", fitted_to == size, f"the first model is of all {size}: {fitted_to}")
         with pausing_workers(injector):
             injector.expect_progress(injector.cluster.nodes)
         _kill_worker(injector)

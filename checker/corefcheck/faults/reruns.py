@@ -1,6 +1,6 @@
 """Workers fall silent at any stage of any kind of pass, so that other nodes run all the stages before it again.
 
-`outages.py` strikes within a second of an epoch's start or end, when there is little to run again.
+`outages.py` strikes within a second of an epoch's start or end, so it seldom has stages run again.
 """
 
 import contextlib

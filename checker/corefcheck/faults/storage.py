@@ -198,6 +198,8 @@ def cut_power(nodes):
     for node in nodes:
         node.signal(signal.SIGSTOP)
     for node in nodes:
+        node.save_logs()  # They are not synced, and are searched at the end.
+    for node in nodes:
         node.disk.cut_power()
     for node in nodes:
         node.kill()
