@@ -34,10 +34,13 @@ public final class WorkerMain {
   private static final int MIN_HEAP_MB = 512;
   private static final int PERCENT_OF_MEMORY = 35;
 
+  /** On top of that share. See journal/spark-leaves-the-service.md. */
+  private static final int FURTHER_HEAP_MB = 150;
+
   private WorkerMain() {}
 
   private static int heapMb(NodeConfig node) {
-    return Math.max(MIN_HEAP_MB, node.memoryMb() * PERCENT_OF_MEMORY / 100);
+    return Math.max(MIN_HEAP_MB, node.memoryMb() * PERCENT_OF_MEMORY / 100 + FURTHER_HEAP_MB);
   }
 
   /** What one task may hold on a node like this. The rest of the heap is for copies and garbage. */
