@@ -9,20 +9,43 @@
 
 | question | chosen | not chosen |
 | --- | --- | --- |
-| How does Spark leave the class path? | It is `provided`, as it is on the user's Spark. Its jars lie in a folder of their own, which the launcher leaves out for `node`, `cluster`, `serve` and `demo` | A filter on the jars' names: it would have to list 85 of them, and would go stale |
+| How does Spark leave the class path? | It is `provided`, as it is on the user's Spark. Its jars lie in a folder of their own, which the launcher leaves out for `node`, `cluster`, `serve` and `demo` | A filter on the jars' names: it would have to list nearly 90 of them, and would go stale |
 | A `spark.*` setting | Refused. But `cluster up` drops those that its folder has stored, since no option can remove one | Ignoring it: an operator would believe that epochs run on their Spark. Refusing it wherever settings are read: `cluster down` would then fail |
 | Shuffle files | Deleted at each start, before the bookie can confirm a purge | Leaving them to the next purge, which would have to know Spark's files for ever |
 | Ports | Each keeps its offset, and a node its block of 16 | Closing the gaps: firewalls would have to open other ports |
 | The name `executor` | It stays for the worker's process, log and Java options, and in the status and the metrics | `worker`: it would break alerts and scripts, and gain nothing |
 
-MEASUREMENTS
+## What a node gains
+
+Three nodes with 100 mentions were killed, and restarted on four cores of a busy machine. These are single runs, up to the first epoch.
+
+| | `5c77558f`, on Spark | `fad2720e`, without |
+| --- | --- | --- |
+| time | 49 s | 29 s |
+| CPU time of a node | 59 s | 36 s |
+| memory of a node (PSS) | 1,505 MiB | 911 MiB |
+| processes of a voter's node | 8 | 6 |
+| jars on the class path | 216, of 271 MiB | 130, of 169 MiB |
+
+Spark's worker took 151 MiB on every node, so the worker's heap has grown by 150 MB. The master's 157 MiB were on three nodes only, and the executor's saving lies mostly within that heap.
 
 ## What went wrong
 
 - **A port's place in the enum had been its offset.** One use of `ordinal()` was missed, so the distributor asked no supervisor why a worker had died, and no lack of memory was recognized. The simulation passed, since its supervisors listen wherever the code says. `TransportTest` now has the numbers.
 - **With Spark `provided`, Maven left commons-io and commons-lang3 out of the jar for `spark-submit`,** since Spark brings them too. Only running `resolve --spark` showed it. They are now named.
 
-QUARANTINE
+## A mention that exhausts the heap
+
+The checker gives a cluster 300 s to quarantine two mentions that make a stage fail. With mentions that exhaust the heap, [it took longer](resident-workers.md). Each step of the bisection killed both holders of a shard, and the next step waited for one to restart.
+Now, for five minutes after an attempt has failed for lack of memory, the first worker that runs out ends the attempt. One holder works while the other restarts. The five minutes are not prolonged, so a single node with a small heap cannot keep failing attempts.
+
+| `failing-mentions` with `Planted Hoard`, seed 6102, four nodes on four cores | a step | until both were in quarantine |
+| --- | --- | --- |
+| before (this build also had the wrong port, above, so its total would say nothing) | about 18 s | over 300 s |
+| after | about 9 s | 204 s. The others were let out some 190 s later |
+
+**The run still does not pass.** Mentions waited longer for an epoch than the checker's 120 s, and it rightly reports that processes ran out of memory. Eighteen cold JVMs do not fit into 120 s.
+A worker that caught the error and lived on might. That was not built: any thread may get the error, and Netty's and ZooKeeper's swallow it. Fewer steps would quarantine more innocent mentions.
 
 ## The tests that struck Spark's processes
 
