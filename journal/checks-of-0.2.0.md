@@ -152,7 +152,7 @@ A reader who wrote neither tried to make them lose data, answer wrongly or stop.
 | 7301 | `5c77558f` | 4 | 86,789 | 1,077,463 | 27 | **Failed on `progress`:** mentions waited 182 s for an epoch, where 120 s are allowed. No other violation |
 | 7302 | `fad2720e` | 20 | 76,404 | 65,786 | 161 | No violation. It judged no speed |
 | 7303 | `595da563` | 9 | 57,171 | 221,770 | 120 | No violation. It judged no speed |
-| 7304 | `474f825c`, planted | | | | | Under way |
+| 7304 | `474f825c`, planted | 1 | 44,068 | 22,457 | 10 | **Failed on `progress`:** two mentions that exhaust the heap were not found within 400 s. `overload` failed too, as that planted bug must make it |
 
     checker/check local --at-size --seed 7301 --set engine=resident --jobs 4 --seconds 420 --kinds kill-executor,kill-node-of-distributor,pause-executor,deposed-distributor-mid-round,split,empty-disk,pause-node-of-zookeeper-leader,power-loss-on-all
     READ="$SMALL --loads 2 --jobs 4 --stall 0 --export-every 3600"
@@ -166,10 +166,12 @@ A reader who wrote neither tried to make them lose data, answer wrongly or stop.
 - In seed 7302, `block-distributor` drew a brief fault, so it did not show that a distributor without workers makes way.
 - In seed 7303 three clients sent the base. The distributor was killed in the first epoch, and later a worker, the distributor's node and two of the clients. The first model was of all 200,000, and in the end no disk had an erased mention.
   Moved shards caught up 15 times, on up to 33 stages, with the same rows and mail.
+- **In seed 7304 no epoch came for 453 s, and ingest paused for up to 124 s.** The workers' lack of memory was recognized, and in the end just the two mentions were in quarantine. No query failed, and nothing was lost.
+  But each step of the bisection kills a worker, and many took about 25 s. A build and other checks shared the cores. A worker that died just after one failure also failed the next, innocent stage. This is open.
 
 ### What was found
 
-The reading of the workers' code found no loss and no wrong answer. All findings are in the base load, and were shown on `serve`.
+The reading of the workers' code found no loss and no wrong answer. These findings are in the base load, and were shown on `serve`.
 
 | case | what went wrong | state |
 | --- | --- | --- |
@@ -177,7 +179,9 @@ The reading of the workers' code found no loss and no wrong answer. All findings
 | `base-with-late-parts` | Of parts with 20%, 50% and 30%, sent in turn, the last was refused (P197) | Mended there |
 | `base-with-revisions` | Six revisions of each of 15,000 mentions counted as 90,000, so the base never ended. F1 was .969 against .972 | Mended there |
 | none any more | After one erasure, a complete service no longer refused `--base` (P198) | The refusal was removed, since it caused the first two |
-| `base-that-is-given-up` | After the first mend, a model of a base that never came whole was kept under a steady feed. F1 was .955 against .973 | **Open.** `POST /v1/refit` mends a service |
+| `base-that-is-given-up` | After the first mend, a model of a base that never came whole was kept under a steady feed. F1 was .955 against .973 | Mended in `1d21fa83` |
+
+All four cases hold at `d5f78ac2`, with one seed. Their controls were not run.
 
 **Suspicions that were wrong.** An interrupted task cannot close a segment for the other tasks, since `FileBytes` uses a channel that ignores interrupts.
 No serializable class of a stage or an exception declares a field of a type that `ObjectCodec` refuses; lambdas were not scanned. A killed worker's spilled files go when it starts again. A base that was divided by type had the F1 of a whole one, .972.
@@ -188,7 +192,7 @@ No serializable class of a stage or an exception declares a field of a type that
 **Another gap: a loss of power also took the logs,** which are not synced. So their search for secrets, for a lack of memory and for differing tasks saw little from before it, in every run with that fault.
 Seed 7303 thus does not show that no attempt failed on a difference. The logs are now copied before the power is cut. That change has not run on a cluster, and has had no second reader.
 
-**Not tried.** Mail that takes two hops, which needs over 24 nodes. A worker that runs out of memory, or collects garbage for longer than its peers wait. A restore, an upgrade and `failing-mentions` on resident workers. A first load of a million under faults.
+**Not tried.** Mail that takes two hops, which needs over 24 nodes. A worker that collects garbage for longer than its peers wait. A restore, an upgrade and a stage that throws, under the checker on resident workers. A first load of a million under faults.
 
 ### The tests that replaced those of Spark
 
