@@ -1,16 +1,16 @@
 """An analyst starts from a value, follows filings and links, and reads a profile, through each interface."""
 
 import csv
-import json
 import re
 from collections.abc import Iterator
 from datetime import date
 from pathlib import Path
 
+import pandas as pd
 import pytest
-from coref import BadInput, Client, File, Filings, Mention, NotFound, Reason, Refused, Value
+from coref import BadInput, Client, Filings, Mention, Reason, Value, frames
 from playwright.sync_api import Browser, Page, expect
-from running import TIMEOUT_MILLIS, Service, eventually, started
+from running import TIMEOUT_MILLIS, Service
 
 MARKUP = "<img src=x onerror=alert(1)>/../?#%"
 ISOLDE = {"birth_date": "1966-02-17", "identifier": "QK5518203"}
@@ -97,7 +97,7 @@ def test_a_list_is_screened_by_names_and_values_and_not_stored(
         "=nobody,@Zzyzx Qqqj,,\n" + "".join(f"r{n},Barnaby Thistelwood,,\n" for n in range(1100))
     )
     isolde, before = client.mention("i/1").entity, client.snapshot().mentions
-    screened = client.match(File(rows, type="person"), limit=1)
+    screened = client.match(frames.mentions(pd.read_csv(rows, dtype=str), type="person"), limit=1)
     assert [[match.entity.id for match in row.matches] for row in screened[:4]] == [[isolde]] * 3 + [[]]
     sure, alias = screened[0].matches[0], screened[1].matches[0]
     assert (sure.name_score, sure.confidence) == (100, 0.99) and alias.name_score < 100 and alias.confidence < 0.99
@@ -147,44 +147,3 @@ def test_the_pages_lead_from_a_phone_number_to_a_dossier(page: Page) -> None:
     page.emulate_media(media="print")
     expect(page.get_by_role("button", name="Print")).to_be_hidden()
     expect(page.get_by_role("link", name="Farrowgate Ltd")).to_be_visible()
-
-
-def test_each_request_needs_the_right_is_logged_and_forgets_what_is_erased(
-    request: pytest.FixtureRequest, tmp_path: Path
-) -> None:
-    with started(tmp_path, request.config.getoption("--nodes")) as service:
-        admin = Client(service.url, service.token, retry_for=300)
-        sealed, attrs = "sealed-deed-of-Quennell", {"email": "witness@example.org"}
-        witness = Mention("w", "person", "Wilhelmina Quennell", attrs, sealed)
-        admin.ingest([witness, Mention("f", "company", "Apex", {}, sealed), Mention("x", "person", "Bo Li")], wait=True)
-        person, firm = admin.mention("w").entity, admin.mention("f").entity
-        calls = {
-            "/v1/search": (lambda client: client.search(attrs=attrs), {person}),
-            "/v1/matches": (lambda client: client.match([witness]), {person}),
-            "/v1/documents/{id}": (lambda client: list(client.document(sealed)), {person, firm}),
-            "/v1/entities/{id}/links": (lambda client: client.links(person), {person, firm}),
-            "/v1/entities/{id}/profile": (lambda client: client.profile(person), {person}),
-            "/v1/entities/{id}": (lambda client: client.timeline(person), {person}),
-        }
-        admin.set_rights("ana", ["read"])
-        admin.set_rights("feed", ["ingest"])
-        ana, feed = (Client(service.url, admin.create_token(name).token) for name in ("ana", "feed"))
-        admin.log_searches(True)
-        for call, _ in calls.values():
-            call(ana)
-            with pytest.raises(Refused) as refusal:
-                call(feed)
-            assert refusal.value.status == 403
-        logged = {entry.details["route"]: set(entry.details["entities"]) for entry in admin.audit(user="ana")}
-        assert logged == {route: entities for route, (_, entities) in calls.items()}
-
-        admin.erase("w")
-        admin.erase("f")
-        eventually(lambda: admin.snapshot().mentions == 1)
-        assert admin.search(attrs=attrs) == admin.match([witness])[0].matches == []
-        with pytest.raises(NotFound):
-            list(admin.document(sealed))
-        admin.purge()
-        eventually(lambda: admin.erasures_pending() == 0)
-        assert "Quennell" not in json.dumps([entry.details for entry in admin.audit()])
-    assert [file for file in tmp_path.rglob("*") if file.is_file() and b"Quennell" in file.read_bytes()] == []

@@ -106,6 +106,8 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Searching by name without asking every shard](name-search.md)
 - [A search in one step](search-in-one-step.md) *(overtaken)*
 - [A lighter directory, and exact names first](a-lighter-directory.md)
+- [Values, filings and pages on one kind of list](values-filings-and-pages.md)
+- [Screening: finding aliases without a new table](screening-aliases.md)
 
 **The promises**
 

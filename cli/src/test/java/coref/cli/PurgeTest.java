@@ -51,7 +51,7 @@ final class PurgeTest {
   /** A revision, and two rival bodies of the next. */
   static final String BODIES =
       """
-      {"id":"%1$s","type":"person","name":"Olga %2$s","attrs":{"address":"1 %2$s Road"}}
+      {"id":"%1$s","type":"person","name":"Olga %2$s","doc":"%2$s","attrs":{"address":"1 %2$s Road"}}
       {"id":"%1$s","type":"person","name":"Olga B. %2$s","revision":1,"attrs":{"city":"%2$s"}}
       {"id":"%1$s","type":"person","name":"Olga C. %2$s","revision":1,"context":"of %2$s"}
       """

@@ -183,7 +183,7 @@ public final class PostingList {
 
   /** At least the next so many, if there are that many. */
   private List<Posting> tailAfter(ListPlace place, int most) {
-    if (tailSize == 0) {
+    if (tailSize == 0 || place.mentions() == 0) {
       return new ArrayList<>();
     }
     List<Posting> found = ranks().after(place, most);

@@ -36,6 +36,11 @@ final class AliasAnchors {
       rest.remove(leftOut);
       anchors.addAll(NameIndexKey.keysOfSounds(new SearchName(rest)));
     }
+    if (words.size() > 3) {
+      anchors.addAll(NameIndexKey.keysOfSounds(new SearchName(all.subList(0, 2))));
+      anchors.addAll(
+          NameIndexKey.keysOfSounds(new SearchName(List.of(all.get(0), all.get(all.size() - 1)))));
+    }
     boolean company = type == Mention.Type.COMPANY;
     if (words.size() > 1) {
       // A company's first words are often run together, and a person's last.

@@ -328,6 +328,29 @@ class UpgradeTest {
         .containsExactlyInAnyOrderElementsOf(answer("decisions"));
   }
 
+  private void assertFindsByFilingAndAddress(CorefClient client) throws Exception {
+    String line =
+        gateway
+            .get("/v1/snapshots/latest/mentions")
+            .response()
+            .body()
+            .lines()
+            .filter(it -> it.contains("\"doc\":") && it.contains("\"address\":"))
+            .findFirst()
+            .orElseThrow();
+    JsonNode old = new ObjectMapper().readTree(line);
+    String entity =
+        client
+            .get("/v1/mentions/" + CorefClient.encode(old.path("id").asText()))
+            .path("entity")
+            .asText();
+    String filing = "/v1/documents/" + CorefClient.encode(old.path("doc").asText());
+    assertThat(client.get(filing).findValuesAsText("entity")).contains(entity);
+    String address = CorefClient.encode(old.at("/attrs/address").asText());
+    assertThat(client.get("/v1/search?limit=100&attr.address=" + address).findValuesAsText("id"))
+        .contains(entity);
+  }
+
   /** Searches find the old entities, and an old decision can be revoked. */
   private void assertGoesOn() throws Exception {
     CorefClient client = gateway.client();
@@ -335,6 +358,8 @@ class UpgradeTest {
     assertThat(client.get("/v1/search?name=Quentin+Abara").at("/entities/0/id").asText())
         .isEqualTo(entity);
     assertThat(client.get("/v1/mentions/a/explanation").path("gain").asLong()).isPositive();
+
+    assertFindsByFilingAndAddress(client);
 
     client.delete("/v1/decisions/" + new Decision(Decision.Kind.SAME, "a", "b").id());
     gateway.resolve(GatewayFixture.mention("new", "Ada Lovelace"));
