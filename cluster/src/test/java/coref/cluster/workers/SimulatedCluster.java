@@ -210,7 +210,11 @@ final class SimulatedCluster {
               ? task.runWithoutStorage(earlier, received)
               : task.run(environment, earlier, received);
       return new ShardTask.Result(
-          result.writes(), result.packets(), result.counters(), taskNanos * slowness);
+          result.writes(),
+          result.packets(),
+          result.counters(),
+          taskNanos * slowness,
+          result.tablesRead());
     }
 
     @Override

@@ -4,8 +4,12 @@ import static coref.cluster.workers.ResidentSimulationTest.resultOf;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.cluster.workers.SimulatedCluster.Node;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Table;
 import coref.store.worker.EpochWorkers;
 import java.nio.file.Path;
 import java.time.Duration;
@@ -88,6 +92,41 @@ class StragglersTest {
   @Test
   void idleHoldersRunTheTasksThatASlowNodeHasNotBegun() {
     assertThat(stageWithASlowNode(borrower -> {})).isLessThan(Duration.ofMillis(7 * 200));
+  }
+
+  /** Gives each shard a row that is too large to lend on a small heap. */
+  private record WriteLargeRow() implements Stage {
+    static final Table TABLE = new Table(2, "large", Table.Kind.SCRATCH);
+
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      shard.put(TABLE, shard.sharding().firstKey(shard.index()), new byte[100_000]);
+    }
+  }
+
+  /** Only the first node's shards read that row, so no borrower can foresee it. */
+  private record ReadLargeRow() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      long key = shard.sharding().firstKey(shard.index());
+      if (shard.index() % NODES == 0 && shard.get(WriteLargeRow.TABLE, key) != null) {
+        counters.add("found", 1);
+      }
+    }
+  }
+
+  @Test
+  void aTaskIsLentWithoutTheWritesThatItDoesNotReadAndRunsAgainIfItDoes() {
+    cluster.nodes.forEach(node -> node.heapBytes = 1 << 20);
+    Node slow = cluster.nodes.get(0);
+    try (EpochWorkers attempt = cluster.begin(engine)) {
+      attempt.run(new WriteLargeRow());
+      slow.slowness = 2;
+      slow.tasksRun = 0;
+      attempt.run(new Scatter(1, 0, 0, true, false));
+      assertThat(slow.tasksRun).isLessThan(SHARDS / NODES);
+      assertThat(attempt.run(new ReadLargeRow()).get("found")).isEqualTo(SHARDS / NODES);
+    }
   }
 
   @Test

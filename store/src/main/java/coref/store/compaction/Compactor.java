@@ -178,7 +178,7 @@ public final class Compactor {
     // A layer that stays may hold patches, which need what lies beneath them.
     long keptAbove = 0;
     for (int i = segments.size() - 1; i >= 0; i--) {
-      long tables = tablesOf(layers.get(i));
+      long tables = layers.get(i).tablesChanged();
       if (segments.get(i).family() == family && (tables & (~cleared | keptAbove)) != 0) {
         places.add(0, i);
         keptAbove |= tables;
@@ -188,13 +188,6 @@ public final class Compactor {
         places.stream().map(segments::get).toList(),
         places.stream().map(layers::get).toList(),
         own);
-  }
-
-  /** One bit for each that it has rows of, or clears. */
-  private static long tablesOf(Layer layer) {
-    return layer.tables().stream()
-        .mapToLong(table -> 1L << table.id())
-        .reduce(layer.cleared(), (a, b) -> a | b);
   }
 
   private Result compact(List<Segment> segments, List<Layer> layers, List<Layer> writes) {

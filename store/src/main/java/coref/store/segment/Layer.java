@@ -34,6 +34,13 @@ public interface Layer {
   /** One bit for each table whose rows in older layers are all deleted. */
   long cleared();
 
+  /** One bit for each table that it has rows of, or clears. */
+  default long tablesChanged() {
+    return tables().stream()
+        .mapToLong(table -> 1L << table.id())
+        .reduce(cleared(), (a, b) -> a | b);
+  }
+
   /** Null if this layer does not mention the key. */
   LayerRow get(int table, long key);
 

@@ -34,6 +34,7 @@ final class EpochShard implements Shard {
   private final MemTable[] buffers = new MemTable[Table.MAX_TABLES];
   private final LayerStack.PointReader[] readers = new LayerStack.PointReader[Table.MAX_TABLES];
   private long cleared;
+  private long tablesRead;
 
   EpochShard(
       ShardTask task, List<Layer> published, List<StageWrites> earlier, MemoryBudget budget) {
@@ -72,11 +73,13 @@ final class EpochShard implements Shard {
 
   /** The writes of the epoch's earlier stages, oldest first. */
   List<Layer> earlierWrites() {
+    tablesRead = -1;
     return written;
   }
 
   /** Takes all of the epoch's writes, oldest first. The stage may read and write no more. */
   List<Layer> takeWritten() {
+    tablesRead = -1;
     StageWrites own = pack();
     return own.isEmpty()
         ? written
@@ -86,6 +89,7 @@ final class EpochShard implements Shard {
   @Override
   public byte[] get(Table table, long key) {
     stopIfInterrupted();
+    tablesRead |= 1L << table.id();
     MemTable buffer = buffers[table.id()];
     byte[] row = buffer == null ? null : buffer.get(key);
     if (row != null) {
@@ -103,6 +107,7 @@ final class EpochShard implements Shard {
 
   @Override
   public void scan(Table table, long first, long last, Visitor visitor) {
+    tablesRead |= 1L << table.id();
     List<RowCursor> cursors = new ArrayList<>();
     if (buffers[table.id()] != null) {
       cursors.add(buffers[table.id()].cursor(first, last));
@@ -158,6 +163,11 @@ final class EpochShard implements Shard {
 
   private boolean isCleared(Table table) {
     return (cleared & (1L << table.id())) != 0;
+  }
+
+  /** One bit for each table whose earlier writes the stage may have seen. */
+  long tablesRead() {
+    return tablesRead;
   }
 
   /** Ends the stage. Each table's rows are let go as soon as they are packed. */

@@ -22,8 +22,13 @@ import java.util.List;
 public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment> base)
     implements Serializable {
 
-  /** What the stage wrote, sent and counted, and how long that took. */
-  public record Result(StageWrites writes, List<Packet> packets, Counters counters, long nanos) {}
+  /**
+   * What the stage wrote, sent and counted, and how long that took.
+   *
+   * @param tablesRead one bit for each table that this may depend on
+   */
+  public record Result(
+      StageWrites writes, List<Packet> packets, Counters counters, long nanos, long tablesRead) {}
 
   /**
    * Runs the stage on this thread.
@@ -55,7 +60,7 @@ public record ShardTask(Stage stage, Sharding sharding, int shard, List<Segment>
     EpochShard rows = new EpochShard(this, layers, earlier, budget);
     Counters counters = new Counters();
     List<Packet> sent = exchange(rows, received, budget, counters);
-    return new Result(rows.pack(), sent, counters, System.nanoTime() - start);
+    return new Result(rows.pack(), sent, counters, System.nanoTime() - start, rows.tablesRead());
   }
 
   /** The messages' buffers can be collected before the rows are packed. */

@@ -1,5 +1,6 @@
 package coref.store.worker;
 
+import coref.store.segment.SegmentReader;
 import java.io.Serializable;
 
 /** What one stage changed in one shard: an uncompressed segment, or no bytes for no change. */
@@ -8,5 +9,10 @@ public record StageWrites(byte[] bytes) implements Serializable {
 
   public boolean isEmpty() {
     return bytes.length == 0;
+  }
+
+  /** One bit for each table that it changes. */
+  public long tables() {
+    return isEmpty() ? 0 : SegmentReader.of(bytes).tablesChanged();
   }
 }

@@ -35,6 +35,9 @@ final class Borrower {
   private final int number;
   private final Supplier<Stage> stage;
 
+  /** Those that this node's own tasks have read. It asks for the writes to no others. */
+  private volatile long tables;
+
   // Guarded by this.
   private ResidentShard running;
   private boolean stopped;
@@ -52,9 +55,11 @@ final class Borrower {
    */
   void start(Outcome own) {
     long nanos = own.taskNanos / Math.max(1, own.shardsRun);
-    if (own.failed() || nanos < MIN_TASK.toNanos()) {
+    long resultBytes = (own.bytesWritten + own.bytesSent) / Math.max(1, own.shardsRun);
+    if (own.failed() || nanos < MIN_TASK.toNanos() || resultBytes > Loan.maxResultBytes(machine)) {
       return;
     }
+    tables = own.tablesRead;
     View view = peers.view();
     int[] lenders =
         IntStream.range(0, view.shards())
@@ -74,7 +79,14 @@ final class Borrower {
       return completedFuture(null);
     }
     byte[] request =
-        peers.view().message(0).varint(number).varint(peers.self()).varint(nanos).toBytes();
+        peers
+            .view()
+            .message(0)
+            .varint(number)
+            .varint(peers.self())
+            .varint(nanos)
+            .fixed64(tables)
+            .toBytes();
     return peers
         .call(lender, RpcMethod.BORROW, request)
         .thenCompose(
@@ -99,7 +111,7 @@ final class Borrower {
     ResidentShard shard = opener.open(task.shard(), task.head());
     try {
       setRunning(shard);
-      return shard.runBorrowed(task, stage.get(), Loan.maxBytes(machine));
+      return shard.runBorrowed(task, stage.get(), tables, Loan.maxResultBytes(machine));
     } catch (RuntimeException | StackOverflowError e) {
       // If the task is at fault, it fails on its runner too, and is reported there.
       if (!isStopped()) {

@@ -143,8 +143,9 @@ final class Lender {
    * A task that the borrower would finish sooner than this node. Called on the mail thread.
    *
    * @param borrowerNanos what each of its own tasks took
+   * @param tables those that they read
    */
-  Optional<Loan> lend(int borrowerStage, int borrower, long borrowerNanos) {
+  Optional<Loan> lend(int borrowerStage, int borrower, long borrowerNanos, long tables) {
     long nanosLeft = nanosLeft();
     long affordableBytes = (long) (nanosLeft / MIN_SPEEDUP - borrowerNanos) / NANOS_PER_BYTE;
     long maxBytes = Math.min(affordableBytes, Loan.maxBytes(machine));
@@ -152,7 +153,7 @@ final class Lender {
       if (borrowerStage == stage
           && view.secondHolder(task.shard.index) == borrower
           && (task.shard.mailBytes(stage) > 0 || !needsMail.getAsBoolean())) {
-        Optional<Loan> loan = task.shard.copyTask(stage, maxBytes);
+        Optional<Loan> loan = task.shard.copyTask(stage, tables, maxBytes);
         if (loan.isPresent() && markLent(task)) {
           loop.schedule(
               MIN_TIMEOUT.plusNanos(TIMEOUT_FACTOR * nanosLeft), () -> recall(task.shard.index));

@@ -3,14 +3,17 @@ package coref.cluster.workers.executor;
 import coref.cluster.workers.protocol.Mail;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
+import java.nio.ByteBuffer;
+import java.nio.ByteOrder;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A task on its way to a borrower, or its result on the way back.
  *
  * @param head a task's segments, or a result's outcome
- * @param writes those of the earlier stages, or the task's own
+ * @param writes those of the earlier stages that it may read, or the task's own
  * @param mail what the task receives, or what it has sent
  */
 record Loan(int stage, int shard, byte[] head, List<byte[]> writes, List<byte[]> mail) {
@@ -20,8 +23,16 @@ record Loan(int stage, int shard, byte[] head, List<byte[]> writes, List<byte[]>
   /** Each side holds a few copies for a moment, beside a task. */
   private static final int HEAP_DIVISOR = 64;
 
+  /** Room for the checksum and the counts. */
+  private static final int HEADER_BYTES = 64;
+
   static long maxBytes(Machine machine) {
     return Math.min(MAX_BYTES, machine.heapBytes() / HEAP_DIVISOR);
+  }
+
+  /** A result may be larger than a task, since refusing it wastes the work. */
+  static long maxResultBytes(Machine machine) {
+    return 2 * maxBytes(machine);
   }
 
   /** The result that says that the runner has to run the task itself. */
@@ -35,16 +46,19 @@ record Loan(int stage, int shard, byte[] head, List<byte[]> writes, List<byte[]>
 
   /** With a checksum, since TLS may be off. */
   byte[] toBytes() {
-    ByteWriter out = new ByteWriter().varint(stage).varint(shard).bytes(head);
+    int bytes =
+        Stream.concat(writes.stream(), mail.stream())
+            .mapToInt(chunk -> chunk.length + Integer.BYTES)
+            .sum();
+    ByteWriter out = new ByteWriter(bytes + head.length + HEADER_BYTES);
+    out.fixed32(0).varint(stage).varint(shard).bytes(head);
     for (List<byte[]> chunks : List.of(writes, mail)) {
       out.varint(chunks.size());
       chunks.forEach(out::bytes);
     }
-    byte[] body = out.toBytes();
-    return new ByteWriter(body.length + 4)
-        .fixed32(Mail.checksum(body, 0))
-        .raw(body, 0, body.length)
-        .toBytes();
+    byte[] all = out.toBytes();
+    ByteBuffer.wrap(all).order(ByteOrder.LITTLE_ENDIAN).putInt(Mail.checksum(all, Integer.BYTES));
+    return all;
   }
 
   static Loan of(byte[] bytes) {

@@ -195,7 +195,7 @@ final class Participant {
           Outcome answer = new Outcome();
           if (current != null) {
             current
-                .lend(in.count(), in.count(), in.varint())
+                .lend(in.count(), in.count(), in.varint(), in.fixed64())
                 .ifPresent(task -> answer.loan = task.toBytes());
           }
           return answer;

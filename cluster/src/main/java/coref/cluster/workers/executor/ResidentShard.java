@@ -8,6 +8,8 @@ import coref.inference.dataflow.Stage;
 import coref.model.codec.ByteWriter;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
+import it.unimi.dsi.fastutil.longs.LongArrayList;
+import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.ArrayList;
 import java.util.HashMap;
 import java.util.Iterator;
@@ -16,6 +18,7 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CancellationException;
 import java.util.function.Consumer;
+import java.util.stream.IntStream;
 
 /**
  * One shard during one attempt: its writes, the mail that waits for it, and all the mail that it
@@ -42,6 +45,7 @@ final class ResidentShard {
 
   // Guarded by this.
   private final Map<Integer, Inbox> inboxes = new HashMap<>();
+  private final LongList tablesOfWrites = new LongArrayList();
   private int nextStage;
   private boolean closed;
   private Thread running;
@@ -162,16 +166,26 @@ final class ResidentShard {
     received.clear();
     outcome.count(index, result.counters());
     outcome.shardsRun = 1;
+    outcome.bytesWritten = result.writes().bytes().length;
+    outcome.tablesRead = result.tablesRead();
     outcome.taskNanos = result.nanos();
     outcome.slowestShardNanos = result.nanos();
     outcome.slowestShard = index;
     if (!result.writes().isEmpty()) {
-      writes.add(result.writes().bytes());
+      addWrites(result.writes().bytes());
       outcome.digest += Mail.checksum(result.writes().bytes(), 0);
     }
     int firstChunk = sent.size();
     keep(result.packets(), outcome);
     return new Done(outcome, firstChunk, sent.size());
+  }
+
+  private void addWrites(byte[] bytes) {
+    long tables = new StageWrites(bytes).tables();
+    writes.add(bytes);
+    synchronized (this) {
+      tablesOfWrites.add(tables);
+    }
   }
 
   /** Each packet can be collected as soon as it has been copied. */
@@ -201,9 +215,18 @@ final class ResidentShard {
     return writes.bytes();
   }
 
-  /** All that another holder needs to run a stage; nothing if it has begun, or if that is more. */
-  synchronized Optional<Loan> copyTask(int stage, long maxBytes) {
-    if (stage < nextStage || writes.bytes() + mailBytes(stage) > maxBytes) {
+  /**
+   * All that another holder needs to run a stage that reads only these tables. Nothing if it has
+   * begun, or if that is more than so many bytes.
+   */
+  synchronized Optional<Loan> copyTask(int stage, long tables, long maxBytes) {
+    int[] needed =
+        IntStream.range(0, tablesOfWrites.size())
+            .filter(place -> (tablesOfWrites.getLong(place) & tables) != 0)
+            .toArray();
+    if (stage < nextStage
+        || closed
+        || IntStream.of(needed).mapToLong(writes::length).sum() + mailBytes(stage) > maxBytes) {
       return Optional.empty();
     }
     List<byte[]> mail = new ArrayList<>();
@@ -213,16 +236,22 @@ final class ResidentShard {
       mail.add(inbox.last.toBytes());
     }
     return Optional.of(
-        new Loan(stage, index, segments, Lists.newArrayList(writes.readAll()), mail));
+        new Loan(
+            stage, index, segments, IntStream.of(needed).mapToObj(writes::read).toList(), mail));
   }
 
-  /** Runs another node's task on a shard that was opened for it alone, and returns the result. */
-  Loan runBorrowed(Loan task, Stage stage, long maxBytes) {
-    task.writes().forEach(writes::add);
+  /**
+   * Runs another node's task on a shard that was opened for it alone, and returns the result.
+   *
+   * @param tables those whose writes it was lent. If it reads any other, its result is worthless
+   */
+  Loan runBorrowed(Loan task, Stage stage, long tables, long maxBytes) {
+    task.writes().forEach(this::addWrites);
     task.mail().forEach(chunk -> receive(task.stage(), chunk, 0, chunk.length));
     long bytesBefore = writes.bytes();
     Outcome outcome = run(task.stage(), stage, chunks -> {});
-    if (writes.bytes() - bytesBefore + sent.bytes() > maxBytes) {
+    if ((outcome.tablesRead & ~tables) != 0
+        || writes.bytes() - bytesBefore + sent.bytes() > maxBytes) {
       return task.refusal();
     }
     List<byte[]> written = Lists.newArrayList(writes.read(task.writes().size(), writes.size()));
@@ -241,7 +270,7 @@ final class ResidentShard {
         if (inbox != null) {
           inbox.chunks.close();
         }
-        result.writes().forEach(writes::add);
+        result.writes().forEach(this::addWrites);
         int firstChunk = sent.size();
         result.mail().forEach(sent::add);
         Outcome outcome = Outcome.of(result.head());

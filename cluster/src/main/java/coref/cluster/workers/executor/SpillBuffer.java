@@ -89,7 +89,11 @@ final class SpillBuffer {
     return read(0, size());
   }
 
-  private synchronized byte[] read(int index) {
+  synchronized int length(int index) {
+    return chunks.get(index).length;
+  }
+
+  synchronized byte[] read(int index) {
     requireOpen();
     Chunk chunk = chunks.get(index);
     if (chunk.inHeap != null) {

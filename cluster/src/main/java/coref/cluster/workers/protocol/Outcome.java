@@ -31,6 +31,12 @@ public final class Outcome {
   /** In the answer to a borrower, the task that it is lent, if any. */
   public byte[] loan = new byte[0];
 
+  /** One bit for each table that the tasks have read. It is not sent to other nodes. */
+  public long tablesRead;
+
+  /** What the tasks have written. It is not sent either. */
+  public long bytesWritten;
+
   public long bytesSent;
   public long bytesReceived;
   public long taskNanos;
@@ -90,6 +96,8 @@ public final class Outcome {
     mailed.or(other.mailed);
     relays.or(other.relays);
     digest += other.digest;
+    bytesWritten += other.bytesWritten;
+    tablesRead |= other.tablesRead;
     bytesSent += other.bytesSent;
     bytesReceived += other.bytesReceived;
     taskNanos += other.taskNanos;
