@@ -49,3 +49,4 @@ The same machine, one client, no cached answers. 850,000 mentions: 19,911 entiti
 
 Python adds about a millisecond. `coref search` takes 1.2 s in all.
 Of 200 values in another spelling, all phones and identifiers had their entity among the first 100 results, and 198 addresses. The other two addresses have over 100 holders.
+With a million companies at one address and in one filing, the p99 was 4.0 ms for the value, 3.7 ms for the filing, and 26 ms for links.
