@@ -13,6 +13,7 @@ import coref.inference.dataflow.Table;
 import coref.store.worker.EpochWorkers;
 import java.nio.file.Path;
 import java.time.Duration;
+import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import org.junit.jupiter.api.BeforeEach;
@@ -37,6 +38,8 @@ class StragglersTest {
 
   /** How many tasks each node runs in the last stage of an epoch. */
   private List<Integer> tasksOfAStage(int stages) {
+    // With no room for a loan, each task runs where it was assigned.
+    cluster.nodes.forEach(node -> node.heapBytes = 0);
     cluster.network.pass(Duration.ofSeconds(2));
     try (EpochWorkers attempt = cluster.begin(engine)) {
       for (int number = 0; number < stages; number++) {
@@ -92,6 +95,27 @@ class StragglersTest {
   @Test
   void idleHoldersRunTheTasksThatASlowNodeHasNotBegun() {
     assertThat(stageWithASlowNode(borrower -> {})).isLessThan(Duration.ofMillis(7 * 200));
+  }
+
+  @Test
+  void aSlowNodeLeavesForLastATaskThatItsOnlyQuickPartnerCanBorrow() {
+    for (int partner = 1; partner <= SHARDS / NODES; partner++) {
+      start();
+      Node quick = cluster.nodes.get(partner);
+      cluster.nodes.forEach(node -> node.slowness = node.equals(quick) ? 1 : 2);
+      List<Integer> begun = new ArrayList<>();
+      cluster.beforeTask =
+          (node, task) -> {
+            if (node.equals(cluster.nodes.get(0))) {
+              begun.add(task.shard());
+            }
+          };
+      try (EpochWorkers attempt = cluster.begin(engine)) {
+        attempt.run(new Scatter(0, 5, 16, true, false));
+      }
+      int shared = NODES * (partner - 1);
+      assertThat(begun.subList(1, 3)).doesNotContain(shared);
+    }
   }
 
   /** Gives each shard a row that is too large to lend on a small heap. */

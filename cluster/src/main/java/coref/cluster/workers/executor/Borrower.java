@@ -10,6 +10,7 @@ import coref.inference.dataflow.Stage;
 import java.time.Duration;
 import java.util.concurrent.CancellationException;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicBoolean;
 import java.util.function.Supplier;
 import java.util.stream.IntStream;
 import org.slf4j.Logger;
@@ -25,6 +26,8 @@ final class Borrower {
   /** A shorter task is not worth two more calls. */
   private static final Duration MIN_TASK = Duration.ofMillis(20);
 
+  private static final Duration MIN_FORECAST_TASK = Duration.ofMillis(50);
+
   interface ShardOpener {
     ResidentShard open(int shard, byte[] segments);
   }
@@ -34,6 +37,7 @@ final class Borrower {
   private final ShardOpener opener;
   private final int number;
   private final Supplier<Stage> stage;
+  private final AtomicBoolean hasForecast = new AtomicBoolean();
 
   /** Those that this node's own tasks have read. It asks for the writes to no others. */
   private volatile long tables;
@@ -60,18 +64,36 @@ final class Borrower {
       return;
     }
     tables = own.tablesRead;
-    View view = peers.view();
-    int[] lenders =
-        IntStream.range(0, view.shards())
-            .filter(shard -> view.secondHolder(shard) == peers.self())
-            .map(view::runner)
-            .filter(node -> node != peers.self())
-            .distinct()
-            .toArray();
+
     CompletableFuture<Void> asked = completedFuture(null);
-    for (int lender : lenders) {
+    for (int lender : lenders()) {
       asked = asked.thenCompose(done -> borrowAll(lender, nanos));
     }
+  }
+
+  /**
+   * Tells the lenders when to expect this node, judging by its first task. It is only a hint, so
+   * nobody waits for the answers.
+   */
+  void forecast(long taskNanos, int tasks) {
+    if (!hasForecast.getAndSet(true) && taskNanos >= MIN_FORECAST_TASK.toNanos()) {
+      long nanos = taskNanos * tasks / Math.min(tasks, machine.coreCount());
+      byte[] message =
+          peers.view().message(0).varint(number).varint(peers.self()).varint(nanos).toBytes();
+      for (int lender : lenders()) {
+        var unused = peers.call(lender, RpcMethod.FORECAST, message);
+      }
+    }
+  }
+
+  private int[] lenders() {
+    View view = peers.view();
+    return IntStream.range(0, view.shards())
+        .filter(shard -> view.secondHolder(shard) == peers.self())
+        .map(view::runner)
+        .filter(node -> node != peers.self())
+        .distinct()
+        .toArray();
   }
 
   private CompletableFuture<Void> borrowAll(int lender, long nanos) {

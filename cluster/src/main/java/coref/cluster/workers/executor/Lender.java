@@ -13,9 +13,11 @@ import java.util.List;
 import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.Executor;
 import java.util.function.BooleanSupplier;
 import java.util.function.Function;
+import java.util.function.ToLongFunction;
 
 /**
  * Runs a node's tasks of one stage, and lends those that have yet to begin to idle {@link
@@ -42,6 +44,9 @@ final class Lender {
   /** Mail takes up to about so many times its bytes, once it is decoded and applied. */
   private static final int MAIL_EXPANSION = 8;
 
+  /** A shard with so many times the mean of mail is heavy. */
+  private static final double HEAVY_RATIO = 1.25;
+
   private record Task(ResidentShard shard, CompletableFuture<Outcome> outcome) {}
 
   private final View view;
@@ -56,6 +61,9 @@ final class Lender {
   private final List<Task> waiting = new ArrayList<>();
   private final Map<Integer, Task> lent = new HashMap<>();
   private int begun;
+
+  /** By node: how long it expects its own tasks to take. */
+  private final Map<Integer, Long> forecasts = new ConcurrentHashMap<>();
 
   /**
    * @param needsMail whether a shard without mail has nothing to do
@@ -108,11 +116,8 @@ final class Lender {
     }
   }
 
-  /** The shard with the most mail goes first, so that the others can be lent while it runs. */
   private void runNext(Executor threads) {
-    List<Task> candidates = waiting();
-    candidates.sort(Comparator.comparing(mailOf(candidates)::get, Comparator.reverseOrder()));
-    for (Task task : candidates) {
+    for (Task task : leastWorthLendingFirst(waiting())) {
       if (begin(task)) {
         task.outcome.complete(runner.apply(task.shard));
         break;
@@ -123,10 +128,30 @@ final class Lender {
     }
   }
 
-  private Map<Task, Long> mailOf(List<Task> tasks) {
+  /**
+   * A heavy shard goes first, so that the others can be lent while it runs. Those are left for last
+   * whose other holders will be idle soonest.
+   */
+  private List<Task> leastWorthLendingFirst(List<Task> tasks) {
     Map<Task, Long> bytes = new HashMap<>();
     tasks.forEach(task -> bytes.put(task, task.shard.mailBytes(stage)));
-    return bytes;
+    double heavy = HEAVY_RATIO * tasks.stream().mapToLong(bytes::get).average().orElse(0);
+    Map<Integer, Long> known = new HashMap<>(forecasts);
+    ToLongFunction<Task> borrowerIdleAfter =
+        task ->
+            bytes.get(task) > heavy
+                ? Long.MAX_VALUE
+                : known.getOrDefault(view.secondHolder(task.shard.index), Long.MAX_VALUE);
+    tasks.sort(
+        Comparator.comparingLong(borrowerIdleAfter).thenComparingLong(bytes::get).reversed());
+    return tasks;
+  }
+
+  /** Hears how long another node expects its own tasks of a stage to take. */
+  void onForecast(int borrowerStage, int borrower, long nanos) {
+    if (borrowerStage == stage) {
+      forecasts.put(borrower, nanos);
+    }
   }
 
   private synchronized List<Task> waiting() {

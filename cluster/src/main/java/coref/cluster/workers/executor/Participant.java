@@ -81,6 +81,12 @@ final class Participant {
       case ROW_RUN -> runRow(in);
       case RUN -> run(in);
       case MAIL, RELAY -> receive(method, in, payload);
+      case FORECAST -> {
+        if (lender != null) {
+          lender.onForecast(in.count(), in.count(), in.varint());
+        }
+        yield completedFuture(new Outcome());
+      }
       case BORROW -> lend(in);
       case RETURN -> takeBack(in.bytes());
       case FLUSH -> relay.flush();
@@ -133,6 +139,9 @@ final class Participant {
     outbox = out;
     cpuAtStart = machine.processCpuNanos();
     AtomicLong cpu = new AtomicLong();
+    stopBorrowing();
+    Borrower next = new Borrower(peers, machine, opener, number, stage);
+    borrower = next;
     lender =
         new Lender(
             peers.view(),
@@ -140,17 +149,19 @@ final class Participant {
             () -> stage.get().needsMail(),
             loop,
             machine,
-            shard -> run(shard, number, stage, out, cpu));
+            shard -> {
+              Outcome task = run(shard, number, stage, out, cpu);
+              next.forecast(task.taskNanos, shards.size());
+              return task;
+            });
     CompletableFuture<Outcome> ran = lender.run(shards.values());
     if (waitsForStorage) {
       Lender current = lender;
       machine.mailThread().execute(() -> current.overlap(shards.values()));
       ran = ran.thenApply(own -> countingOverlapsOnce(own, began));
     }
-    stopBorrowing();
     if (recipients.isEmpty()) {
-      borrower = new Borrower(peers, machine, opener, number, stage);
-      var unused = ran.thenAccept(borrower::start);
+      var unused = ran.thenAccept(next::start);
     }
     OutcomeCollector all = new OutcomeCollector();
     all.expect(out.delivered());
