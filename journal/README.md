@@ -132,6 +132,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [What a Spark stage costs, and light mail through the driver](cheaper-stages.md)
 - [Warm workers, the first day, and queries first](warm-workers.md)
 - [Stragglers among resident workers](stragglers.md)
+- [Where a day's time goes on a cluster](a-day-on-a-cluster.md)
 - [The batch job on the user's Spark](batch-on-spark.md)
 - [Spark without a master](spark-without-a-master.md) *(overtaken)*
 - [The cost of a stage](the-cost-of-a-stage.md) *(overtaken)*

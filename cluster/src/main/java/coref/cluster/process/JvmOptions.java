@@ -21,8 +21,8 @@ public final class JvmOptions {
   public static final String QUICK_COMPILER_ONLY = "-XX:TieredStopAtLevel=1";
 
   /**
-   * The optimizing compiler shares the core. With these it does a third of its usual work, and the
-   * code is hardly slower. See journal/a-day-on-a-cluster.md.
+   * The optimizing compiler shares the core. With these it does far less work, and the code is a
+   * few percent slower. See journal/a-day-on-a-cluster.md.
    */
   public static final List<String> FRUGAL_COMPILER =
       List.of("-XX:FreqInlineSize=100", "-XX:InlineSmallCode=500", "-XX:LoopUnrollLimit=0");
