@@ -291,7 +291,7 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   }
 
   /** Whether the node has failed every exchange for so long. */
-  boolean isSilent(NodeAddress node, Duration time) {
+  public boolean isSilent(NodeAddress node, Duration time) {
     Contact contact = contacts.get(node);
     return contact != null
         && contact.silentSince.stream().anyMatch(it -> network.hasPassed(time, it));

@@ -1,5 +1,6 @@
 package coref.cluster.replicas.store;
 
+import static java.util.stream.Collectors.toSet;
 import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
@@ -43,6 +44,7 @@ public final class ReplicaLeader {
   private final LedgerMigration migration;
   private final Thread thread = ThreadPools.background("replicas").newThread(this::repeat);
   private ServingPlan plannedFor;
+private Set<NodeAddress> plannedWithout;
   private ReplicaPlan stored;
 
   /** The highest version that may have been stored. */
@@ -70,8 +72,8 @@ public final class ReplicaLeader {
     this.stored = plan.length == 0 ? ReplicaPlan.NONE : ReplicaPlan.fromBytes(plan);
     this.version = stored.version();
     this.migrated = !stored.hasLedgers();
-    replan();
-    long term = new SecureRandom().nextLong() | 1;
+    replan(Set.of());
+long term = new SecureRandom().nextLong() | 1;
     this.coordinator =
         new ReplicaCoordinator(store.client().network(), new Metadata(), term, epoch);
   }
@@ -126,8 +128,8 @@ public final class ReplicaLeader {
   }
 
   private void round() throws IOException {
-    replan();
-    coordinator.round(stored);
+    replan(stored.addresses().stream().filter(it -> coordinator.isSilent(it, store.lostAfter())).collect(toSet()));
+coordinator.round(stored);
     Optional<LongPredicate> segments = coordinator.segments();
     if (!migrated && segments.isPresent() && haveAllSwitched()) {
       migrated = migration.step(segments.get());
@@ -140,18 +142,19 @@ public final class ReplicaLeader {
     return stored.nodes().stream().allMatch(it -> !it.live() || following.contains(it.address()));
   }
 
-  private void replan() throws IOException {
+  private void replan(Set<NodeAddress> silent) throws IOException {
     ServingPlan now = serving.get();
-    if (now.equals(plannedFor) && migrated != stored.hasLedgers()) {
+    if (now.equals(plannedFor) && silent.equals(plannedWithout) && migrated != stored.hasLedgers()) {
       return;
     }
-    ReplicaPlan next = now.toReplicaPlan(stored, !migrated);
+    ReplicaPlan next = now.toReplicaPlan(stored, silent, !migrated);
     if (!next.equals(stored) || version > stored.version()) {
       next = next.withVersion(++version);
       commit(Op.setData(PlanZnode.PATH, next.toBytes(), -1));
       stored = next;
     }
     plannedFor = now;
+plannedWithout = silent;
   }
 
   /** One transaction, which fails unless this distributor still leads. */

@@ -1,5 +1,6 @@
 package coref.cluster.replicas.store;
 
+import java.time.Duration;
 import static java.util.stream.Collectors.toSet;
 
 import coref.cluster.bookkeeper.LedgerClient;
@@ -111,7 +112,9 @@ public final class ReplicaStore implements AutoCloseable {
     return blobs.stream().filter(isLedger.and(isSegment.negate())::test).collect(toSet());
   }
 
-  boolean mayHaveLedgers() {
+  Duration lostAfter() { return node.lostAfter(); }
+
+boolean mayHaveLedgers() {
     return plans.ifKnown().map(ReplicaPlan::hasLedgers).orElse(true);
   }
 

@@ -1,5 +1,6 @@
 package coref.cluster.replicas.store;
 
+import java.util.Set;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.placement.PlacementController;
 import coref.cluster.replicas.ReplicaPlan;
@@ -14,8 +15,11 @@ import java.util.Map;
 /** What the owners are planned from. */
 public record ServingPlan(ClusterMembers members, PlacementController.PlannedServers planned) {
 
-  /** The plan that follows the given one, with the same version. */
-  ReplicaPlan toReplicaPlan(ReplicaPlan before, boolean hasLedgers) {
+  /** The plan that follows the given one, with the same version.
+ *
+ * @param silent members whose store stays down. They own nothing, even if they serve shards
+ */
+ReplicaPlan toReplicaPlan(ReplicaPlan before, Set<NodeAddress> silent, boolean hasLedgers) {
     Map<String, NodeAddress> addresses = new HashMap<>();
     Map<NodeAddress, String> zones = new HashMap<>();
     Map<NodeAddress, ReplicaPlan.PlannedNode> nodes = new LinkedHashMap<>();
@@ -25,7 +29,7 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
           new ReplicaPlan.PlannedNode(
               member.address(), member.zone(), member.live(), member.draining()),
           (first, second) -> first.live() ? first : second);
-      if (planned.nodes().contains(member.id())) {
+      if (planned.nodes().contains(member.id()) && !silent.contains(member.address())) {
         addresses.put(member.id(), member.address());
         zones.put(member.address(), member.zone());
       }
