@@ -1,5 +1,7 @@
 package coref.cluster.storage;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Sets;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.LedgerInventory;
@@ -31,6 +33,7 @@ import coref.store.BlobStore;
 import coref.store.Storage;
 import coref.store.log.Cut;
 import coref.store.log.IngestLog;
+import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochPointer;
 import java.io.IOException;
 import java.util.ArrayList;
@@ -109,7 +112,11 @@ public final class ClusterStorage implements Storage {
       return Optional.empty();
     }
     long epoch = fencedBy(leaderZnode).pointer().latest().epoch();
-    return Optional.of(replicas.get().lead(leaderZnode, epoch, serving));
+    Set<Long> lost =
+        pointer.progress().dataLoss().ledgers().stream()
+            .map(DataLoss.LostLedger::id)
+            .collect(toSet());
+    return Optional.of(replicas.get().lead(leaderZnode, epoch, lost, serving));
   }
 
   /** Why the replica store still needs a node that drains, if it does. */
@@ -158,7 +165,7 @@ public final class ClusterStorage implements Storage {
 
   @Override
   public boolean suspectsDamage() throws IOException {
-    return replicas.filter(ReplicaStore::suspectsDamage).isPresent()
+    return (replicas.isPresent() && replicas.get().suspectsDamage())
         || new UnreadableLedgerDetector(ledgers.get()).anyReported();
   }
 

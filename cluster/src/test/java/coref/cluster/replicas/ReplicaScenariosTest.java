@@ -38,6 +38,7 @@ final class ReplicaScenariosTest {
   private List<SimulatedNode> owners;
   private Segment segment;
   private BlobFile file;
+  private LostFileFinder finder;
 
   @BeforeEach
   void publishOneSegment() throws IOException {
@@ -49,6 +50,7 @@ final class ReplicaScenariosTest {
     cluster.publish(cluster.leader, List.of(segment));
     cluster.settle();
     cluster.allowLosses();
+    finder = new LostFileFinder(cluster.leader.coordinator, cluster.network, Set.of());
   }
 
   @Test
@@ -123,6 +125,30 @@ final class ReplicaScenariosTest {
 
     cluster.passes(cluster.leader, 1);
     assertThat(lost()).singleElement().satisfies(it -> assertThat(it.downNodes()).hasSize(3));
+  }
+
+  @Test
+  void aLostFileStaysListedWhileItsOwnersRestartAndAnotherDistributorTakesOver()
+      throws IOException {
+    for (SimulatedNode owner : owners) {
+      owner.restore(SimulatedNode.Image.EMPTY);
+    }
+    cluster.passes(cluster.leader, 2);
+    assertThat(lost()).hasSize(1);
+
+    for (SimulatedNode owner : owners) {
+      owner.restart();
+    }
+    cluster.round(cluster.leader);
+    assertThat(finder.hasSuspects()).isTrue();
+    assertThat(lost()).hasSize(1);
+
+    cluster.takeOver();
+    finder = new LostFileFinder(cluster.leader.coordinator, cluster.network, Set.of(file.id()));
+    assertThatThrownBy(this::lost).hasMessageContaining("yet to be read");
+    cluster.updateCatalogue(cluster.leader);
+    cluster.round(cluster.leader);
+    assertThat(lost()).hasSize(1);
   }
 
   @Test
@@ -226,8 +252,7 @@ final class ReplicaScenariosTest {
   }
 
   private List<Storage.UnreadableData> lost() throws IOException {
-    return new LostFileFinder(cluster.leader.coordinator, cluster.network)
-        .find(Set.of(file.id()), cluster.tree.plan, Set.copyOf(addresses(cluster.nodes)));
+    return finder.find(Set.of(file.id()), cluster.tree.plan, Set.copyOf(addresses(cluster.nodes)));
   }
 
   private List<SimulatedNode> intactCopies() throws IOException {

@@ -1,6 +1,9 @@
 package coref.cluster.replicas.coordinator;
 
+import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Lists;
+import com.google.common.collect.Sets;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.replicas.BlobFile;
 import coref.cluster.replicas.CopyState;
@@ -22,6 +25,9 @@ import java.util.stream.Stream;
  * Finds the files of which no copy can be read. It asks every node about each suspect, since a
  * substitute or a former owner may have it. For the same reason every node that cannot be asked is
  * named as one that may have it.
+ *
+ * <p>A file stays listed until some node has it intact, or it is no longer needed. The reports say
+ * nothing of that: they are empty after every takeover, restart and move.
  */
 public final class LostFileFinder {
   /** A live member that has been silent for less may only be restarting its bookie. */
@@ -33,9 +39,18 @@ public final class LostFileFinder {
   private final ReplicaCoordinator coordinator;
   private final ReplicaNetwork network;
 
-  public LostFileFinder(ReplicaCoordinator coordinator, ReplicaNetwork network) {
+  private volatile Set<Long> listed;
+
+  /** It goes on from the files that an earlier distributor has listed as lost. */
+  public LostFileFinder(ReplicaCoordinator coordinator, ReplicaNetwork network, Set<Long> listed) {
+    this.listed = listed;
     this.coordinator = coordinator;
     this.network = network;
+  }
+
+  /** Whether it is worth calling {@link #find}. It asks no node. */
+  public boolean hasSuspects() throws IOException {
+    return !listed.isEmpty() || !coordinator.suspects(Set.of()).isEmpty();
   }
 
   /**
@@ -46,10 +61,11 @@ public final class LostFileFinder {
   public List<Storage.UnreadableData> find(
       Set<Long> needed, ReplicaPlan plan, Set<NodeAddress> disks) throws IOException {
     Map<Long, BlobFile> suspects = new TreeMap<>();
-    coordinator.suspects().stream()
+    coordinator.suspects(Sets.intersection(listed, needed)).stream()
         .filter(file -> needed.contains(file.id()))
         .forEach(file -> suspects.put(file.id(), file));
     if (suspects.isEmpty()) {
+      listed = Set.of();
       return List.of();
     }
     Map<NodeAddress, Map<Long, CopyState>> answers =
@@ -74,6 +90,7 @@ public final class LostFileFinder {
         throw new IOException("The node %s does not answer".formatted(node.address()));
       }
     }
+    listed = lost.stream().map(Storage.UnreadableData::id).collect(toSet());
     return lost;
   }
 

@@ -298,12 +298,15 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   }
 
   /**
-   * The needed files that may be lost: an owner could not get them, or no owner of their shard
-   * answers.
+   * The needed files that may be lost: they are listed as lost, an owner could not get them, or no
+   * owner of their shard answers.
    */
-  public List<BlobFile> suspects() {
+  List<BlobFile> suspects(Set<Long> listed) throws IOException {
     Optional<FileAssignment> files = assignment;
-    Set<Long> reported = new HashSet<>();
+    if (files.isEmpty() && !listed.isEmpty()) {
+      throw new IOException("The manifests have yet to be read");
+    }
+    Set<Long> reported = new HashSet<>(listed);
     contacts.values().forEach(contact -> reported.addAll(contact.report.unobtainable()));
     List<BlobFile> suspects = new ArrayList<>();
     for (int shard = 0; files.isPresent() && shard < files.get().plan().shards(); shard++) {

@@ -1,6 +1,7 @@
 package coref.cluster.replicas.store;
 
 import static java.util.stream.Collectors.toSet;
+
 import com.google.common.collect.Lists;
 import coref.cluster.bookkeeper.LedgerClient;
 import coref.cluster.bookkeeper.ZooKeeperPurgeTracker;
@@ -44,7 +45,7 @@ public final class ReplicaLeader {
   private final LedgerMigration migration;
   private final Thread thread = ThreadPools.background("replicas").newThread(this::repeat);
   private ServingPlan plannedFor;
-private Set<NodeAddress> plannedWithout;
+  private Set<NodeAddress> plannedWithout;
   private ReplicaPlan stored;
 
   /** The highest version that may have been stored. */
@@ -73,7 +74,7 @@ private Set<NodeAddress> plannedWithout;
     this.version = stored.version();
     this.migrated = !stored.hasLedgers();
     replan(Set.of());
-long term = new SecureRandom().nextLong() | 1;
+    long term = new SecureRandom().nextLong() | 1;
     this.coordinator =
         new ReplicaCoordinator(store.client().network(), new Metadata(), term, epoch);
   }
@@ -128,8 +129,11 @@ long term = new SecureRandom().nextLong() | 1;
   }
 
   private void round() throws IOException {
-    replan(stored.addresses().stream().filter(it -> coordinator.isSilent(it, store.lostAfter())).collect(toSet()));
-coordinator.round(stored);
+    replan(
+        stored.addresses().stream()
+            .filter(it -> coordinator.isSilent(it, store.lostAfter()))
+            .collect(toSet()));
+    coordinator.round(stored);
     Optional<LongPredicate> segments = coordinator.segments();
     if (!migrated && segments.isPresent() && haveAllSwitched()) {
       migrated = migration.step(segments.get());
@@ -144,7 +148,9 @@ coordinator.round(stored);
 
   private void replan(Set<NodeAddress> silent) throws IOException {
     ServingPlan now = serving.get();
-    if (now.equals(plannedFor) && silent.equals(plannedWithout) && migrated != stored.hasLedgers()) {
+    if (now.equals(plannedFor)
+        && silent.equals(plannedWithout)
+        && migrated != stored.hasLedgers()) {
       return;
     }
     ReplicaPlan next = now.toReplicaPlan(stored, silent, !migrated);
@@ -154,7 +160,7 @@ coordinator.round(stored);
       stored = next;
     }
     plannedFor = now;
-plannedWithout = silent;
+    plannedWithout = silent;
   }
 
   /** One transaction, which fails unless this distributor still leads. */

@@ -1,6 +1,5 @@
 package coref.cluster.replicas.store;
 
-import java.time.Duration;
 import static java.util.stream.Collectors.toSet;
 
 import coref.cluster.bookkeeper.LedgerClient;
@@ -15,6 +14,7 @@ import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.BlobStore;
 import coref.store.Storage;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.LinkedHashSet;
 import java.util.List;
 import java.util.Optional;
@@ -40,6 +40,7 @@ public final class ReplicaStore implements AutoCloseable {
 
   private ReplicaClient client;
   private volatile Optional<ReplicaLeader> leader = Optional.empty();
+  private volatile Optional<LostFileFinder> lostFiles = Optional.empty();
 
   /**
    * Returns at once.
@@ -69,12 +70,15 @@ public final class ReplicaStore implements AutoCloseable {
    * exists.
    *
    * @param epoch the newest, as read after the election
+   * @param lost the blobs that are listed as lost
    */
-  public ReplicaLeader lead(String leaderZnode, long epoch, Supplier<ServingPlan> serving)
+  public ReplicaLeader lead(
+      String leaderZnode, long epoch, Set<Long> lost, Supplier<ServingPlan> serving)
       throws IOException {
     ReplicaLeader started =
         new ReplicaLeader(this, registry, ledgerBlobs, leaderZnode, epoch, serving);
     leader = Optional.of(started);
+    lostFiles = Optional.of(new LostFileFinder(started.coordinator(), client().network(), lost));
     started.start();
     return started;
   }
@@ -90,16 +94,13 @@ public final class ReplicaStore implements AutoCloseable {
   }
 
   /** As {@link Storage#suspectsDamage}. Only the leader knows. */
-  public boolean suspectsDamage() {
-    return leader.filter(it -> !it.coordinator().suspects().isEmpty()).isPresent();
+  public boolean suspectsDamage() throws IOException {
+    return lostFiles.isPresent() && lostFiles.get().hasSuspects();
   }
 
   /** As {@link Storage#findUnreadable}. */
   public List<Storage.UnreadableData> findUnreadable(Set<Long> blobs) throws IOException {
-    return suspectsDamage()
-        ? new LostFileFinder(leader.orElseThrow().coordinator(), client().network())
-            .find(blobs, plan(), disks())
-        : List.of();
+    return suspectsDamage() ? lostFiles.orElseThrow().find(blobs, plan(), disks()) : List.of();
   }
 
   /** Those of the blobs that can be read only from their ledgers so far. */
@@ -112,9 +113,11 @@ public final class ReplicaStore implements AutoCloseable {
     return blobs.stream().filter(isLedger.and(isSegment.negate())::test).collect(toSet());
   }
 
-  Duration lostAfter() { return node.lostAfter(); }
+  Duration lostAfter() {
+    return node.lostAfter();
+  }
 
-boolean mayHaveLedgers() {
+  boolean mayHaveLedgers() {
     return plans.ifKnown().map(ReplicaPlan::hasLedgers).orElse(true);
   }
 

@@ -1,6 +1,5 @@
 package coref.cluster.replicas.store;
 
-import java.util.Set;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.placement.PlacementController;
 import coref.cluster.replicas.ReplicaPlan;
@@ -11,15 +10,17 @@ import java.util.HashMap;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
+import java.util.Set;
 
 /** What the owners are planned from. */
 public record ServingPlan(ClusterMembers members, PlacementController.PlannedServers planned) {
 
-  /** The plan that follows the given one, with the same version.
- *
- * @param silent members whose store stays down. They own nothing, even if they serve shards
- */
-ReplicaPlan toReplicaPlan(ReplicaPlan before, Set<NodeAddress> silent, boolean hasLedgers) {
+  /**
+   * The plan that follows the given one, with the same version.
+   *
+   * @param silent members whose store stays down. They own nothing, even if they serve shards
+   */
+  ReplicaPlan toReplicaPlan(ReplicaPlan before, Set<NodeAddress> silent, boolean hasLedgers) {
     Map<String, NodeAddress> addresses = new HashMap<>();
     Map<NodeAddress, String> zones = new HashMap<>();
     Map<NodeAddress, ReplicaPlan.PlannedNode> nodes = new LinkedHashMap<>();
