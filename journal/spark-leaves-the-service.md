@@ -46,6 +46,20 @@ Now, for five minutes after an attempt has failed for lack of memory, the first 
 
 **The run still does not pass.** Mentions waited longer for an epoch than the checker's 120 s, and it rightly reports that processes ran out of memory. Eighteen cold JVMs do not fit into 120 s.
 A worker that caught the error and lived on might. That was not built: any thread may get the error, and Netty's and ZooKeeper's swallow it. Fewer steps would quarantine more innocent mentions.
+With seed 7304 a step took 25 s. There a worker that still ran the task of a failed attempt also died in the next one, and so failed that too. That costs further steps, and is not mended.
+
+## The checks
+
+| | |
+| --- | --- |
+| A cluster of `5c77558f` is killed in an epoch on Spark, with 136 shuffle files, and started on this build | All mentions are there, and the export verifies. No file or znode of Spark's is left |
+| Fourteen of the faults below, with seed 7101 on five nodes | No violation |
+| A rolling restart that follows the distributor, on four nodes | 101 epochs in its 138 s. The longest wait was 16 s |
+| `paused-leader-deposes-distributor`, `overloaded-machine` | Both hold |
+| `cold-start-under-overload` | **It still fails,** in two runs of two. Three starts take 108 s of CPU, and it gives them 120 s of one core |
+
+A start is mostly the loading of libraries, in each of six JVMs. A program that only starts the logging, JSON, TLS and Vert.x took 1.4 to 1.8 s of CPU with the quick compiler, and twice that with both.
+An archive of shared classes brought it to 1.0 to 1.2 s, and is the next thing to try. Switching off the verification of byte code saved about a tenth, and leaving out Bouncy Castle 0.2 to 0.4 s.
 
 ## The tests that struck Spark's processes
 
