@@ -133,7 +133,11 @@ final class RunningCluster {
       attacked.add(port);
     }
 
-    assertThat(attacked).isEqualTo(EnumSet.allOf(NodePort.class));
+    Set<NodePort> expected = EnumSet.allOf(NodePort.class);
+    if (!new LocalCluster(dir).nodes().get(0).usesReplicaStore()) {
+      expected.remove(NodePort.REPLICAS);
+    }
+    assertThat(attacked).isEqualTo(expected);
   }
 
   /** The nodes' supervisors and all that they have started. */
