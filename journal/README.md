@@ -92,10 +92,12 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Reading segments by position, not through a mapping](reading-by-position.md)
 - [One rebuild for upgrades, restores and lost segments](one-rebuild.md)
 - [Version 5 of the manifest, and a salt for each segment](manifest-version-5.md)
+- [Manifests in pages of changes](manifests-in-pages.md)
 - [An export holds its epoch by a lease](export-leases.md)
 - [Epoch numbers after a restore](epochs-after-a-restore.md)
 - [Erasure: a tombstone, and a purge that is the one rebuild](erasure.md)
-- [Compaction](compaction.md)
+- [Compaction](compaction.md), and [merges in the background](merges-in-the-background.md)
+- [A directory for the feed of changes](change-directory.md)
 - [Deleting blobs while distributors come and go](collection-without-locks.md)
 - [Where a node's disk goes](disk.md)
 - [Three copies in place of five](three-copies.md)
@@ -112,6 +114,8 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 **The promises**
 
 - [Where the end of the log is kept](cutting-the-log.md)
+- [Three log writers, and one transaction for a mark](log-writers.md)
+- [Watching the members of a large cluster](watching-the-members.md)
 - [Reading the newest epoch](reading-the-newest-epoch.md)
 - [A voter that may have an old disk](voters-with-old-disks.md), and a model that broke five of our rules
 - [Of three votes, none moves unasked](no-vote-moves-unasked.md)

@@ -35,6 +35,7 @@ import java.util.stream.Collectors;
  */
 final class CompactionBench {
   private static final int SCALE = Integer.getInteger("scale", 16);
+  private static final boolean INLINE = Boolean.getBoolean("inline");
   private static final int ROW_BYTES = 170;
   private static final Table KEPT = new Table(0, "kept", Table.Kind.PACKED);
   private static final Table CHURNED = new Table(63, "churned", Table.Kind.PACKED);
@@ -63,7 +64,7 @@ final class CompactionBench {
             Double.parseDouble(args[2]));
     try (LocalTestEnvironment local = new LocalTestEnvironment(Path.of(args[0]), 1)) {
       CompactionBench bench = new CompactionBench(local, limits);
-      if (Boolean.getBoolean("inline")) {
+      if (INLINE) {
         bench.prepared().forecast(Long.MAX_VALUE, new CompletableFuture<Void>()::join);
       }
       int divisor = SCALE * Integer.parseInt(args[3]);
@@ -134,7 +135,9 @@ final class CompactionBench {
   private long epoch(int count) throws IOException {
     try (EpochWorkers workers = local.workers.begin(manifest, 0)) {
       workers.run((shard, exchange, counters) -> add(shard, count));
-      prepared().whenIdle().join(); // In a cluster, the epoch's other stages take seconds.
+      if (!INLINE) {
+        prepared().whenIdle().join(); // In a cluster, the epoch's other stages take seconds.
+      }
       long began = System.nanoTime();
       Counters counters = workers.run(new WriteSegmentsStage(manifest.epoch() + 1, limits));
       millis

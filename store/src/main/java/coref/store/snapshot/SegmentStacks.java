@@ -1,16 +1,15 @@
 package coref.store.snapshot;
 
-import static java.util.stream.Collectors.groupingBy;
-
 import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
+import it.unimi.dsi.fastutil.longs.LongOpenHashSet;
+import it.unimi.dsi.fastutil.longs.LongSet;
 import java.io.IOException;
 import java.io.UncheckedIOException;
 import java.util.AbstractList;
 import java.util.Arrays;
 import java.util.BitSet;
 import java.util.List;
-import java.util.Map;
 
 /**
  * Each shard's stack of segments in one snapshot.
@@ -107,12 +106,14 @@ public final class SegmentStacks {
   /** What one copy of the family's files takes. It is 0 in an outline from before version 5. */
   public long bytes(TableFamily family) {
     if (familyBytes == null) {
-      Map<TableFamily, List<Segment>> all =
-          segments.stream().flatMap(List::stream).collect(groupingBy(Segment::family));
-      familyBytes =
-          Arrays.stream(TableFamily.values())
-              .mapToLong(it -> Segment.bytesOf(all.getOrDefault(it, List.of())))
-              .toArray();
+      long[] sums = new long[TableFamily.values().length];
+      LongSet counted = new LongOpenHashSet(segments.stream().mapToInt(List::size).sum());
+      for (List<Segment> stack : segments) {
+        for (Segment segment : stack) {
+          sums[segment.family().code()] += counted.add(segment.blob()) ? segment.bytes() : 0;
+        }
+      }
+      familyBytes = sums;
     }
     return family.code() < familyBytes.length ? familyBytes[family.code()] : 0;
   }
