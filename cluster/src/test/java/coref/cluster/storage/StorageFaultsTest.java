@@ -398,6 +398,34 @@ class StorageFaultsTest {
     }
   }
 
+  /** Nodes that are started by hand do not wait for their votes, as `cluster up` does. */
+  @Test
+  void twoFoundersLostWhileAFourthVoterJoinsLoseNothing() throws Exception {
+    try (StorageTestCluster fixture = new StorageTestCluster(dir.resolve("cluster"), 600)) {
+      fixture.up(3);
+      ClusterStorage client = fixture.storage(0);
+      IngestLog.Appender appender = client.log().appender();
+      fixture.plan(5);
+      fixture.start(3, 4);
+      StorageTestCluster.await(
+          "a voter to join",
+          () -> {
+            write(client, appender);
+            return VoterEnsemble.known(fixture.node(0)).all().size() > 3;
+          });
+
+      for (int lost : List.of(2, 1)) {
+        fixture.kill(lost);
+        DurableFiles.deleteTree(Path.of(fixture.node(lost).dir()));
+      }
+      System.out.println("VOTERS " + VoterEnsemble.known(fixture.node(0)) + acknowledged.size());
+      fixture.start(1, 2);
+
+      fixture.awaitVoters(5);
+      assertAllThere(client);
+    }
+  }
+
   /** The founding voters, and a quorum of them, are in the zone that is lost. */
   @Test
   void losingAZoneDuringWritesLosesNothingAndCopiesSpreadAgainWhenItReturns() throws Exception {
