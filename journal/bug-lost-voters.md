@@ -24,3 +24,5 @@ Each quorum of the three meets each quorum of the four, so the two lists cannot 
 **Test.** `LostVotersTest`, and that control, which no longer removes anything.
 
 **Cost.** If a voter's node restarts during the recovery, the command must be run again. The setting has no effect any more.
+
+The command first returned as soon as the surviving voters had been told. Empty nodes that were still starting at the lost addresses then never heard it, and waited. It now goes on telling until a quorum serves.

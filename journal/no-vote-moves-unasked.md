@@ -32,3 +32,5 @@ The leader asks the voters and then commits the change, and the third can fail b
 
 `StorageFaultsTest.nodesLostOneAfterAnotherLoseNothing` then failed. It adds three nodes to three, and kills a founder as soon as the new ones serve. They were not voters yet, so the rule held, and writes waited for an operator although five nodes were up.
 The test stayed as it was. `cluster up` now returns only once there is a fourth voter. Nodes that are started by hand still have that window of a few seconds.
+
+Nothing acknowledged is lost with two disks in that window: until the fourth has a vote, each write waits for all three. `twoFoundersLostWhileAFourthVoterJoinsLoseNothing` empties two founders there. The operator has to declare them lost.

@@ -42,7 +42,26 @@ They were reasoned through or planted in the model. None was built.
 - `RegisterSimulationTest` runs the real classes on a simulated network and clock, with restarts, suspensions, lost messages, dead writers, changes of voters and writes that are lost with two disks. It finds all six planted bugs.
 - `RegisterFaultsTest` uses real voters. `cases/queries-during-an-election` pauses and then kills the leader under a steady feed: none of 2,077 searches failed.
 
-@@FIGURES@@
+## What it gains
+
+Three nodes shared three cores of a busy machine, so trust the counts and CPU times more than the latencies. They held 2,000 mentions, and clients repeated one search with a personal token.
+Each cell has two runs, made in turn. CPU is that of all three voters, with their idle work. The later commit also has other changes, so only the transactions are this design's alone.
+
+| | before | after |
+| --- | --- | --- |
+| one client: transactions a query | 2.08, 2.08 | 0.01, 0.00 |
+| voters' CPU a query, ms | 4.86, 4.64 | 0.86, 0.50 |
+| median, ms | 5.30, 5.02 | 1.24, 0.89 |
+| p99, ms | 11.47, 11.44 | 5.06, 2.33 |
+| twelve clients: voters' CPU a query, ms | 1.75, 1.76 | 0.37, 0.23 |
+| a follower falls silent: p99, ms | 19.82, 19.04 | 9.92, 5.14 |
+| searches are logged, twelve clients: transactions a query | 3.96, 3.96 | 2.52, 2.49 |
+| their median, ms | 72.62, 93.10 | 107.95, 94.48 |
+
+Logged searches became slower here, where every node is a writer. The cause was not found; a guess is that queries no longer warm up ZooKeeper's code for writes.
+
+In the first version an idle distributor announced five times a second, and each question woke two of a voter's threads. That cost 144 transactions during 500 queries, and 2.2 ms of CPU a query. With both mended it was 32 transactions.
+
 ## Logged searches
 
 They still go to znodes, for five transactions a write. The plan was a stream like the ingest log's, but that too records each append in ZooKeeper, because [a bookie with an old disk](voters-with-old-disks.md) cannot be trusted to say where a ledger ends.

@@ -40,11 +40,15 @@ public final class LostVoters {
 
   private LostVoters() {}
 
-  /** Waits until the nodes of all other voters have taken the declaration. It may be repeated. */
+  /**
+   * Tells the voters' nodes until a quorum serves, since an empty node at a lost voter's address
+   * may still be starting, and needs the declaration too. It may be repeated.
+   */
   public static void declare(NodeConfig via, Set<NodeAddress> lost, Duration limit)
       throws IOException, InterruptedException {
     StatusClient statuses = StatusClient.of(via);
     Set<NodeAddress> peers = new HashSet<>(via.seeds());
+    boolean begun = false;
     for (long deadline = System.nanoTime() + limit.toNanos(); ; Thread.sleep(POLL_MILLIS)) {
       String cluster = NodeIdentity.clusterOf(via);
       Map<NodeAddress, NodeStatus> heard =
@@ -60,22 +64,32 @@ public final class LostVoters {
         continue;
       }
       List<NodeAddress> gone = newest.voters().stream().filter(lost::contains).toList();
+      if (gone.isEmpty() && begun) {
+        return; // They have been replaced.
+      }
       if (gone.isEmpty()) {
         throw new BadInputException(
             "None of %s is a voter; those are %s. Nothing was changed."
                 .formatted(lost, newest.voters()));
       }
+      begun = true;
       byte[] payload = Joiner.on(',').join(gone).getBytes(UTF_8);
       Set<NodeAddress> untold = new HashSet<>(newest.voters());
       untold.removeIf(voter -> heard.containsKey(voter) && tell(statuses, voter, payload));
       untold.removeAll(lost);
-      if (untold.isEmpty()) {
+      long serving =
+          VoterStatus.askAll(newest, statuses).values().stream()
+              .filter(VoterStatus::serving)
+              .count();
+      if (untold.isEmpty() && serving >= newest.quorum()) {
         return;
       }
       if (System.nanoTime() - deadline > 0) {
         throw new IOException(
-            "The voters' nodes on %s do not answer. Start them, and run this again."
-                .formatted(untold));
+            untold.isEmpty()
+                ? "The voters have been told, but make no quorum yet. Read their logs/voter.log, and run this again."
+                : "The voters' nodes on %s do not answer. Start them, and run this again."
+                    .formatted(untold));
       }
     }
   }

@@ -23,6 +23,7 @@ import coref.cluster.placement.ZoneWarnings;
 import coref.cluster.rpc.StatusClient;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.LostNodes;
+import coref.cluster.zookeeper.LostVoters;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ThreeDisks;
 import coref.cluster.zookeeper.VoterEnsemble;
@@ -418,8 +419,10 @@ class StorageFaultsTest {
         fixture.kill(lost);
         DurableFiles.deleteTree(Path.of(fixture.node(lost).dir()));
       }
-      System.out.println("VOTERS " + VoterEnsemble.known(fixture.node(0)) + acknowledged.size());
       fixture.start(1, 2);
+      // Empty disks make no majority, so the operations guide asks for this.
+      Set<NodeAddress> emptied = Set.of(fixture.node(1).address(), fixture.node(2).address());
+      LostVoters.declare(fixture.node(0), emptied, StorageTestCluster.TIMEOUT);
 
       fixture.awaitVoters(5);
       assertAllThere(client);
