@@ -1,5 +1,8 @@
 package coref.query.index;
 
+import coref.query.index.NamePostingList.NameDelta;
+import coref.query.names.SearchName;
+import java.util.List;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -26,7 +29,7 @@ import java.util.Map;
 /**
  * The query index's first stage. Each changed mention is reported to the entity that it left and
  * the one that it joined, and to the shards of its name and of its values. A text that comes or
- * goes is also sent to the {@link FuzzyNameIndex} and the {@link DocumentIndex}.
+ * goes is also sent to the {@link DocumentIndex}.
  *
  * <p>One event can move any number of old mentions, as when a very large entity takes another id,
  * and no smaller pass makes those fewer. So a home is sent only so many values of mentions that
@@ -133,7 +136,7 @@ record EmitIndexDeltasStage(
    */
   static final class DeltaCombiner {
     private static final int MAX_SENT_SINGLY = 8;
-    private static final int MAX_SPELLINGS = 1 << 12;
+    
 
     private record Key(long entity, NameSpelling spelling) {}
 
@@ -141,7 +144,6 @@ record EmitIndexDeltasStage(
     private final Sharding sharding;
     private final DocumentIndex documents;
     private final Long2IntOpenHashMap seen = new Long2IntOpenHashMap();
-    private final Map<NameSpelling, Integer> spellings = new LinkedHashMap<>();
     private final Map<Key, ProfileDelta.Accumulator> sums = new LinkedHashMap<>();
 
     /** For each home, the terms of the mentions that merely move. */
@@ -163,12 +165,6 @@ record EmitIndexDeltasStage(
 
     void add(long entity, ProfileDelta mention, boolean textChanged) {
       NameSpelling spelling = mention.spelling();
-      if (textChanged) {
-        spellings.merge(spelling, mention.mentions(), Integer::sum);
-        if (spellings.size() == MAX_SPELLINGS) {
-          sendSpellings();
-        }
-      }
       int terms = mention.terms().length;
       if (seen.addTo(entity, 1) < MAX_SENT_SINGLY) {
         send(entity, mention);
@@ -184,24 +180,19 @@ record EmitIndexDeltasStage(
     }
 
     void close() {
-      sendSpellings();
       sums.forEach((key, sum) -> send(key.entity, sum.total(key.spelling)));
     }
 
-    private void sendSpellings() {
-      spellings.values().removeIf(mentions -> mentions == 0);
-      spellings.forEach(
-          (spelling, mentions) -> FuzzyNameIndex.send(spelling, mentions, sharding, exchange));
-      spellings.clear();
-    }
-
     private void send(long entity, ProfileDelta mentions) {
-      mentions.writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
-      ValueIndex.send(entity, mentions, sharding, exchange);
-      for (long list : NamePostingList.keysOf(mentions.spelling())) {
-        NamePostingDelta.of(entity, mentions)
-            .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, list));
-      }
+ValueIndex.send(entity, mentions, sharding, exchange);
+NamePostingDelta posting = NamePostingDelta.of(entity, mentions);
+List<SearchName> names = SearchName.readings(mentions.spelling());
+long[] lists = new long[names.size()];
+for (int i = 0; i < lists.length; i++) {
+lists[i] = NamePostingList.keyOf(names.get(i), mentions.spelling().type());
+NameDelta.of(posting, names.get(i)).writeTo(exchange.send(MessageChannels.POSTING_DELTAS, lists[i]));
+}
+mentions.withLists(lists).writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
     }
   }
 }

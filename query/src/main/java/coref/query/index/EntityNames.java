@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import coref.inference.dataflow.Exchange;
 import coref.inference.schema.MessageChannels;
 import coref.model.codec.ByteReader;
@@ -51,21 +52,12 @@ final class EntityNames {
       TermCounts terms,
       LongCollection newTerms,
       Exchange exchange) {
-    Map<NameSpelling, Long> bySpelling = new LinkedHashMap<>();
-    contributions.forEach(
-        more -> bySpelling.merge(more.spelling(), (long) more.mentions(), Long::sum));
-    Map<Long, Long> after = new LinkedHashMap<>(counts);
-    LongSet joined = new LongLinkedOpenHashSet();
-    bySpelling.forEach(
-        (spelling, mentions) -> {
-          for (long list : NamePostingList.keysOf(spelling)) {
-            after.merge(list, mentions, Long::sum);
-            if (mentions > 0 && !counts.containsKey(list)) {
-              joined.add(list);
-            }
-          }
-        });
-    after.values().removeIf(mentions -> mentions <= 0);
+    Long2LongMap after = new Long2LongLinkedOpenHashMap(counts);
+for (ProfileDelta more : contributions) {
+for (long list : more.lists()) { after.mergeLong(list, more.mentions(), Long::sum); } }
+after.values().removeIf((long mentions) -> mentions <= 0);
+LongSet joined = new LongLinkedOpenHashSet(after.keySet());
+joined.removeAll(counts.keySet());
     counts.clear();
     if (tooMany || after.size() > MAX_NAMES) {
       (tooMany ? joined : after.keySet()).forEach(list -> send(list, entity, UNKNOWN, exchange));

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.query.index.NamePostingList.NameDelta;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -14,10 +15,8 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
     TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
     exchange.forEachKey(
         MessageChannels.POSTING_DELTAS,
-        NamePostingDelta::readFrom,
-        (key, postings) -> new NamePostingList(shard, key).update(shard, postings, terms));
+        NameDelta::readFrom, (key, deltas) -> new NamePostingList(shard, key).update(shard, deltas, terms, exchange));
     terms.save(shard);
-    FuzzyNameIndex.receive(shard, exchange);
     ValueIndex.receive(shard, exchange);
     DocumentIndex.receive(shard, exchange);
   }

@@ -20,6 +20,10 @@ public final class SearchName {
   public static final int NO_MATCH = 0;
 
   private static final int MAX_WORDS = 32;
+  
+  /** A long can number all orders of this many words. */
+  private static final int MAX_NUMBERED_WORDS = 15;
+
   private static final int MAX_TYPOS = 2;
   private static final int MINOR_WORD_COST = 2;
   private static final int SPELLING_COST = 4;
@@ -77,6 +81,16 @@ public final class SearchName {
       sorted().forEach(word -> hash = Hashes.of(hash, Hashes.of(word)));
     }
     return (hash & ~1L) | TypeBit.of(type);
+  }
+
+  /** Tells apart the orders in which one name's words are written. It is small for few words. */
+  public long order() {
+    long order = 0;
+    for (String word : words) {
+      int place = sorted().indexOf(word);
+      order = words.size() <= MAX_NUMBERED_WORDS ? order * words.size() + place : Hashes.of(order, place);
+    }
+    return order;
   }
 
   /**

@@ -19,9 +19,14 @@ import java.util.function.Consumer;
  * the same however long the list. {@link PostingRanks} finds the largest in the tail.
  *
  * <p>A list has one bit for its owner's use, the <i>mark</i>, which stays until the list is empty.
+ * So do the bytes of its <i>note</i>.
  */
 public final class PostingList {
   private static final int HEAD_SIZE = 16;
+private static final int MARKED = 1;
+private static final int HAS_NOTE = 2;
+private static final int FLAGS = 2;
+private static final byte[] NO_NOTE = {};
 
   /** The tails of two lists may share their keys, and are then told apart by {@code tag}. */
   private record TailEntry(int tag, Posting posting) {}
@@ -32,6 +37,7 @@ public final class PostingList {
   private final List<Posting> head = new ArrayList<>(2);
   private long tailSize;
   private boolean marked;
+private byte[] note = NO_NOTE;
 
   public PostingList(RowReader rows, PostingTables tables, long key) {
     this(rows, tables, key, rows.get(tables.heads, key));
@@ -46,8 +52,7 @@ public final class PostingList {
     if (row != null) {
       ByteReader in = new ByteReader(row);
       long header = in.varint();
-      tailSize = header >>> 1;
-      marked = (header & 1) == 1;
+      tailSize = header >>> FLAGS; marked = (header & MARKED) != 0; note = (header & HAS_NOTE) == 0 ? NO_NOTE : in.bytes();
       while (in.hasMore()) {
         head.add(Posting.readFrom(in));
       }
@@ -67,7 +72,12 @@ public final class PostingList {
     marked = true;
   }
 
-  /** 0 if the member is not on the list. */
+  public byte[] note() { return note; }
+
+/** The next {@link #update} stores it. */
+public void setNote(byte[] note) { this.note = note; }
+
+/** 0 if the member is not on the list. */
   public long mentionsOf(long member) {
     for (Posting posting : head) {
       if (posting.member() == member) {
@@ -176,7 +186,8 @@ public final class PostingList {
       shard.delete(tables.heads, key);
       return;
     }
-    ByteWriter row = new ByteWriter(32).varint(tailSize << 1 | (marked ? 1 : 0));
+    ByteWriter row = new ByteWriter(32); row.varint(tailSize << FLAGS | (note.length > 0 ? HAS_NOTE : 0) | (marked ? MARKED : 0));
+if (note.length > 0) { row.bytes(note); }
     head.forEach(posting -> posting.writeTo(row));
     shard.put(tables.heads, key, row.toBytes());
   }
