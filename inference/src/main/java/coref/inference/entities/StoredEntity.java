@@ -1,5 +1,7 @@
 package coref.inference.entities;
 
+import java.util.function.Supplier;
+import java.util.function.BiConsumer;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.EntityMembers.MemberPage;
@@ -39,7 +41,8 @@ public final class StoredEntity {
 
   private static final int MAX_MENTIONS_PER_STEP = 1 << 14;
 
-  private static final int PUBLISHED = 1;
+  private static final int USUAL_UNIT_BYTES = 96;
+private static final int PUBLISHED = 1;
   private static final int HAS_MOVED_MENTIONS = 2;
   private static final int FLAGS = 2;
 
@@ -89,9 +92,26 @@ public final class StoredEntity {
       List<MoveUnit> parts,
       Summary sum,
       List<MovedMentions> transfers,
-      boolean published,
-      long epoch) {
-    List<MoveUnit> mentions = new ArrayList<>(parts.size());
+      boolean published, long epoch) {
+return row(parts, sum, transfers, published, epoch, (unit, out) -> sum.writeSubset(unit.summary(), out)); }
+
+/** Its row once others have joined all of its units, which are not unpacked for that. */
+public byte[] rowAfterGrowing(UnpackedEntity grown, long epoch) {
+Summary whole = grown.summary();
+var copier = sum.length == 0 ? null : summary().subsetCopier(whole);
+return row(grown.units(), whole, movedMentions(), published, epoch, (unit, out) -> {
+if (unit.entity() == id && unit.unpacker() instanceof PackedUnit own) { copier.accept(new ByteReader(own.packed), out); } else { whole.writeSubset(unit.summary(), out); } }); }
+
+/** A unit's summary, packed as a subset of the sum. */
+private final class PackedUnit implements Supplier<Summary> {
+private final byte[] packed;
+
+PackedUnit(byte[] packed) { this.packed = packed; }
+
+@Override public Summary get() { return unpackUnit(packed); } }
+
+private static byte[] row(List<MoveUnit> parts, Summary sum, List<MovedMentions> transfers, boolean published, long epoch, BiConsumer<MoveUnit, ByteWriter> subsetWriter) {
+List<MoveUnit> mentions = new ArrayList<>(parts.size());
     List<MoveUnit> collapsed = new ArrayList<>(0);
     List<MemberPage> pages = new ArrayList<>(0);
     for (MoveUnit unit : parts) {
@@ -100,8 +120,7 @@ public final class StoredEntity {
     }
     long[] handles = new long[mentions.size()];
     Arrays.setAll(handles, i -> mentions.get(i).handle());
-    ByteWriter out = new ByteWriter();
-    new EntityMembers(handles, pages).writeTo(out);
+    ByteWriter out = new ByteWriter(USUAL_UNIT_BYTES * (parts.size() + 2)); new EntityMembers(handles, pages).writeTo(out);
     out.varint(
         epoch << FLAGS
             | (published ? PUBLISHED : 0)
@@ -116,7 +135,7 @@ public final class StoredEntity {
     for (MoveUnit unit : mentions) {
       out.varint(unit.unpublished());
       if (summed) {
-        sum.writeSubset(unit.summary(), packed.clear());
+        subsetWriter.accept(unit, packed.clear());
         out.bytes(packed);
       } else {
         out.bytes(unit.packed());
@@ -128,7 +147,7 @@ public final class StoredEntity {
       out.varint(unit.pages().size()).varint(unit.unpublished()).keys(unit.keys());
       packed.clear();
       if (unit != largest) {
-        sum.writeSubset(unit.summary(), packed);
+        subsetWriter.accept(unit, packed);
       }
       out.bytes(packed);
     }
@@ -245,7 +264,7 @@ public final class StoredEntity {
       return new MoveUnit(id, handle, pages, fresh, keys, packed, () -> unpack(packed));
     }
     others.add(packed);
-    return new MoveUnit(id, handle, pages, fresh, keys, null, () -> unpackUnit(packed));
+    return new MoveUnit(id, handle, pages, fresh, keys, null, new PackedUnit(packed));
   }
 
   private Summary sumLessTheOthers() {

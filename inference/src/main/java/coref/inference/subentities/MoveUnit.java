@@ -72,8 +72,7 @@ public final class MoveUnit {
   }
 
   public static byte[] pack(Summary summary) {
-    ByteWriter out = new ByteWriter();
-    summary.writeTo(out);
+    ByteWriter out = new ByteWriter(summary.estimatedBytes()); summary.writeTo(out);
     return out.toBytes();
   }
 
@@ -119,7 +118,10 @@ public final class MoveUnit {
     return summary;
   }
 
-  public byte[] packed() {
+  /** What gives its summary at the first use. */
+public Supplier<Summary> unpacker() { return unpacker; }
+
+public byte[] packed() {
     return packed == null ? pack(summary()) : packed;
   }
 

@@ -90,7 +90,10 @@ public final class MultiValuedFactor {
     return -Math.round(weight * beyond * beyond / (beyond + HALF_SPREAD_MENTIONS * own));
   }
 
-  /** The weight of all values of all mentions. */
+  /** About how many distinct tokens it has. */
+public int tokens() { return bag == null ? 0 : bag.size(); }
+
+/** The weight of all values of all mentions. */
   long weight() {
     return total;
   }
@@ -205,7 +208,15 @@ public final class MultiValuedFactor {
     out.varint(ambiguity);
   }
 
-  public static MultiValuedFactor read(ByteReader in, long mentions, MultiValuedFactor whole) {
+  /** Turns the packed subsets of one factor into those of a superset. */
+public static final class Translation {
+private final TokenBag.Translation tokens;
+
+public Translation(MultiValuedFactor from, MultiValuedFactor to) { tokens = new TokenBag.Translation(from.bag, to.bag.compact()); }
+
+public void copySubset(ByteReader in, long mentions, ByteWriter out) { tokens.copySubset(in, mentions == 1, out); out.varint(in.varint()); } }
+
+public static MultiValuedFactor read(ByteReader in, long mentions, MultiValuedFactor whole) {
     TokenBag bag = whole == null ? TokenBag.read(in) : TokenBag.read(in, mentions == 1, whole.bag);
     return new MultiValuedFactor(bag, mentions, in.varint());
   }
