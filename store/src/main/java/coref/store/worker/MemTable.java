@@ -1,5 +1,7 @@
 package coref.store.worker;
 
+import coref.store.segment.Layer;
+import coref.inference.dataflow.RowChunks;
 import coref.inference.dataflow.Table;
 import coref.store.segment.RowCursor;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
@@ -18,9 +20,12 @@ import java.util.stream.LongStream;
  * their keys in ascending order, and then it is a plain list.
  */
 final class MemTable {
-  private final Table table;
+  private static final long TOMBSTONE = -1;
+
+private final Table table;
   private final LongArrayList keys = new LongArrayList();
-  private final List<byte[]> rows = new ArrayList<>();
+  private final RowChunks chunks = new RowChunks();
+private final LongArrayList rows = new LongArrayList();
 
   /** Each key's place in the lists, kept only once they are out of order. */
   private Long2IntOpenHashMap positions;
@@ -39,7 +44,7 @@ final class MemTable {
   void put(long key, byte[] row) {
     int place = positionOf(key);
     if (place >= 0) {
-      rows.set(place, row);
+      rows.set(place, store(row));
       return;
     }
     if (positions == null && !isPastTheEnd(key)) {
@@ -56,15 +61,19 @@ final class MemTable {
       order.add(key);
     }
     keys.add(key);
-    rows.add(row);
+    rows.add(store(row));
   }
 
   byte[] get(long key) {
     int place = positionOf(key);
-    return place < 0 ? null : rows.get(place);
+    return place < 0 ? null : rowAt(place);
   }
 
-  /** Negative if it has none. */
+  private long store(byte[] row) { return Layer.isTombstone(row) ? TOMBSTONE : chunks.append(row); }
+
+private byte[] rowAt(int position) { long location = rows.getLong(position); return location == TOMBSTONE ? Layer.TOMBSTONE : chunks.read(location); }
+
+/** Negative if it has none. */
   private int positionOf(long key) {
     if (positions != null) {
       return positions.get(key);
@@ -126,7 +135,7 @@ final class MemTable {
 
       @Override
       public byte[] row() {
-        return rows.get((int) sources[at]);
+        return rowAt((int) sources[at]);
       }
     };
   }
