@@ -73,7 +73,7 @@ public final class WeightedValue implements Comparable<WeightedValue> {
 
   /** Whether the two differ at most in their aliases, weights and sources. */
   public boolean saysTheSameAs(WeightedValue other) {
-    return packed == other.packed || ValueWords.sameWords(packed, other.packed);
+    return ValueWords.sameWords(packed, other.packed);
   }
 
   public static int units(double nats) {

@@ -18,8 +18,6 @@ final class RowBlock implements LayerRow {
   private static final int PATCH = 1;
   private static final int FIRST_SIZE = 2;
 
-private static final long STOP_BITS = 0x8080_8080_8080_8080L;
-
   private static final VarHandle WORD =
       MethodHandles.byteArrayViewVarHandle(long[].class, ByteOrder.LITTLE_ENDIAN);
 
@@ -84,42 +82,21 @@ private static final long STOP_BITS = 0x8080_8080_8080_8080L;
       key = before;
       passed = before;
     }
-    while (key < sought) { skipBefore(sought);
+    while (key < sought) {
       if (!next()) {
         throw new CorruptSegmentException("a block ends before its last key");
       }
     }
   }
 
-  /** Passes short rows that lie before the key. It is most of a look-up, so it keeps to registers. */
-private void skipBefore(long sought) {
-int at = rowEnd;
-long reached = key;
-while (at + Long.BYTES < end) {
-long word = (long) WORD.get(bytes, at);
-long stops = ~word & STOP_BITS;
-int sizeAt = at + (Long.numberOfTrailingZeros(stops) >>> 3) + 1;
-long next = reached + gapOf(varintOf(word, stops));
-if (stops == 0 || next >= sought || bytes[sizeAt] < FIRST_SIZE) { break; }
-reached = next;
-at = sizeAt + 1 + bytes[sizeAt] - FIRST_SIZE; }
-if (at > end) { throw overrun(); }
-rowEnd = at;
-key = reached; }
-
-private static long gapOf(long stored) { return (stored >>> 1) << ((stored & 1) * SHORT_KEY_ZEROS); }
-
-/** The varint at the start of a word, in which {@code stops} marks the bytes that end one. */
-private static long varintOf(long word, long stops) {
-word &= stops ^ (stops - 1); word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1; word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2; return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4; }
-
-boolean next() {
+  boolean next() {
     if (rowEnd == end) {
       return false;
     }
     rowStart = rowEnd;
     passed = key;
-    key += gapOf(varint());
+    long gap = varint();
+    key += (gap >>> 1) << ((gap & 1) * SHORT_KEY_ZEROS);
     int size = size();
     patch = size == PATCH;
     size = patch ? size() : size;
@@ -153,9 +130,13 @@ boolean next() {
   private long varint() {
     if (rowStart + Long.BYTES <= bytes.length) {
       long word = (long) WORD.get(bytes, rowStart);
-      long stops = ~word & STOP_BITS;
+      long stops = ~word & 0x8080_8080_8080_8080L;
       if (stops != 0) {
-        rowStart += Long.numberOfTrailingZeros(stops) / Byte.SIZE + 1; return varintOf(word, stops);
+        rowStart += Long.numberOfTrailingZeros(stops) / Byte.SIZE + 1;
+        word &= stops ^ (stops - 1);
+        word = (word & 0x007F_007F_007F_007FL) | (word & 0x7F00_7F00_7F00_7F00L) >>> 1;
+        word = (word & 0x0000_3FFF_0000_3FFFL) | (word & 0x3FFF_0000_3FFF_0000L) >>> 2;
+        return (word & 0x0FFF_FFFFL) | (word & 0x0FFF_FFFF_0000_0000L) >>> 4;
       }
     }
     return longVarint();

@@ -78,11 +78,7 @@ public final class RowPatch {
   }
 
   private static int common(byte[] one, int from, byte[] other, int at) {
-    if (from + Long.BYTES <= one.length && at + Long.BYTES <= other.length) {
-// Most runs are shorter than a word.
-long differing = (long) ByteWriter.LONG.get(one, from) ^ (long) ByteWriter.LONG.get(other, at);
-if (differing != 0) { return Long.numberOfTrailingZeros(differing) / Byte.SIZE; }
-} else if (from >= one.length || one[from] != other[at]) {
+    if (from >= one.length || one[from] != other[at]) {
       return 0;
     }
     int count = Arrays.mismatch(one, from, one.length, other, at, other.length);
