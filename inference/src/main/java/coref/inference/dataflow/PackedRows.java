@@ -1,12 +1,10 @@
 package coref.inference.dataflow;
 
-import java.util.ArrayList;
-import java.util.Arrays;
-import java.util.List;
-
 /** One table of one shard in memory. */
 final class PackedRows {
-private final SortedRowIndex locations = new SortedRowIndex(); private RowChunks chunks = new RowChunks(); private long dead;
+  private final SortedRowIndex locations = new SortedRowIndex();
+  private RowChunks chunks = new RowChunks();
+  private long dead;
 
   byte[] get(long key) {
     long place = locations.get(key);
@@ -30,7 +28,11 @@ private final SortedRowIndex locations = new SortedRowIndex(); private RowChunks
     if (place < 0) {
       return;
     }
-    dead += chunks.length(place); if (2 * dead > chunks.written() + locations.size()) { RowChunks old = chunks; chunks = new RowChunks(); dead = 0;
+    dead += chunks.length(place);
+    if (2 * dead > chunks.written() + locations.size()) {
+      RowChunks old = chunks;
+      chunks = new RowChunks();
+      dead = 0;
       locations.replaceAll(kept -> chunks.append(old.read(kept)));
     }
   }

@@ -10,14 +10,20 @@ import java.util.List;
  * one, or 0 if the row is the whole chunk. It is never negative.
  */
 public final class RowChunks {
-private static final int OFFSET_BITS = 18; private static final int MAX_CHUNK_BYTES = 1 << OFFSET_BITS;
+  private static final int OFFSET_BITS = 18;
+  private static final int MAX_CHUNK_BYTES = 1 << OFFSET_BITS;
 
-private final List<byte[]> chunks = new ArrayList<>(); private int open = -1; private int used; private long written;
+  private final List<byte[]> chunks = new ArrayList<>();
+  private int open = -1;
+  private int used;
+  private long written;
 
-/** The bytes of all rows. */
-long written() { return written; }
+  /** The bytes of all rows. */
+  long written() {
+    return written;
+  }
 
-/** Returns its location. */
+  /** Returns its location. */
   public long append(byte[] row) {
     written += row.length;
     if (row.length >= MAX_CHUNK_BYTES / 8) {
@@ -41,6 +47,8 @@ long written() { return written; }
     return length < 0 ? chunk : Arrays.copyOfRange(chunk, offset, offset + length);
   }
 
-
-int length(long place) { int length = ((int) place & (MAX_CHUNK_BYTES - 1)) - 1; return length < 0 ? read(place).length : length; }
+  int length(long place) {
+    int length = ((int) place & (MAX_CHUNK_BYTES - 1)) - 1;
+    return length < 0 ? read(place).length : length;
+  }
 }

@@ -1,7 +1,5 @@
 package coref.inference.entities;
 
-import java.util.function.Supplier;
-import java.util.function.BiConsumer;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.EntityMembers.MemberPage;
@@ -16,6 +14,8 @@ import java.util.ArrayList;
 import java.util.Arrays;
 import java.util.Comparator;
 import java.util.List;
+import java.util.function.BiConsumer;
+import java.util.function.Supplier;
 
 /**
  * An entity as it is stored at its home shard, and as it is sent to other shards. Most readers want
@@ -42,7 +42,7 @@ public final class StoredEntity {
   private static final int MAX_MENTIONS_PER_STEP = 1 << 14;
 
   private static final int USUAL_UNIT_BYTES = 96;
-private static final int PUBLISHED = 1;
+  private static final int PUBLISHED = 1;
   private static final int HAS_MOVED_MENTIONS = 2;
   private static final int FLAGS = 2;
 
@@ -92,26 +92,58 @@ private static final int PUBLISHED = 1;
       List<MoveUnit> parts,
       Summary sum,
       List<MovedMentions> transfers,
-      boolean published, long epoch) {
-return row(parts, sum, transfers, published, epoch, (unit, out) -> sum.writeSubset(unit.summary(), out)); }
+      boolean published,
+      long epoch) {
+    return row(
+        parts,
+        sum,
+        transfers,
+        published,
+        epoch,
+        (unit, out) -> sum.writeSubset(unit.summary(), out));
+  }
 
-/** Its row once others have joined all of its units, which are not unpacked for that. */
-public byte[] rowAfterGrowing(UnpackedEntity grown, long epoch) {
-Summary whole = grown.summary();
-var copier = sum.length == 0 ? null : summary().subsetCopier(whole);
-return row(grown.units(), whole, movedMentions(), published, epoch, (unit, out) -> {
-if (unit.entity() == id && unit.unpacker() instanceof PackedUnit own) { copier.accept(new ByteReader(own.packed), out); } else { whole.writeSubset(unit.summary(), out); } }); }
+  /** Its row once others have joined all of its units, which are not unpacked for that. */
+  public byte[] rowAfterGrowing(UnpackedEntity grown, long epoch) {
+    Summary whole = grown.summary();
+    var copier = sum.length == 0 ? null : summary().subsetCopier(whole);
+    return row(
+        grown.units(),
+        whole,
+        movedMentions(),
+        published,
+        epoch,
+        (unit, out) -> {
+          if (unit.entity() == id && unit.unpacker() instanceof PackedUnit own) {
+            copier.accept(new ByteReader(own.packed), out);
+          } else {
+            whole.writeSubset(unit.summary(), out);
+          }
+        });
+  }
 
-/** A unit's summary, packed as a subset of the sum. */
-private final class PackedUnit implements Supplier<Summary> {
-private final byte[] packed;
+  /** A unit's summary, packed as a subset of the sum. */
+  private final class PackedUnit implements Supplier<Summary> {
+    private final byte[] packed;
 
-PackedUnit(byte[] packed) { this.packed = packed; }
+    PackedUnit(byte[] packed) {
+      this.packed = packed;
+    }
 
-@Override public Summary get() { return unpackUnit(packed); } }
+    @Override
+    public Summary get() {
+      return unpackUnit(packed);
+    }
+  }
 
-private static byte[] row(List<MoveUnit> parts, Summary sum, List<MovedMentions> transfers, boolean published, long epoch, BiConsumer<MoveUnit, ByteWriter> subsetWriter) {
-List<MoveUnit> mentions = new ArrayList<>(parts.size());
+  private static byte[] row(
+      List<MoveUnit> parts,
+      Summary sum,
+      List<MovedMentions> transfers,
+      boolean published,
+      long epoch,
+      BiConsumer<MoveUnit, ByteWriter> subsetWriter) {
+    List<MoveUnit> mentions = new ArrayList<>(parts.size());
     List<MoveUnit> collapsed = new ArrayList<>(0);
     List<MemberPage> pages = new ArrayList<>(0);
     for (MoveUnit unit : parts) {
@@ -120,7 +152,8 @@ List<MoveUnit> mentions = new ArrayList<>(parts.size());
     }
     long[] handles = new long[mentions.size()];
     Arrays.setAll(handles, i -> mentions.get(i).handle());
-    ByteWriter out = new ByteWriter(USUAL_UNIT_BYTES * (parts.size() + 2)); new EntityMembers(handles, pages).writeTo(out);
+    ByteWriter out = new ByteWriter(USUAL_UNIT_BYTES * (parts.size() + 2));
+    new EntityMembers(handles, pages).writeTo(out);
     out.varint(
         epoch << FLAGS
             | (published ? PUBLISHED : 0)

@@ -72,7 +72,8 @@ public final class MoveUnit {
   }
 
   public static byte[] pack(Summary summary) {
-    ByteWriter out = new ByteWriter(summary.estimatedBytes()); summary.writeTo(out);
+    ByteWriter out = new ByteWriter(summary.estimatedBytes());
+    summary.writeTo(out);
     return out.toBytes();
   }
 
@@ -119,9 +120,11 @@ public final class MoveUnit {
   }
 
   /** What gives its summary at the first use. */
-public Supplier<Summary> unpacker() { return unpacker; }
+  public Supplier<Summary> unpacker() {
+    return unpacker;
+  }
 
-public byte[] packed() {
+  public byte[] packed() {
     return packed == null ? pack(summary()) : packed;
   }
 

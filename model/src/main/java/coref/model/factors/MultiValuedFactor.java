@@ -91,9 +91,11 @@ public final class MultiValuedFactor {
   }
 
   /** About how many distinct tokens it has. */
-public int tokens() { return bag == null ? 0 : bag.size(); }
+  public int tokens() {
+    return bag == null ? 0 : bag.size();
+  }
 
-/** The weight of all values of all mentions. */
+  /** The weight of all values of all mentions. */
   long weight() {
     return total;
   }
@@ -209,14 +211,20 @@ public int tokens() { return bag == null ? 0 : bag.size(); }
   }
 
   /** Turns the packed subsets of one factor into those of a superset. */
-public static final class Translation {
-private final TokenBag.Translation tokens;
+  public static final class Translation {
+    private final TokenBag.Translation tokens;
 
-public Translation(MultiValuedFactor from, MultiValuedFactor to) { tokens = new TokenBag.Translation(from.bag, to.bag.compact()); }
+    public Translation(MultiValuedFactor from, MultiValuedFactor to) {
+      tokens = new TokenBag.Translation(from.bag, to.bag.compact());
+    }
 
-public void copySubset(ByteReader in, long mentions, ByteWriter out) { tokens.copySubset(in, mentions == 1, out); out.varint(in.varint()); } }
+    public void copySubset(ByteReader in, long mentions, ByteWriter out) {
+      tokens.copySubset(in, mentions == 1, out);
+      out.varint(in.varint());
+    }
+  }
 
-public static MultiValuedFactor read(ByteReader in, long mentions, MultiValuedFactor whole) {
+  public static MultiValuedFactor read(ByteReader in, long mentions, MultiValuedFactor whole) {
     TokenBag bag = whole == null ? TokenBag.read(in) : TokenBag.read(in, mentions == 1, whole.bag);
     return new MultiValuedFactor(bag, mentions, in.varint());
   }

@@ -235,46 +235,63 @@ final class TokenBag {
     int[] positions = whole.locate(compact());
     out.varint(size);
     for (int i = 0, last = 0; i < size; last = positions[i++]) {
-      writeEntry(positions[i] - last, stats[i], whole.meanAt(positions[i]), single, out); } }
+      writeEntry(positions[i] - last, stats[i], whole.meanAt(positions[i]), single, out);
+    }
+  }
 
-private static void writeEntry(int step, long packedStats, long mean, boolean single, ByteWriter out) {
-out.varint(step << 1 | (packedStats == mean ? 1 : 0));
-if (packedStats != mean) { (single ? out : out.varint(count(packedStats))).varint(sum(packedStats)); } }
+  private static void writeEntry(
+      int step, long packedStats, long mean, boolean single, ByteWriter out) {
+    out.varint(step << 1 | (packedStats == mean ? 1 : 0));
+    if (packedStats != mean) {
+      (single ? out : out.varint(count(packedStats))).varint(sum(packedStats));
+    }
+  }
 
-/** Turns the subsets of one bag into those of another that has all its tokens, without a search. */
-static final class Translation {
-private final int[] positions;
-private final long[] oldMeans;
-private final long[] newMeans;
+  /**
+   * Turns the subsets of one bag into those of another that has all its tokens, without a search.
+   */
+  static final class Translation {
+    private final int[] positions;
+    private final long[] oldMeans;
+    private final long[] newMeans;
 
-Translation(TokenBag from, TokenBag to) {
-positions = new int[from.size]; oldMeans = new long[from.size]; newMeans = new long[from.size];
-for (int i = 0, at = 0; i < from.size; i++, at++) {
-while (to.tokens[at] != from.tokens[i]) { at++; }
-positions[i] = at; oldMeans[i] = from.meanAt(i); newMeans[i] = to.meanAt(at);
-} }
+    Translation(TokenBag from, TokenBag to) {
+      positions = new int[from.size];
+      oldMeans = new long[from.size];
+      newMeans = new long[from.size];
+      for (int i = 0, at = 0; i < from.size; i++, at++) {
+        while (to.tokens[at] != from.tokens[i]) {
+          at++;
+        }
+        positions[i] = at;
+        oldMeans[i] = from.meanAt(i);
+        newMeans[i] = to.meanAt(at);
+      }
+    }
 
-void copySubset(ByteReader in, boolean single, ByteWriter out) {
-int left = in.items();
-out.varint(left);
-for (int old = 0, last = 0; left > 0; left--) {
-int step = in.count();
-old += step >> 1;
-long packedStats = (step & 1) == 1 ? oldMeans[old] : readStats(in, single);
-writeEntry(positions[old] - last, packedStats, newMeans[old], single, out);
-last = positions[old];
-} } }
+    void copySubset(ByteReader in, boolean single, ByteWriter out) {
+      int left = in.items();
+      out.varint(left);
+      for (int old = 0, last = 0; left > 0; left--) {
+        int step = in.count();
+        old += step >> 1;
+        long packedStats = (step & 1) == 1 ? oldMeans[old] : readStats(in, single);
+        writeEntry(positions[old] - last, packedStats, newMeans[old], single, out);
+        last = positions[old];
+      }
+    }
+  }
 
-private static long readStats(ByteReader in, boolean single) { return packStats(single ? 1 : in.varint(), in.varint()); }
-
+  private static long readStats(ByteReader in, boolean single) {
+    return packStats(single ? 1 : in.varint(), in.varint());
+  }
 
   static TokenBag read(ByteReader in, boolean single, TokenBag whole) {
     TokenBag bag = new TokenBag(in.items());
     for (int position = 0; bag.size < bag.tokens.length; ) {
       int step = in.count();
       position += step >> 1;
-      long packedStats =
-          step % 2 == 1 ? whole.meanAt(position) : readStats(in, single);
+      long packedStats = step % 2 == 1 ? whole.meanAt(position) : readStats(in, single);
       bag.append(whole.tokens[position], packedStats);
     }
     return bag;

@@ -1,8 +1,5 @@
 package coref.query.index;
 
-import coref.query.index.NamePostingList.NameDelta;
-import coref.query.names.SearchName;
-import java.util.List;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
@@ -19,11 +16,14 @@ import coref.model.Summary;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
+import coref.query.index.NamePostingList.NameDelta;
 import coref.query.names.NameSpelling;
+import coref.query.names.SearchName;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongList;
 import java.util.LinkedHashMap;
+import java.util.List;
 import java.util.Map;
 
 /**
@@ -136,7 +136,6 @@ record EmitIndexDeltasStage(
    */
   static final class DeltaCombiner {
     private static final int MAX_SENT_SINGLY = 8;
-    
 
     private record Key(long entity, NameSpelling spelling) {}
 
@@ -184,15 +183,16 @@ record EmitIndexDeltasStage(
     }
 
     private void send(long entity, ProfileDelta mentions) {
-ValueIndex.send(entity, mentions, sharding, exchange);
-NamePostingDelta posting = NamePostingDelta.of(entity, mentions);
-List<SearchName> names = SearchName.readings(mentions.spelling());
-long[] lists = new long[names.size()];
-for (int i = 0; i < lists.length; i++) {
-lists[i] = NamePostingList.keyOf(names.get(i), mentions.spelling().type());
-NameDelta.of(posting, names.get(i)).writeTo(exchange.send(MessageChannels.POSTING_DELTAS, lists[i]));
-}
-mentions.withLists(lists).writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
+      ValueIndex.send(entity, mentions, sharding, exchange);
+      NamePostingDelta posting = NamePostingDelta.of(entity, mentions);
+      List<SearchName> names = SearchName.readings(mentions.spelling());
+      long[] lists = new long[names.size()];
+      for (int i = 0; i < lists.length; i++) {
+        lists[i] = NamePostingList.keyOf(names.get(i), mentions.spelling().type());
+        NameDelta.of(posting, names.get(i))
+            .writeTo(exchange.send(MessageChannels.POSTING_DELTAS, lists[i]));
+      }
+      mentions.withLists(lists).writeTo(exchange.send(MessageChannels.PROFILE_DELTAS, entity));
     }
   }
 }

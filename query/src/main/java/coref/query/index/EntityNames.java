@@ -1,19 +1,16 @@
 package coref.query.index;
 
-import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import coref.inference.dataflow.Exchange;
 import coref.inference.schema.MessageChannels;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
-import coref.query.names.NameSpelling;
 import it.unimi.dsi.fastutil.longs.Long2LongArrayMap;
+import it.unimi.dsi.fastutil.longs.Long2LongLinkedOpenHashMap;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.LongCollection;
 import it.unimi.dsi.fastutil.longs.LongLinkedOpenHashSet;
 import it.unimi.dsi.fastutil.longs.LongSet;
-import java.util.LinkedHashMap;
 import java.util.List;
-import java.util.Map;
 
 /**
  * The names of one entity, by the keys of their lists. They are kept so that the {@link TermIndex}
@@ -53,11 +50,14 @@ final class EntityNames {
       LongCollection newTerms,
       Exchange exchange) {
     Long2LongMap after = new Long2LongLinkedOpenHashMap(counts);
-for (ProfileDelta more : contributions) {
-for (long list : more.lists()) { after.mergeLong(list, more.mentions(), Long::sum); } }
-after.values().removeIf((long mentions) -> mentions <= 0);
-LongSet joined = new LongLinkedOpenHashSet(after.keySet());
-joined.removeAll(counts.keySet());
+    for (ProfileDelta more : contributions) {
+      for (long list : more.lists()) {
+        after.mergeLong(list, more.mentions(), Long::sum);
+      }
+    }
+    after.values().removeIf((long mentions) -> mentions <= 0);
+    LongSet joined = new LongLinkedOpenHashSet(after.keySet());
+    joined.removeAll(counts.keySet());
     counts.clear();
     if (tooMany || after.size() > MAX_NAMES) {
       (tooMany ? joined : after.keySet()).forEach(list -> send(list, entity, UNKNOWN, exchange));

@@ -8,7 +8,8 @@ import coref.inference.schema.MessageChannels;
 
 /**
  * The query index's third stage: a crowded name's {@link TermIndex} takes the terms that its
- * entities have under their other names, as {@link EntityNames} sent them. The {@link FuzzyNameIndex} takes the names that came or went. It sends nothing.
+ * entities have under their other names, as {@link EntityNames} sent them. The {@link
+ * FuzzyNameIndex} takes the names that came or went. It sends nothing.
  */
 record IndexSharedTermsStage() implements Stage {
   @Override
@@ -22,6 +23,7 @@ record IndexSharedTermsStage() implements Stage {
             postings.forEach(posting -> terms.add(key, posting));
           }
         });
-    terms.save(shard); FuzzyNameIndex.receive(shard, exchange);
+    terms.save(shard);
+    FuzzyNameIndex.receive(shard, exchange);
   }
 }

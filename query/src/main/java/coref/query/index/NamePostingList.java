@@ -1,23 +1,23 @@
 package coref.query.index;
 
-import coref.query.names.TypeBit;
-import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
-import it.unimi.dsi.fastutil.longs.Long2LongMap;
-import coref.model.codec.ByteWriter;
-import coref.model.codec.ByteReader;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Sharding;
 import coref.inference.schema.IndexTables;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
 import coref.model.mentions.Mention;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
+import coref.query.names.TypeBit;
 import coref.query.postings.ListPlace;
 import coref.query.postings.Posting;
 import coref.query.postings.PostingList;
 import coref.query.postings.PostingRange;
 import coref.query.postings.PostingTables;
+import it.unimi.dsi.fastutil.longs.Long2LongAVLTreeMap;
+import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
@@ -39,37 +39,37 @@ public final class NamePostingList {
   private static final int MAX_RANKED = 1024;
 
   /**
- * What a name's list is told of mentions that write its words in one order.
- *
- * @param order the {@link SearchName#order} of the words
- * @param words packed, since they are read only if the order is new to the list or has left it
- */
-record NameDelta(NamePostingDelta posting, long order, byte[] words) {
-  static NameDelta of(NamePostingDelta posting, SearchName name) {
-    ByteWriter words = new ByteWriter(48);
-    name.words().forEach(words::string);
-    return new NameDelta(posting, name.order(), words.toBytes());
-  }
-
-  SearchName name() {
-    List<String> unpacked = new ArrayList<>(4);
-    for (ByteReader in = new ByteReader(words); in.hasMore(); ) {
-      unpacked.add(in.string());
+   * What a name's list is told of mentions that write its words in one order.
+   *
+   * @param order the {@link SearchName#order} of the words
+   * @param words packed, since they are read only if the order is new to the list or has left it
+   */
+  record NameDelta(NamePostingDelta posting, long order, byte[] words) {
+    static NameDelta of(NamePostingDelta posting, SearchName name) {
+      ByteWriter words = new ByteWriter(48);
+      name.words().forEach(words::string);
+      return new NameDelta(posting, name.order(), words.toBytes());
     }
-    return new SearchName(unpacked);
+
+    SearchName name() {
+      List<String> unpacked = new ArrayList<>(4);
+      for (ByteReader in = new ByteReader(words); in.hasMore(); ) {
+        unpacked.add(in.string());
+      }
+      return new SearchName(unpacked);
+    }
+
+    void writeTo(ByteWriter out) {
+      posting.writeTo(out);
+      out.varint(order).bytes(words);
+    }
+
+    static NameDelta readFrom(ByteReader in) {
+      return new NameDelta(NamePostingDelta.readFrom(in), in.varint(), in.bytes());
+    }
   }
 
-  void writeTo(ByteWriter out) {
-    posting.writeTo(out);
-    out.varint(order).bytes(words);
-  }
-
-  static NameDelta readFrom(ByteReader in) {
-    return new NameDelta(NamePostingDelta.readFrom(in), in.varint(), in.bytes());
-  }
-}
-
-private final RowReader rows;
+  private final RowReader rows;
   private final long key;
   private final PostingList list;
 
@@ -87,11 +87,13 @@ private final RowReader rows;
     return Sharding.key(name.key(type));
   }
 
-  
+  public static long[] keysOf(NameSpelling spelling) {
+    return SearchName.readings(spelling).stream()
+        .mapToLong(name -> keyOf(name, spelling.type()))
+        .toArray();
+  }
 
-  public static long[] keysOf(NameSpelling spelling) { return SearchName.readings(spelling).stream() .mapToLong(name -> keyOf(name, spelling.type())) .toArray(); }
-
-boolean isIndexed() {
+  boolean isIndexed() {
     return list.isMarked();
   }
 
@@ -157,10 +159,12 @@ boolean isIndexed() {
   }
 
   /** Applies the deltas, and writes the list. */
-void update(Shard shard, List<NameDelta> deltas, TermIndex.EntryWriter terms, Exchange exchange) {
-countOrders(deltas, shard.sharding(), exchange);
-List<Posting> changes = new ArrayList<>(deltas.size());
-for (NameDelta delta : deltas) { changes.add(new Posting(delta.posting().entity(), delta.posting().mentions())); }
+  void update(Shard shard, List<NameDelta> deltas, TermIndex.EntryWriter terms, Exchange exchange) {
+    countOrders(deltas, shard.sharding(), exchange);
+    List<Posting> changes = new ArrayList<>(deltas.size());
+    for (NameDelta delta : deltas) {
+      changes.add(new Posting(delta.posting().entity(), delta.posting().mentions()));
+    }
     long room = MAX_UNINDEXED - list.size();
     if (!isIndexed()
         && changes.size() > room
@@ -169,27 +173,35 @@ for (NameDelta delta : deltas) { changes.add(new Posting(delta.posting().entity(
       list.mark();
     }
     if (isIndexed()) {
-      deltas.forEach(delta -> terms.add(key, delta.posting())); } list.update(shard, changes); }
-
-/** Tells the {@link FuzzyNameIndex} of each order that gets its first mention or loses its last. */
-private void countOrders(List<NameDelta> deltas, Sharding sharding, Exchange exchange) {
-  Long2LongMap counts = new Long2LongAVLTreeMap();
-  for (ByteReader in = new ByteReader(list.note()); in.hasMore(); ) {
-    counts.put(in.varint(), in.varint());
+      deltas.forEach(delta -> terms.add(key, delta.posting()));
+    }
+    list.update(shard, changes);
   }
-  // Those that join are counted first, so that a mention that only moves reports nothing.
-  for (int sign = 1; sign >= -1; sign -= 2) {
-    for (NameDelta delta : deltas) {
-      int change = delta.posting().mentions();
-      if (Integer.signum(change) == sign && counts.mergeLong(delta.order(), change, Long::sum) == Math.max(0, change)) {
-        FuzzyNameIndex.send(delta.name(), TypeBit.in(key), sign, sharding, exchange);
+
+  /**
+   * Tells the {@link FuzzyNameIndex} of each order that gets its first mention or loses its last.
+   */
+  private void countOrders(List<NameDelta> deltas, Sharding sharding, Exchange exchange) {
+    Long2LongMap counts = new Long2LongAVLTreeMap();
+    for (ByteReader in = new ByteReader(list.note()); in.hasMore(); ) {
+      counts.put(in.varint(), in.varint());
+    }
+    // Those that join are counted first, so that a mention that only moves reports nothing.
+    for (int sign = 1; sign >= -1; sign -= 2) {
+      for (NameDelta delta : deltas) {
+        int change = delta.posting().mentions();
+        if (Integer.signum(change) == sign
+            && counts.mergeLong(delta.order(), change, Long::sum) == Math.max(0, change)) {
+          FuzzyNameIndex.send(delta.name(), TypeBit.in(key), sign, sharding, exchange);
+        }
       }
     }
+    ByteWriter note = new ByteWriter(24);
+    for (Long2LongMap.Entry order : counts.long2LongEntrySet()) {
+      if (order.getLongValue() > 0) {
+        note.varint(order.getLongKey()).varint(order.getLongValue());
+      }
+    }
+    list.setNote(note.toBytes());
   }
-  ByteWriter note = new ByteWriter(24);
-  for (Long2LongMap.Entry order : counts.long2LongEntrySet()) {
-    if (order.getLongValue() > 0) { note.varint(order.getLongKey()).varint(order.getLongValue()); }
-  }
-  list.setNote(note.toBytes());
-}
 }

@@ -14,7 +14,9 @@ import java.util.Set;
 /**
  * Keeps what queries need in step with the assignment: each entity's {@link EntityProfile}, each
  * name's {@link NamePostingList}, the {@link FuzzyNameIndex}, the {@link ValueIndex} and the {@link
- * DocumentIndex}. One exchange brings them the changed mentions. A second one brings crowded names the terms that their entities have under other names, and the fuzzy index the names that came or went.
+ * DocumentIndex}. One exchange brings them the changed mentions. A second one brings crowded names
+ * the terms that their entities have under other names, and the fuzzy index the names that came or
+ * went.
  */
 public final class QueryIndex {
   /** A counter: the shards that have {@link IndexTables#POSTPONED_MOVES}. */

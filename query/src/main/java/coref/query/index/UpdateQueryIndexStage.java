@@ -1,11 +1,11 @@
 package coref.query.index;
 
-import coref.query.index.NamePostingList.NameDelta;
 import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.MessageChannels;
+import coref.query.index.NamePostingList.NameDelta;
 
 /** The query index's second stage: applies what {@link EmitIndexDeltasStage} sent. */
 record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
@@ -15,7 +15,8 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
     TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
     exchange.forEachKey(
         MessageChannels.POSTING_DELTAS,
-        NameDelta::readFrom, (key, deltas) -> new NamePostingList(shard, key).update(shard, deltas, terms, exchange));
+        NameDelta::readFrom,
+        (key, deltas) -> new NamePostingList(shard, key).update(shard, deltas, terms, exchange));
     terms.save(shard);
     ValueIndex.receive(shard, exchange);
     DocumentIndex.receive(shard, exchange);

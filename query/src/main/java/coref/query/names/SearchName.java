@@ -20,7 +20,7 @@ public final class SearchName {
   public static final int NO_MATCH = 0;
 
   private static final int MAX_WORDS = 32;
-  
+
   /** A long can number all orders of this many words. */
   private static final int MAX_NUMBERED_WORDS = 15;
 
@@ -88,7 +88,10 @@ public final class SearchName {
     long order = 0;
     for (String word : words) {
       int place = sorted().indexOf(word);
-      order = words.size() <= MAX_NUMBERED_WORDS ? order * words.size() + place : Hashes.of(order, place);
+      order =
+          words.size() <= MAX_NUMBERED_WORDS
+              ? order * words.size() + place
+              : Hashes.of(order, place);
     }
     return order;
   }

@@ -23,10 +23,10 @@ import java.util.function.Consumer;
  */
 public final class PostingList {
   private static final int HEAD_SIZE = 16;
-private static final int MARKED = 1;
-private static final int HAS_NOTE = 2;
-private static final int FLAGS = 2;
-private static final byte[] NO_NOTE = {};
+  private static final int MARKED = 1;
+  private static final int HAS_NOTE = 2;
+  private static final int FLAGS = 2;
+  private static final byte[] NO_NOTE = {};
 
   /** The tails of two lists may share their keys, and are then told apart by {@code tag}. */
   private record TailEntry(int tag, Posting posting) {}
@@ -37,7 +37,7 @@ private static final byte[] NO_NOTE = {};
   private final List<Posting> head = new ArrayList<>(2);
   private long tailSize;
   private boolean marked;
-private byte[] note = NO_NOTE;
+  private byte[] note = NO_NOTE;
 
   public PostingList(RowReader rows, PostingTables tables, long key) {
     this(rows, tables, key, rows.get(tables.heads, key));
@@ -52,7 +52,9 @@ private byte[] note = NO_NOTE;
     if (row != null) {
       ByteReader in = new ByteReader(row);
       long header = in.varint();
-      tailSize = header >>> FLAGS; marked = (header & MARKED) != 0; note = (header & HAS_NOTE) == 0 ? NO_NOTE : in.bytes();
+      tailSize = header >>> FLAGS;
+      marked = (header & MARKED) != 0;
+      note = (header & HAS_NOTE) == 0 ? NO_NOTE : in.bytes();
       while (in.hasMore()) {
         head.add(Posting.readFrom(in));
       }
@@ -72,12 +74,16 @@ private byte[] note = NO_NOTE;
     marked = true;
   }
 
-  public byte[] note() { return note; }
+  public byte[] note() {
+    return note;
+  }
 
-/** The next {@link #update} stores it. */
-public void setNote(byte[] note) { this.note = note; }
+  /** The next {@link #update} stores it. */
+  public void setNote(byte[] note) {
+    this.note = note;
+  }
 
-/** 0 if the member is not on the list. */
+  /** 0 if the member is not on the list. */
   public long mentionsOf(long member) {
     for (Posting posting : head) {
       if (posting.member() == member) {
@@ -186,8 +192,11 @@ public void setNote(byte[] note) { this.note = note; }
       shard.delete(tables.heads, key);
       return;
     }
-    ByteWriter row = new ByteWriter(32); row.varint(tailSize << FLAGS | (note.length > 0 ? HAS_NOTE : 0) | (marked ? MARKED : 0));
-if (note.length > 0) { row.bytes(note); }
+    ByteWriter row = new ByteWriter(32);
+    row.varint(tailSize << FLAGS | (note.length > 0 ? HAS_NOTE : 0) | (marked ? MARKED : 0));
+    if (note.length > 0) {
+      row.bytes(note);
+    }
     head.forEach(posting -> posting.writeTo(row));
     shard.put(tables.heads, key, row.toBytes());
   }

@@ -17,12 +17,16 @@ import coref.query.SnapshotReader;
 import coref.query.SnapshotReader.SearchHit;
 import coref.query.names.NameSpelling;
 import coref.query.names.SearchName;
+import java.nio.charset.StandardCharsets;
 import java.util.ArrayList;
+import java.util.Collections;
 import java.util.Comparator;
 import java.util.HashMap;
+import java.util.HashSet;
 import java.util.List;
 import java.util.Map;
 import java.util.Random;
+import java.util.Set;
 import java.util.stream.IntStream;
 import java.util.stream.Stream;
 import org.junit.jupiter.api.AfterEach;
@@ -536,6 +540,52 @@ class EntitySearchTest {
             });
     assertThat(ids(corpus.publish(), "Maria Okafor", null, Map.of()))
         .containsExactlyInAnyOrderElementsOf(entities(31, 40));
+  }
+
+  @Test
+  void theLexiconDependsOnlyOnWhichSpellingsAreLeft() {
+    long seed = System.nanoTime();
+    Random random = new Random(seed);
+    Map<String, Mention> latest = new HashMap<>();
+    for (int epoch = 0; epoch < 30; epoch++) {
+      for (int i = 0; i < 6; i++) {
+        List<String> words =
+            new ArrayList<>(
+                List.of("Maria", "Okafor", "Okafor", "Lee").subList(0, 2 + random.nextInt(3)));
+        Collections.shuffle(words, random);
+        Mention mention =
+            new Mention(
+                "m" + (2 * i + random.nextInt(2)),
+                null,
+                random.nextInt(4) == 0 ? COMPANY : PERSON,
+                String.join(" ", words),
+                Map.of(),
+                null);
+        latest.put(mention.id(), mention);
+        corpus.put(mention, entity(mention.type().ordinal() + 2 * random.nextInt(3)));
+      }
+      corpus.publish();
+      try (ScriptedCorpus fresh = new ScriptedCorpus(corpus.workers.sharding().shards())) {
+        Set<NameSpelling> spellings = new HashSet<>();
+        latest.values().stream()
+            .filter(mention -> spellings.add(NameSpelling.of(mention)))
+            .forEach(mention -> fresh.put(mention, entity(mention.type().ordinal())));
+        fresh.publish();
+        assertThat(lexicon(corpus)).as("seed %d", seed).isNotEmpty().isEqualTo(lexicon(fresh));
+      }
+    }
+  }
+
+  private static Map<Long, String> lexicon(ScriptedCorpus of) {
+    Map<Long, String> rows = new HashMap<>();
+    for (int shard = 0; shard < of.workers.sharding().shards(); shard++) {
+      of.workers
+          .rows(shard)
+          .scan(
+              IndexTables.FUZZY_NAMES,
+              (key, row) -> rows.put(key, new String(row, StandardCharsets.UTF_8)) == null);
+    }
+    return rows;
   }
 
   @Test

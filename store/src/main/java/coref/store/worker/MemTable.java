@@ -1,8 +1,8 @@
 package coref.store.worker;
 
-import coref.store.segment.Layer;
 import coref.inference.dataflow.RowChunks;
 import coref.inference.dataflow.Table;
+import coref.store.segment.Layer;
 import coref.store.segment.RowCursor;
 import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
 import it.unimi.dsi.fastutil.longs.LongAVLTreeSet;
@@ -10,9 +10,7 @@ import it.unimi.dsi.fastutil.longs.LongArrayList;
 import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
-import java.util.ArrayList;
 import java.util.Arrays;
-import java.util.List;
 import java.util.stream.LongStream;
 
 /**
@@ -22,10 +20,10 @@ import java.util.stream.LongStream;
 final class MemTable {
   private static final long TOMBSTONE = -1;
 
-private final Table table;
+  private final Table table;
   private final LongArrayList keys = new LongArrayList();
   private final RowChunks chunks = new RowChunks();
-private final LongArrayList rows = new LongArrayList();
+  private final LongArrayList rows = new LongArrayList();
 
   /** Each key's place in the lists, kept only once they are out of order. */
   private Long2IntOpenHashMap positions;
@@ -69,11 +67,16 @@ private final LongArrayList rows = new LongArrayList();
     return place < 0 ? null : rowAt(place);
   }
 
-  private long store(byte[] row) { return Layer.isTombstone(row) ? TOMBSTONE : chunks.append(row); }
+  private long store(byte[] row) {
+    return Layer.isTombstone(row) ? TOMBSTONE : chunks.append(row);
+  }
 
-private byte[] rowAt(int position) { long location = rows.getLong(position); return location == TOMBSTONE ? Layer.TOMBSTONE : chunks.read(location); }
+  private byte[] rowAt(int position) {
+    long location = rows.getLong(position);
+    return location == TOMBSTONE ? Layer.TOMBSTONE : chunks.read(location);
+  }
 
-/** Negative if it has none. */
+  /** Negative if it has none. */
   private int positionOf(long key) {
     if (positions != null) {
       return positions.get(key);
