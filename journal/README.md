@@ -66,6 +66,8 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Taking a sealed entity apart](taking-entities-apart.md)
 - [Refitting without stopping](refit-beside-the-epochs.md), and [the model that a load ends with](loading-a-base.md)
 - [Loading a base in one epoch](bulk-load.md), and [sorted by name](a-sorted-base.md)
+- [Where a first load's time goes, and clients that keep in step](clients-in-step.md)
+- [A cheaper refit, and dense nodes](a-cheaper-refit.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md) *(partly overtaken)*
 - [A failed epoch was repeated unchanged for ever: memory budgets and the quarantine](quarantine.md)
 - [An id that was lost within one epoch](ids-within-an-epoch.md)

@@ -66,5 +66,5 @@ the fit 4, and writing segments and the rest 31. `resolve` has no gateway, segme
 
 [The comparison on an idle machine](../docs/results.md#24-nodes-on-one-machine) contradicts the gain in one process. A base of 2.4 million took 151 s on Spark, where the last release took 93 s, with a third more CPU and three epochs for two.
 On resident workers it took 106 s; with the ordinary load it had taken 75 to 96 s ([on another seed](resident-workers.md#what-it-gains)).
-It has not been profiled. Suspects: one client surveys and sorts while all nodes wait; each epoch of the load pays for all its stages on cold workers; and a load that has silently become an ordinary one (`fitted_to` in `GET /v1/base` would show that).
+[A later entry](clients-in-step.md) has the profile. The suspects were: one client surveys and sorts while all nodes wait; each epoch of the load pays for all its stages on cold workers; and a load that has silently become an ordinary one (`fitted_to` in `GET /v1/base` would show that).
 Some work may also have moved here from the first day, which fell from 59 to 23 s. Load and days together take 6% longer on Spark, and 29% less on resident workers.

@@ -2,6 +2,7 @@ package coref.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.model.TrainingSample;
 import coref.model.mentions.Mention;
 import coref.server.client.LineSorter.Line;
 import java.util.ArrayList;
@@ -41,6 +42,16 @@ final class BaseOrderTest {
 
     assertThat(sixteenthsOf(hot, survey)).isEqualTo(16);
     assertThat(sixteenthsOf(usual, survey)).isOne();
+  }
+
+  @Test
+  void theRepeatsInABaseThatIsLargerThanItsSampleAreEstimated() {
+    List<Mention> mentions = named("Ann Lee", 100_000);
+    TrainingSample sample = new TrainingSample(1);
+    mentions.forEach(sample::offer);
+    assertThat(sample.distinctShare()).isOne();
+    mentions.forEach(sample::offer);
+    assertThat(sample.distinctShare()).isBetween(0.49, 0.51);
   }
 
   private static long sixteenthsOf(List<Mention> mentions, PartSurvey survey) {
