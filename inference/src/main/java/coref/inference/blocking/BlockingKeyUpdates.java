@@ -11,6 +11,7 @@ import coref.model.factors.EntitySignature;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.List;
 import java.util.function.LongPredicate;
+import java.util.stream.LongStream;
 
 /**
  * Tells the blocking index how an entity's keys have changed, and under which keys the entity looks
@@ -23,6 +24,9 @@ import java.util.function.LongPredicate;
  */
 public record BlockingKeyUpdates(
     RoundContext context, Exchange exchange, long entity, long center, int signature) {
+  /** Stands for all keys of an entity in a list that is stored. No real key is negative. */
+  private static final long EVERY_KEY = -1;
+
   /** A key is rare if no more entities than this hold it. */
   private static final int MAX_RARE_BLOCK_SIZE = 8;
 
@@ -106,7 +110,7 @@ public record BlockingKeyUpdates(
 
   /**
    * Sends the difference between the entity's keys before and after. Either list of units may be
-   * empty. Returns the keys that it probes.
+   * empty. Returns the keys that it probes, or {@link #EVERY_KEY} for all that it has.
    *
    * @param insists keys to probe however large their blocks are
    */
@@ -139,7 +143,20 @@ public record BlockingKeyUpdates(
       i += order <= 0 ? 1 : 0;
       j += order >= 0 ? 1 : 0;
     }
-    return probing.toLongArray();
+    return probing.size() == has.length && has.length > 1
+        ? new long[] {EVERY_KEY}
+        : probing.toLongArray();
+  }
+
+  /** The keys that {@link #update} returned for an entity, with {@link #EVERY_KEY} written out. */
+  public static long[] writtenOut(long[] probing, List<MoveUnit> units) {
+    return probing.length == 0
+        ? probing
+        : LongStream.of(probing)
+            .flatMap(
+                key ->
+                    key == EVERY_KEY ? LongStream.of(MoveUnit.keysOf(units)) : LongStream.of(key))
+            .toArray();
   }
 
   /** Sends the same operation for each key. Only the keys that the caller names are probed. */

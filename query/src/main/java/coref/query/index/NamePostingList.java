@@ -38,8 +38,8 @@ public final class NamePostingList {
    */
   private static final int MAX_RANKED = 1024;
 
-/** Keeps the row short however many ways a long name is written in. */
-private static final int MAX_ORDERS = 24;
+  /** Keeps the row short however many ways a long name is written in. */
+  private static final int MAX_ORDERS = 24;
 
   /**
    * What a name's list is told of mentions that write its words in one order.
@@ -194,7 +194,9 @@ private static final int MAX_ORDERS = 24;
       for (NameDelta delta : deltas) {
         int change = delta.posting().mentions();
         int filed = Integer.signum(change) == sign ? count(counts, delta.order(), change) : 0;
-if (filed != 0) { FuzzyNameIndex.send(delta.name(), TypeBit.in(key), filed, sharding, exchange); }
+        if (filed != 0) {
+          FuzzyNameIndex.send(delta.name(), TypeBit.in(key), filed, sharding, exchange);
+        }
       }
     }
     ByteWriter note = new ByteWriter(24);
@@ -203,13 +205,20 @@ if (filed != 0) { FuzzyNameIndex.send(delta.name(), TypeBit.in(key), filed, shar
         note.varint(order.getLongKey()).varint(order.getLongValue());
       }
     }
-    list.setNote(note.toBytes()); }
+    list.setNote(note.toBytes());
+  }
 
-/** Returns the change to the fuzzy index, which counts all the note's mentions of an order as one, and singly those for which the note had no room. */
-private static int count(Long2LongMap counts, long order, int change) {
-long before = counts.get(order);
-if (before == 0 && counts.size() >= MAX_ORDERS) { return change; }
-long after = before + change;
-counts.put(order, Math.max(0, after));
-return (int) (Math.min(1, after) - Math.min(1, before)); }
+  /**
+   * Returns the change to the fuzzy index, which counts all the note's mentions of an order as one,
+   * and singly those for which the note had no room.
+   */
+  private static int count(Long2LongMap counts, long order, int change) {
+    long before = counts.get(order);
+    if (before == 0 && counts.size() >= MAX_ORDERS) {
+      return change;
+    }
+    long after = before + change;
+    counts.put(order, Math.max(0, after));
+    return (int) (Math.min(1, after) - Math.min(1, before));
+  }
 }

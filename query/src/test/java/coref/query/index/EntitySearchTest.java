@@ -577,22 +577,26 @@ class EntitySearchTest {
   }
 
   @Test
-void aNameInVeryManyOrdersHasAShortRowAndLeavesNoTrace() {
-List<String> words = new ArrayList<>(List.of("Ana", "Maria", "Luisa", "Costa", "Silva", "Reis"));
-Random random = new Random(1);
-corpus.put(new Mention("stays", null, PERSON, "Ann Lee", Map.of(), null), entity(0));
-corpus.publish();
-Map<Long, String> before = lexicon(corpus);
-for (int epoch = 4; epoch >= 0; epoch--) {
-for (int i = 0; i < 600; i++) {
-Collections.shuffle(words, random);
-String name = epoch == 0 ? "Ann Lee" : String.join(" ", words);
-corpus.put(new Mention("m" + i, null, PERSON, name, Map.of(), null), entity(1)); }
-corpus.publish();
-assertThat(corpus.rowLengths(IndexTables.POSTING_HEADS)).allMatch(length -> length < 200); }
-assertThat(lexicon(corpus)).isEqualTo(before); }
+  void aNameInVeryManyOrdersHasAShortRowAndLeavesNoTrace() {
+    List<String> words =
+        new ArrayList<>(List.of("Ana", "Maria", "Luisa", "Costa", "Silva", "Reis"));
+    Random random = new Random(1);
+    corpus.put(new Mention("stays", null, PERSON, "Ann Lee", Map.of(), null), entity(0));
+    corpus.publish();
+    Map<Long, String> before = lexicon(corpus);
+    for (int epoch = 4; epoch >= 0; epoch--) {
+      for (int i = 0; i < 600; i++) {
+        Collections.shuffle(words, random);
+        String name = epoch == 0 ? "Ann Lee" : String.join(" ", words);
+        corpus.put(new Mention("m" + i, null, PERSON, name, Map.of(), null), entity(1));
+      }
+      corpus.publish();
+      assertThat(corpus.rowLengths(IndexTables.POSTING_HEADS)).allMatch(length -> length < 200);
+    }
+    assertThat(lexicon(corpus)).isEqualTo(before);
+  }
 
-private static Map<Long, String> lexicon(ScriptedCorpus of) {
+  private static Map<Long, String> lexicon(ScriptedCorpus of) {
     Map<Long, String> rows = new HashMap<>();
     for (int shard = 0; shard < of.workers.sharding().shards(); shard++) {
       of.workers

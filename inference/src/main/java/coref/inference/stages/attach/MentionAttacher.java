@@ -60,7 +60,8 @@ final class MentionAttacher {
 
   /** Afterwards the center also probes by these keys, if it still holds them. */
   void run(long[] carriedOver) {
-    probeKeys.addAll(LongArrayList.wrap(carriedOver));
+    probeKeys.addAll(
+        LongArrayList.wrap(BlockingKeyUpdates.writtenOut(carriedOver, center.units())));
     if (carriedOver.length > 0 || !attachAll()) {
       sample();
     }
