@@ -21,6 +21,10 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
    * @param silent members whose store stays down. They own nothing, even if they serve shards
    */
   ReplicaPlan toReplicaPlan(ReplicaPlan before, Set<NodeAddress> silent, boolean hasLedgers) {
+    // If many are silent, the fault may be the distributor's, and the rest have no room anyway.
+    long silentCount =
+        members.available().stream().filter(it -> silent.contains(it.address())).count();
+    Set<NodeAddress> givenUp = 2 * silentCount < members.available().size() ? silent : Set.of();
     Map<String, NodeAddress> addresses = new HashMap<>();
     Map<NodeAddress, String> zones = new HashMap<>();
     Map<NodeAddress, ReplicaPlan.PlannedNode> nodes = new LinkedHashMap<>();
@@ -30,7 +34,7 @@ public record ServingPlan(ClusterMembers members, PlacementController.PlannedSer
           new ReplicaPlan.PlannedNode(
               member.address(), member.zone(), member.live(), member.draining()),
           (first, second) -> first.live() ? first : second);
-      if (planned.nodes().contains(member.id()) && !silent.contains(member.address())) {
+      if (planned.nodes().contains(member.id()) && !givenUp.contains(member.address())) {
         addresses.put(member.id(), member.address());
         zones.put(member.address(), member.zone());
       }
