@@ -29,7 +29,39 @@ The options that lost were argued, and not built.
 - [A purge missed an aborted restore's files](bug-purge-misses-aborted-restore.md), whose epoch is far ahead. A node that was away when they were discarded would keep them. It now confirms a purge only once each of its files is explained, and asks for another discard.
 - The collector declared a purge done once its listing had no older blob. That listing no longer has segments, so the check had become empty, and the nodes delete all that is older. Found by reading; it now asks the catalogue too.
 - A bookie that could not start deleted `blobs/` once no ledger named it, and its collector deleted each file without a ledger. Either would have emptied the node. So would a node without the setting, which now refuses to start its bookie.
+- **Lost files left the list at a takeover.** The checker's `salvage-one-shard` kills the distributor during a salvage. The next one had no reports yet, so it cleared the list and the consent, and `coref salvage` exited 0 with nothing done.
+  Reports of unreadable ledgers were znodes, and outlived a distributor. Now a listed file stays listed until a node has it intact.
+- A node whose bookie stayed down was still a member, and so stayed an owner, and its files kept two copies for good. Found by reading. It is now replaced after `--lost-after`, unless half of the nodes are silent.
 
 ## What has passed
 
-The simulation, and the cases `replicas-take-over-ledgers` and `replicas-follow-the-nodes`, are part of `./test`.
+All of it ran once, on four cores of a machine with a load average of 60 to 180. The checker had six nodes, whose servers and workers used only the quick compiler.
+
+| test | result |
+| --- | --- |
+| `ReplicaSimulationTest`, 30 seeds of 500 steps (`./test` runs 20) | No needed copy was deleted. It finds all eight planted bugs, and found none in the product. It does not cover the znodes, the migration, or the list of lost files |
+| `replicas-take-over-ledgers`: a migration with a kill, damage, a purge | Holds. The kill comes within a second of the first orders, and so need not fall between two given steps |
+| `replicas-follow-the-nodes`: 3 to 6 nodes, a drain, a node without a bookie | Holds. The fullest node had 1.01 times the mean, and all 37 files had exactly three copies |
+| 3 to 6 nodes with 150,000 mentions | The first three went from 164 MB to 91 |
+| `one-bit-costs-an-entry`, `emptied-while-draining`, `lost-audit-archive`, `drain-after-a-salvage`, `node-returns-during-salvage` | Hold, on the first version |
+| `former-bookie` | Judges nothing, since the node has deleted what moved away |
+| The checker, seed 1: `empty-disk`, `two-empty-disks`, `old-disk`, `most-disks-old`, `corrupt-segments`, `corrupt-segments-in-use`, `lose-all-segments`, `power-loss-on-all`, `power-loss-while-refilling`, `derived-ledgers-lost`, `record-ledgers-away`, `full-disk`, `purge-while-node-away`, `salvage-one-shard` | **Failed** in `progress`, twice. The other 27 groups passed, with 103,835 mentions acknowledged. One failure is the bug of the list, above. The other is open: see below |
+| The checker, seed 1, after that fix: `salvage-one-shard` | No violation |
+| The checker, seed 2, in three zones: `all-disks-full`, `freeze-disk-of-node`, `power-loss-and-two-empty-disks`, `gone-for-good`, `old-disk-after-purge`, `deposed-distributor-wakes`, `cut-zone`, `lose-all-segments`, `restore-under-kills` | **Failed** in `progress` and `available`: see below. The other 26 groups passed, with 76,899 mentions acknowledged |
+
+**Two long waits are open.** Both followed a restart of all nodes, which is 30 processes on four cores.
+
+- After `record-ledgers-away`, mentions waited 126 s for an epoch. Stopping and starting took 77 s of that, and the first epoch 49 s on cold workers. All nodes had their files 11 s into that epoch.
+- After `lose-all-segments` they waited 176 s, and five erasures were then refused for the backlog. A Maven build shared the cores. It took 106 s until there was a distributor, and 65 s for its first epoch, of which writing segments took 5.
+
+So the machine is the likely cause, but the ledger store was not run beside it to show that.
+
+## What remains before it is the default
+
+1. Repeat both long runs of the checker on the final code and a quiet machine. Run its other faults of disks, power and purges, above all `swapped-disks`, `foreign-disk`, `damaged-files`, `corrupt-bookie`, `slow-disk`, `gone-from-nearly-full-disks`, `salvage-three-bookies` and `upgrade-under-kills`. Run the rest of `cases/run loss`, and `acceptance/test`.
+2. Have someone who did not write it try to lose data with it.
+3. Migrate a cluster of an older release, and a large one. Only a small one of this version was tried. Make `FolderFormat` keep every build without this store off a switched folder, whose bookie would delete all its files.
+4. Try more than 32 nodes, where models are relayed. That has only run in the simulation.
+5. Before shards can be split: a file that two shards share belongs only to the first of them. The other would find it by asking every node.
+6. Two things still grow with the cluster's files. The distributor holds them all in memory, as it does for the manifests. And a node's lists are sent whole when they change, at most once a second and less often as they grow.
+7. Then delete the writing half of `LedgerBlobStore`, the deferred syncs of `BlobBookie`, `PreferredBookies` and `UnderReplicatedCount`. The migration still reads ledgers.
