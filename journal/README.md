@@ -158,6 +158,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 **Speed**
 
 - [The cost of a score](the-cost-of-a-score.md)
+- [Less work in a day's stages](less-work-in-a-day.md)
 - [The cost of a query](the-cost-of-a-query.md)
 - [Queries beside the catch-up](queries-beside-the-catch-up.md)
 - [What a query costs on small virtual machines: packets](packets-for-each-query.md) *(partly overtaken)*
