@@ -24,6 +24,10 @@ The new build also writes two more indexes in its load.
 | seed | the load, service + client: old; new | its F1 | the refit: old; new | its longest epoch's tasks | its F1 |
 | --- | --- | --- | --- | --- | --- |
 | 7111 | 163 + 34; 167 + 33 | .9648; .9648 | 109; 93 | 37; 11 | .9656; .9656 |
+| 7112, `skewed` | 149 + 31; 152 + 28 | .9590; .9589 | 109; 93 | 35; 17 | .9599; .9599 |
+| 7113 | 153 + 30; 161 + 30 | .9649; .9647 | 96; 78 | 33; 14 | .9657; .9654 |
+
+A day's tasks took 10 to 16 s there. A shard so small is refitted in slices of a sixth, so one of them can outlast a day. In one process the load is no cheaper than before.
 
 ## Dense nodes
 

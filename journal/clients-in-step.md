@@ -59,6 +59,9 @@ One run each, on a busy machine.
 
 **Rejected: scoring no weak candidates in a base.** Of 4.3 million scored pairs, the 2.3 million with under half a vote gave 5% of the edges, and took 41% of the bytes. We kept the recall.
 
+**Open: on real machines a load gets dearer with each epoch.** At `5cf9bd55` the third epoch took 330 µs of a core for a mention, and the eighth 600. `SelectCandidatesStage` then sent 1,075 bytes for each, against 215 at first.
+One guess comes from the review, which had such a cost. An old entity gets a few weak candidates from each epoch, and scores them all, since they are the best of that epoch. A least vote for an entity that does not itself probe is untried.
+
 ## CPU
 
 See [the table beside the refit's](a-cheaper-refit.md#in-all). The aim of 1.7 times the CPU of `resolve` (R) is still missed.
