@@ -134,6 +134,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md)
 - [The distributor runs its own resident workers](resident-workers.md)
 - [Spark leaves the service](spark-leaves-the-service.md)
+- [Reads are confirmed by registers](reads-from-registers.md)
 - [The service on a stock Spark, and what that costs](stock-spark.md)
 - [What a Spark stage costs, and light mail through the driver](cheaper-stages.md)
 - [Warm workers, the first day, and queries first](warm-workers.md)
