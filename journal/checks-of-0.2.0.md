@@ -217,3 +217,42 @@ The bound of 1,000 mentions is the model's own, and the three terms are those of
 
 Two things can now go unseen. The allowance covers every mention, also one that the model was fitted to, so a stale weight in those terms passes if a refit mends it. And with over 40,000 mentions there is no last refit, so nothing is asked again.
 To close the first, the case would have to note which bodies each finished refit had seen, and allow them nothing. That was not done.
+
+## A short reading of the registers, small epochs and a day's first stage
+
+A reader who wrote none of them had about a quarter of an hour, so this is a first look. The product was `123bdea4`, on 4 shared cores. No run judged speed, and none was repeated.
+
+| seed | nodes | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- |
+| 7401 | 5 | 6 | 36,129 | 15,785 | 103 | No violation. `--seconds` cut off the last four kinds |
+| 7402 | `serve` | 2 | 4,672 | 4,428 | 116 | No violation |
+
+    checker/check local --seed 7401 $READ --timeout 400 --stream-every 30 --seconds 330 --kinds kill-server,pause-zookeeper-leader,cut-node-of-zookeeper-leader,voter-with-old-disk,purge-and-kill-distributor,power-loss-on-all,voter-with-empty-disk,pause-server,split
+    checker/check local --seed 7402 --nodes 1 --mentions 20 --queries 20 --inspect-every 2 --stall 0 --export-every 3600 --kinds purge-and-power-loss,power-loss-on-all
+
+- Seed 7401 had 243 erasures and 44 revoked tokens. None of 342 queries failed while ZooKeeper's leader was paused. One of 2,171 failed while its node was cut off, so P211 did not quite hold; the cause was not looked for.
+- **Old folders.** `serve` of `66293c16` and of `5c77558f` was killed with 101 mentions published and 200 waiting. The new version had all of them. The 100 that were compared kept their entity ids, and the 300 that were not erased were found by their e-mails.
+- **The new queries.** On those folders, a filing, links, a profile, a timeline, a search by value and a screening each showed one mention. None did after its erasure or after the purge, and each refused a wrong token. A token without `read` was not tried.
+
+**The reading found no fault.** It covered the registers, the table of users, the log's forwarder and writer, the manifests' pages, prepared merges and the tentative cut. These suspicions were wrong, by the code:
+
+| suspicion | why not |
+| --- | --- |
+| A shared token skips the read of the users, and so gets a stale epoch | Only the admin token skips it, and that reads the epoch by itself |
+| A late copy from a log writer undoes an erasure or a decision | Only entries with mentions are forwarded, and their order against erasures does not matter |
+| A merge that was prepared before a purge is adopted after it | It is found only by the very segments that it read, and is never on a disk before that |
+| Retiring an epoch deletes pages that a held one needs | The chain of each held epoch stays |
+| A burst that resumes counts as a failed attempt | `EpochBuilder` lets that exception pass |
+
+**Neither read nor tried:** following the members by events, the placement's changes, and concurrent writes of segments, beyond what these runs did by themselves. The directory of changes needs over 64 shards.
+**Read, but not tried:** a log writer that is killed or paused on purpose, and merges in the background, which need larger shards. No cluster's folder of an older version was opened.
+
+| changed test | verdict |
+| --- | --- |
+| logs are copied before a loss of power (`d5f78ac2`) | Stricter for the search of logs. The nodes are stopped first, and copying syncs nothing. It gives the kernel a moment more to write unsynced data, which could hide a loss only by chance |
+| `acknowledgements_count_the_mentions` | As strict. It leaves out only a command's requests, whose printed count is probed |
+| `aReaderThatIsCutOffAnswersNothingFromWhatItKnew` | Deleted. `RegisterFaultsTest` asks the same of real voters, for the users too |
+| `ClusterStorageTest`, large manifests | Two manifests have 200,000 segments where they had 250,000, and the assertions are alike. It injects no fault |
+| `ClusterStorageTest`, a lost table of users | **A little less strict.** It now announces the loss to the registers, in place of the reload of restarted voters, which it does not test |
+| `ManifestTest` | Its tests of deltas went with them. `aDeltaIsWholeAfterARestoreOrADivision` and `aDeltaRefusesAnotherManifestOfItsPreviousEpoch` have no successor there or in `ClusterStorageTest`, though `continuesChain` has the same rules |
+| `PurgeTest`, `RunningCluster`, `BookieStorageTest`, `VoterFaultsTest`, `planted/fresh.patch` | As strict. The first also searches for a filing's id |
