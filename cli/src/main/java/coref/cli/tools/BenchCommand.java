@@ -174,9 +174,12 @@ public final class BenchCommand implements Callable<Integer> {
     OptionChecks.check("--warm-up", warmUp, 0, 3600);
     OptionChecks.check("--pace", pace, 0, 100_000);
     OptionChecks.check("--pace-seconds", paceSeconds, 1, 86_400);
-    if (parts > 1 && (nodes != null || pace > 0 || quality || !unverified)) {
+    if (pace > 0 && (long) pace * paceSeconds < parts) {
+      throw new BadInputException("--pace times --pace-seconds is less than --parts; each client needs a mention to send.");
+    }
+    if (parts > 1 && (nodes != null || quality || !unverified)) {
       throw new BadInputException(
-          "--parts needs --url and --no-verify, and goes with neither --pace nor --quality. bench/ladder/check verifies in slices.");
+          "--parts needs --url and --no-verify, and does not go with --quality. bench/ladder/check verifies in slices.");
     }
     return new MainJobBenchmark.Settings(
         corpus.recipe(),

@@ -5,6 +5,7 @@ import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.MentionJson;
 import coref.server.client.CorefClient;
 import coref.server.client.ErrorResponseException;
+import coref.tools.corpus.CorpusPart;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -136,7 +137,7 @@ final class AnswerChecker {
   }
 
   /** Compares the claims with a slice of each epoch's assignment, which goes through the file. */
-  void checkAgainstAssignments(CorefClient client, long mentions, Path file)
+  void checkAgainstAssignments(CorefClient client, long mentions, CorpusPart own, Path file)
       throws IOException, InterruptedException {
     long parts = 1 + mentions / SLICE_MENTIONS;
     List<String> compared = new ArrayList<>();
@@ -144,7 +145,7 @@ final class AnswerChecker {
     for (long epoch : claims.descendingKeySet()) {
       try {
         client.download(
-            "/v1/snapshots/%d/assignments?part=%d&parts=%d".formatted(epoch, epoch % parts, parts),
+            "/v1/snapshots/%d/assignments?part=%d&parts=%d".formatted(epoch, (epoch + own.from(parts)) % parts, parts),
             file);
       } catch (ErrorResponseException e) {
         if (e.status() == 410) {

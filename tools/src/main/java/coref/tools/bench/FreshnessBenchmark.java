@@ -5,6 +5,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.server.client.CorefClient;
 import coref.server.client.ParallelTasks;
+import coref.tools.corpus.CorpusPart;
 import it.unimi.dsi.fastutil.doubles.DoubleArrayList;
 import it.unimi.dsi.fastutil.doubles.DoubleList;
 import java.io.IOException;
@@ -15,7 +16,7 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Sends mentions at a steady rate, ten requests a second, and times each request from its
+ * Sends mentions at a steady rate, ten requests a second among all clients, and times each request from its
  * acknowledgement until a look-up finds its last mention.
  */
 final class FreshnessBenchmark {
@@ -37,14 +38,18 @@ final class FreshnessBenchmark {
     this.timeout = timeout;
   }
 
-  /** Sends {@code rate * seconds} mentions from {@code first} on. */
-  Percentiles run(long first, int rate, int seconds) throws IOException, InterruptedException {
-    int requests = Math.min(rate, REQUESTS_PER_SECOND) * seconds;
+  /**
+   * Sends this client's part of {@code rate * seconds} mentions from {@code first} on. The clients
+   * take turns, and each has at least one.
+   */
+  Percentiles run(long first, int rate, int seconds, CorpusPart part) throws IOException, InterruptedException {
+    int turns = Math.max(1, Math.min(rate, REQUESTS_PER_SECOND) * seconds / part.count());
+    int requests = turns * part.count();
     long mentions = (long) rate * seconds;
     long start = System.nanoTime();
     try (ParallelTasks tasks = new ParallelTasks(MAX_IN_FLIGHT)) {
-      tasks.start(() -> watch(requests));
-      for (int i = 0; i < requests; i++) {
+      tasks.start(() -> watch(turns));
+      for (int i = part.index(); i < requests; i += part.count()) {
         long from = first + mentions * i / requests;
         long to = first + mentions * (i + 1) / requests;
         NANOSECONDS.sleep(start + (long) (1e9 * seconds * i / requests) - System.nanoTime());
@@ -67,6 +72,9 @@ final class FreshnessBenchmark {
     long epoch = -1;
     while (millis.size() < requests) {
       Thread.sleep(POLL_MILLIS);
+      if (waiting.isEmpty() && missing.isEmpty()) {
+        continue;
+      }
       long latest = client.latest().required("epoch").asLong();
       if (latest != epoch) {
         epoch = latest;

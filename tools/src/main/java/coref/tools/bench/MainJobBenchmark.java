@@ -41,6 +41,9 @@ public final class MainJobBenchmark {
 
   private static final long MAX_POLL_MILLIS = 1000;
 
+  /** Each client asks other questions, and begins at another place in the mix of a hundred. */
+  private static final long QUERIES_PER_PART = 100_000_037;
+
   /** How long to wait for the next epoch. */
   private static final Duration TIMEOUT = Duration.ofMinutes(30);
 
@@ -86,7 +89,7 @@ public final class MainJobBenchmark {
     this.settings = settings;
     this.scratch = scratch;
     this.log = log;
-    client = service.client(settings.part);
+    client = service.shareOf(settings.part).client();
     parallel = Math.max(4, 2 * service.urls().size() / settings.part.count());
     snapshot = client.latest();
     CorpusSpec corpusSpec = settings.corpusSpec;
@@ -113,7 +116,8 @@ public final class MainJobBenchmark {
     BenchResult.FreshnessResult paced;
     QueryMix queryMix = new QueryMix(mentionSequence.corpus(), client);
     try (QueryLoadGenerator queryLoad =
-        new QueryLoadGenerator(service, queryMix, checker, settings.queriesPerSecond)) {
+        new QueryLoadGenerator(service.shareOf(settings.part), queryMix, checker, settings.queriesPerSecond)) {
+ queryLoad.skip(settings.part.index() * QUERIES_PER_PART);
       warmUp(queryLoad);
       queryLoad.start();
       for (Path file : files) {
@@ -122,7 +126,7 @@ public final class MainJobBenchmark {
       queries = queryLoad.stop();
       paced = settings.pace == 0 ? null : measureFreshness(queryLoad);
     }
-    checker.checkAgainstAssignments(client, figure("mentions"), scratch.resolve("slice.tsv"));
+    checker.checkAgainstAssignments(client, figure("mentions"), settings.part, scratch.resolve("slice.tsv"));
     List<QualityCheck.SliceScores> quality =
         settings.verify || settings.quality ? verify(earlier) : null;
     return new BenchResult(
@@ -332,11 +336,14 @@ public final class MainJobBenchmark {
     queryLoad.start();
     Percentiles freshness =
         new FreshnessBenchmark(client, mentionSequence, TIMEOUT)
-            .run(first, settings.pace, settings.paceSeconds);
+            .run(first, settings.pace, settings.paceSeconds, settings.part);
+    long end = first + (long) settings.pace * settings.paceSeconds;
+    // The rest must not hold up what other clients are still timing.
+    awaitSettled(end);
     BenchResult.FreshnessResult paced =
         new BenchResult.FreshnessResult(settings.pace, freshness, queryLoad.stop());
-    generateAndSend(
-        first + (long) settings.pace * settings.paceSeconds, mentionSequence.through(lastDay));
+    long rest = mentionSequence.through(lastDay) - end;
+    generateAndSend(end + settings.part.from(rest), end + settings.part.to(rest));
     awaitSettled(mentionSequence.through(lastDay));
     return paced;
   }

@@ -55,7 +55,7 @@ final class QueryLoadGenerator implements AutoCloseable {
     final long start = System.nanoTime();
     final Map<BenchQuery.Kind, DoubleList> millis = new EnumMap<>(BenchQuery.Kind.class);
     final CompletableFuture<Void> ended = new CompletableFuture<>();
-    long timer;
+    long timer = -1;
     long asked;
     long answered;
     boolean stopped;
@@ -78,11 +78,15 @@ final class QueryLoadGenerator implements AutoCloseable {
                 new HttpClientOptions(), new PoolOptions().setHttp1MaxSize(CONNECTIONS));
   }
 
+  void skip(long queries) {
+    loop.execute(() -> next += queries);
+  }
+
   void start() {
     loop.execute(
         () -> {
           window = new MeasurementWindow();
-          window.timer = loop.vertx().setPeriodic(1, timer -> sendDueQueries());
+          sendDueQueries();
         });
   }
 
@@ -102,8 +106,8 @@ final class QueryLoadGenerator implements AutoCloseable {
   }
 
   private MeasurementWindow stopSending() {
-    loop.vertx().cancelTimer(window.timer);
     sendDueQueries();
+    loop.vertx().cancelTimer(window.timer);
     window.stopped = true;
     window.endIfAnswered();
     return window;
@@ -114,6 +118,9 @@ final class QueryLoadGenerator implements AutoCloseable {
     while (rate > 0) {
       long due = window.start + (long) (window.asked * 1e9 / rate);
       if (due - now > 0) {
+        loop.vertx().cancelTimer(window.timer);
+        long millis = Math.max(1, Duration.ofNanos(due - System.nanoTime()).toMillis());
+        window.timer = loop.vertx().setTimer(millis, timer -> sendDueQueries());
         return;
       }
       window.asked++;

@@ -22,14 +22,14 @@ public record ServiceUnderTest(List<URI> urls, String token, int cores, Supplier
   private static final int MIN_GATEWAYS = 3;
 
   CorefClient client() {
-    return client(CorpusPart.WHOLE);
+    return new CorefClient(urls, token, TIMEOUT, System.err::println);
   }
 
-  /** A client of this part's share of the gateways, so that none is connected to every client. */
-  CorefClient client(CorpusPart part) {
+  /** With only this part's share of the gateways, so that none is connected to every client. */
+  ServiceUnderTest shareOf(CorpusPart part) {
     List<URI> own = new ArrayList<>(urls);
     Collections.rotate(own, (int) -part.from(urls.size()));
     long share = Math.max(MIN_GATEWAYS, part.to(urls.size()) - part.from(urls.size()));
-    return new CorefClient(own.stream().limit(share).toList(), token, TIMEOUT, System.err::println);
+    return new ServiceUnderTest(own.stream().limit(share).toList(), token, cores, cpu);
   }
 }
