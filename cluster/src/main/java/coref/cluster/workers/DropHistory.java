@@ -84,6 +84,10 @@ final class DropHistory {
     change(node).slowAt = clock.nanoTime();
   }
 
+  synchronized long slowCount() {
+    return nodes.keySet().stream().filter(this::isSlow).count();
+  }
+
   /** The accused has answered the distributor, although the accuser could not reach it. */
   synchronized void onWrongAccusation(PeerAddress accuser, PeerAddress accused) {
     change(accuser).wronglyAccused.add(accused);

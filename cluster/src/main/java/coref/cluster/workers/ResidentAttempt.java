@@ -50,7 +50,7 @@ final class ResidentAttempt implements EpochWorkers {
   private final ShardRunners runners;
   private final List<List<Segment>> segments;
   private final ExchangeSettings settings;
-  private final StragglerPolicy stragglers = new StragglerPolicy();
+  private final StragglerPolicy stragglers;
   private final List<PastStage> past = new ArrayList<>();
   private BitSet mailed = new BitSet();
   private long bytesSent;
@@ -67,6 +67,7 @@ final class ResidentAttempt implements EpochWorkers {
     this.runners = runners;
     this.segments = segments;
     this.settings = settings;
+    stragglers = new StragglerPolicy(registry.drops);
     id = registry.open(runners.nodes());
   }
 

@@ -6,6 +6,8 @@ import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 import static org.assertj.core.api.Assertions.catchThrowableOfType;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import coref.cluster.workers.SimulatedCluster.Node;
 import coref.cluster.workers.protocol.ExchangeSettings;
 import coref.cluster.workers.protocol.Heartbeat;
@@ -67,6 +69,16 @@ class ResidentFaultsTest {
 
   private AttemptFailedException failureOf(EpochWorkers attempt, Stage stage) {
     return catchThrowableOfType(AttemptFailedException.class, () -> attempt.run(stage));
+  }
+
+  @Test
+  void inALargeClusterNobodyLeavesBecauseFirstContactsFail() {
+    start(150);
+    for (Node node : cluster.nodes) {
+      Multiset<Object> calls = HashMultiset.create();
+      node.reaches = peer -> calls.add(peer, 1) >= 2;
+    }
+    assertThat(nodesIn(underWay())).isEqualTo(150);
   }
 
   @Test

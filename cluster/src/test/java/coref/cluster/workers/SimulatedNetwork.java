@@ -193,6 +193,10 @@ final class SimulatedNetwork {
 
     private void answer(
         Process caller, RpcMethod method, byte[] payload, CompletableFuture<byte[]> reply) {
+      if (method == RpcMethod.PING) {
+        send(caller, () -> reply.complete(payload));
+        return;
+      }
       var unused =
           handler
               .answer(method, payload)

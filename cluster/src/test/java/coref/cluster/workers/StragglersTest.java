@@ -59,6 +59,26 @@ class StragglersTest {
   }
 
   @Test
+  void briefStallsOfOneNodeAfterAnotherDoNotLeaveThemAllOut() {
+    cluster = new SimulatedCluster(1, 40, 160, folder);
+    engine = cluster.elect();
+    cluster.nodes.forEach(node -> node.heapBytes = 0);
+    for (int epoch = 0; epoch < 5; epoch++) {
+      Node stalled = cluster.nodes.get(8 * epoch);
+      stalled.slowness = 40;
+      try (EpochWorkers attempt = cluster.begin(engine)) {
+        attempt.run(new Scatter(0, 5, 16, true, false));
+      }
+      stalled.slowness = 1;
+    }
+    assertThat(engine.slow()).hasSize(1);
+
+    cluster.nodes.get(20).slowness = 200;
+    tasksOfAStage(1);
+    assertThat(engine.slow()).contains("n20");
+  }
+
+  @Test
   void aSlowerNodeGetsFewerShardsUntilItHasRecovered() {
     cluster.nodes.get(0).taskNanos *= 2;
     tasksOfAStage(20);

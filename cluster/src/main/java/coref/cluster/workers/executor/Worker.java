@@ -56,6 +56,7 @@ public final class Worker implements RpcServer.RpcHandler {
   private final Scheduler loop;
   private final Transport transport;
   private final Machine machine;
+  private final GridConnections connections;
   private final SpillBuffer.Budget liveBudget;
   private final SpillBuffer.Budget sentBudget;
   private final Map<Long, Participant> attempts = new TreeMap<>();
@@ -76,6 +77,7 @@ public final class Worker implements RpcServer.RpcHandler {
             peer.equals(address)
                 ? supplyAsync(() -> answer(method, payload), loop).thenCompose(answer -> answer)
                 : network.call(peer, method, payload);
+    connections = new GridConnections(loop, network);
     liveBudget = budget(LIVE_DIVISOR);
     sentBudget = budget(SENT_DIVISOR);
     loop.repeat(LEASE_CHECK_INTERVAL, () -> end(Participant::hasExpired));
@@ -162,7 +164,10 @@ public final class Worker implements RpcServer.RpcHandler {
       return deposed();
     }
     Peers peers = new Peers(view, view.nodes.indexOf(address), transport);
-    return method == RpcMethod.VIEW ? adopt(peers, in) : passToRow(peers, encoded, in);
+    CompletableFuture<Void> connected = connections.connect(peers);
+    return method == RpcMethod.VIEW
+        ? adopt(peers, in).thenCombine(connected, (outcome, done) -> outcome)
+        : connected.thenCompose(done -> passToRow(peers, encoded, in));
   }
 
   private CompletableFuture<Outcome> passToRow(Peers peers, byte[] view, ByteReader segments) {

@@ -4,6 +4,7 @@ import coref.cluster.rpc.RpcClient.PeerAddress;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.BitSet;
 import java.util.List;
 import java.util.stream.IntStream;
 
@@ -83,6 +84,22 @@ public final class View {
   public int relay(int from, int to) {
     int relay = leader(rowOf(from)) + to % columns;
     return relay < nodes.size() ? relay : relay - columns;
+  }
+
+  /** The others that a node may call: its row, its column, its relays, and its shards' holders. */
+  public IntStream neighbours(int node) {
+    BitSet called = new BitSet();
+    for (int other = 0; other < nodes.size(); other++) {
+      called.set(other % columns == node % columns ? other : relay(node, other));
+    }
+    for (int shard = 0; shard < runners.length; shard++) {
+      if (runners[shard] == node || secondHolders[shard] == node) {
+        called.set(runners[shard]);
+        called.set(secondHolders[shard]);
+      }
+    }
+    // Each node begins with its successor, so that they do not all call the same one first.
+    return IntStream.range(1, nodes.size()).map(step -> (node + step) % nodes.size()).filter(called::get);
   }
 
   /** Begins a message, with room for so many more bytes. */

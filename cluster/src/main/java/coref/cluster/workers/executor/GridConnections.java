@@ -1,0 +1,81 @@
+package coref.cluster.workers.executor;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.cluster.rpc.RpcClient.PeerAddress;
+import coref.cluster.rpc.RpcMethod;
+import coref.cluster.workers.protocol.Scheduler;
+import coref.cluster.workers.protocol.Transport;
+import coref.cluster.workers.protocol.View;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.HashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Queue;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * In a large cluster, connects a worker to its neighbours before any order depends on them, and
+ * keeps those connections in use. A first contact can take longer than a call may be silent, and
+ * here a failure accuses nobody. Used on the event loop only. See journal/a-thousand-workers.md.
+ */
+final class GridConnections {
+  private static final int CONCURRENT_HANDSHAKES = 8;
+  private static final int RETRIES = 3;
+  private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** Tunnels and firewalls may forget a route that has been idle for half a minute. */
+  private static final int TICKS_PER_ROUND = 15;
+
+  private final Transport transport;
+  private final Map<PeerAddress, CompletableFuture<Boolean>> firstContacts = new HashMap<>();
+  private List<PeerAddress> neighbours = List.of();
+  private int tick;
+
+  GridConnections(Scheduler loop, Transport transport) {
+    this.transport = transport;
+    loop.repeat(TICK, this::keepAlive);
+  }
+
+  /** Completes once each new neighbour has answered or has been given up. It never fails. */
+  CompletableFuture<Void> connect(Peers peers) {
+    View view = peers.view();
+    neighbours =
+        view.nodes.size() <= view.settings.directNodes()
+            ? List.of()
+            : view.neighbours(peers.self()).mapToObj(view.nodes::get).toList();
+    firstContacts.keySet().retainAll(neighbours);
+    Queue<CompletableFuture<Boolean>> handshakes = new ArrayDeque<>();
+    for (PeerAddress peer : neighbours) {
+      if (!firstContacts.containsKey(peer)) {
+        CompletableFuture<Boolean> first =
+            handshakes.size() < CONCURRENT_HANDSHAKES
+                ? ping(peer)
+                : handshakes.remove().thenCompose(any -> ping(peer));
+        handshakes.add(first);
+        firstContacts.put(peer, withRetries(peer, first));
+      }
+    }
+    return CompletableFuture.allOf(firstContacts.values().toArray(CompletableFuture<?>[]::new));
+  }
+
+  private CompletableFuture<Boolean> withRetries(PeerAddress peer, CompletableFuture<Boolean> first) {
+    CompletableFuture<Boolean> last = first;
+    for (int retry = 0; retry < RETRIES; retry++) {
+      last = last.thenCompose(answered -> answered ? completedFuture(true) : ping(peer));
+    }
+    return last;
+  }
+
+  private void keepAlive() {
+    tick = (tick + 1) % TICKS_PER_ROUND;
+    for (int i = tick; i < neighbours.size(); i += TICKS_PER_ROUND) {
+      var unused = ping(neighbours.get(i));
+    }
+  }
+
+  private CompletableFuture<Boolean> ping(PeerAddress peer) {
+    return transport.call(peer, RpcMethod.PING, new byte[0]).handle((any, failure) -> failure == null);
+  }
+}
