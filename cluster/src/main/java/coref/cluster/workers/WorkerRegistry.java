@@ -30,10 +30,10 @@ final class WorkerRegistry {
   private static final Duration TICK = Duration.ofSeconds(1);
 
   /** Up to so many workers get a heartbeat at every tick. */
-  private static final int MIN_PER_TICK = 100;
+  private static final int MIN_PER_TICK = 50;
 
   /** Each worker gets one within so many ticks. */
-  private static final int MAX_TICKS_PER_ROUND = 10;
+  private static final int MAX_TICKS_PER_ROUND = 20;
 
   private static final class Entry {
     String name;
