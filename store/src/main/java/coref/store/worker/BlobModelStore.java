@@ -24,6 +24,11 @@ public final class BlobModelStore implements ModelStore {
   private static final Cache<String, Model> CACHE =
       Caffeine.newBuilder().executor(Runnable::run).maximumSize(CACHED).build();
 
+  /** Gives the bytes of the model at an address, which it has checked. */
+  public interface Source {
+    byte[] read(String address) throws IOException;
+  }
+
   private long epoch;
 
   public BlobModelStore() {}
@@ -51,7 +56,7 @@ public final class BlobModelStore implements ModelStore {
   @Override
   public Model load(String address) {
     try {
-      return load(TaskEnvironment.current().storage().blobs(), address);
+      return cached(TaskEnvironment.current().models(), address);
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -59,16 +64,20 @@ public final class BlobModelStore implements ModelStore {
 
   /** The model at an address that a snapshot names. Cheap when repeated. */
   public static Model load(BlobStore blobs, String address) throws IOException {
+    return cached(absent -> bytesOf(blobs, absent), address);
+  }
+
+  private static Model cached(Source source, String address) throws IOException {
     try {
-      return CACHE.get(address, absent -> read(blobs, address));
+      return CACHE.get(address, absent -> read(source, address));
     } catch (UncheckedIOException e) {
       throw e.getCause();
     }
   }
 
-  private static Model read(BlobStore blobs, String address) {
+  private static Model read(Source source, String address) {
     try {
-      return Model.fromBytes(bytesOf(blobs, address));
+      return Model.fromBytes(source.read(address));
     } catch (IOException e) {
       throw new UncheckedIOException(e);
     }
@@ -89,7 +98,8 @@ public final class BlobModelStore implements ModelStore {
     }
   }
 
-  private static boolean isAt(String address, byte[] model) {
+  /** Whether the bytes have the hash that the address names. */
+  public static boolean isAt(String address, byte[] model) {
     return address.endsWith(":" + Model.versionOf(model));
   }
 }

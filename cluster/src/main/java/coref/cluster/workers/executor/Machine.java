@@ -1,10 +1,12 @@
 package coref.cluster.workers.executor;
 
+import coref.cluster.rpc.RpcClient.PeerAddress;
 import coref.inference.dataflow.Packet;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.Executor;
 
 /** The threads, the memory and the disk that a {@link Worker} runs on. */
@@ -26,6 +28,9 @@ public interface Machine {
 
   /** Runs a task on the calling thread. */
   ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received);
+
+  /** Names the worker from which tasks get their models, or none for the storage. */
+  default void setModelSource(Optional<PeerAddress> worker) {}
 
   long heapBytes();
 

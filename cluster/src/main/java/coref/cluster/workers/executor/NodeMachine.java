@@ -3,6 +3,7 @@ package coref.cluster.workers.executor;
 import com.sun.management.OperatingSystemMXBean;
 import coref.cluster.process.TaskWatchdog;
 import coref.cluster.process.WorkerPriority;
+import coref.cluster.rpc.RpcClient.PeerAddress;
 import coref.cluster.warmup.WorkerWarmup;
 import coref.inference.dataflow.Packet;
 import coref.store.ThreadPools;
@@ -12,6 +13,7 @@ import coref.store.worker.TaskEnvironment;
 import java.lang.management.ManagementFactory;
 import java.nio.file.Path;
 import java.util.List;
+import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
 import java.util.concurrent.Executors;
@@ -25,6 +27,7 @@ final class NodeMachine implements Machine {
 
   private final TaskEnvironment environment;
   private final WorkerWarmup warmup;
+  private final ModelRelay models;
   private final Executor cores;
   private final int coreCount;
   private final Executor spareThreads = Executors.newCachedThreadPool(ThreadPools.daemons("task"));
@@ -34,7 +37,8 @@ final class NodeMachine implements Machine {
   private final ScheduledThreadPoolExecutor timer =
       new ScheduledThreadPoolExecutor(1, ThreadPools.background("stall-guard"));
 
-  NodeMachine(int cores, TaskEnvironment environment, WorkerWarmup warmup) {
+  NodeMachine(int cores, TaskEnvironment environment, WorkerWarmup warmup, ModelRelay models) {
+    this.models = models;
     this.warmup = warmup;
     this.environment = environment;
     coreCount = cores;
@@ -74,6 +78,11 @@ final class NodeMachine implements Machine {
     } finally {
       guard.cancel(false);
     }
+  }
+
+  @Override
+  public void setModelSource(Optional<PeerAddress> worker) {
+    models.setParent(worker);
   }
 
   @Override

@@ -197,6 +197,7 @@ public final class Worker implements RpcServer.RpcHandler {
     Participant attempt =
         new Participant(peers, shards, loop, machine, (shard, files) -> open(view, shard, files));
     attempts.put(view.id.attempt(), attempt);
+    machine.setModelSource(view.parentInRow(peers.self()));
     if (!view.shardsOf(peers.self()).allMatch(shards::containsKey)) {
       end(attempt::equals);
       return refuse(Kind.REFUSED, "it has lost its shards, so it may have been restarted");

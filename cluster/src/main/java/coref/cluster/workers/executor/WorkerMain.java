@@ -10,6 +10,7 @@ import coref.cluster.process.JvmOptions;
 import coref.cluster.process.WorkerPriority;
 import coref.cluster.rpc.EventLoop;
 import coref.cluster.rpc.RpcClient.PeerAddress;
+import coref.cluster.rpc.RpcMethod;
 import coref.cluster.rpc.RpcServer;
 import coref.cluster.storage.ClusterStorage;
 import coref.cluster.warmup.WorkerWarmup;
@@ -19,6 +20,7 @@ import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.lsm.SegmentCache;
+import coref.store.worker.BlobModelStore;
 import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.nio.file.Path;
@@ -73,10 +75,11 @@ public final class WorkerMain {
     ClusterStorage storage = ClusterStorage.open(node, curator);
     MembershipCache members = new MembershipCache(curator);
     storage.setPreferredNodes(new PreferredBookies(new PlacementCache(curator), members));
-    TaskEnvironment environment =
-        new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()));
     EventLoop loop = new EventLoop();
     Transport transport = Transport.of(loop, node);
+    ModelRelay models = new ModelRelay(transport, address -> BlobModelStore.bytesOf(storage.blobs(), address));
+    TaskEnvironment environment =
+        new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()), models);
     WorkerWarmup warmup = new WorkerWarmup();
     Path warmupFolder = JvmOptions.scratch(node, NAME).resolve("warm-up");
     warmup.start(storage.pointer(), warmupFolder, transport, () -> liveWorkers(members));
@@ -86,8 +89,9 @@ public final class WorkerMain {
             Release.VERSION,
             Scheduler.of(loop),
             transport,
-            new NodeMachine(node.cores(), environment, warmup));
-    new RpcServer(loop, node, worker).listen(node.address().socket(NodePort.WORKER));
+            new NodeMachine(node.cores(), environment, warmup, models));
+    RpcServer.RpcHandler handler = (method, payload) -> method == RpcMethod.MODEL ? models.answer(payload) : worker.answer(method, payload);
+    new RpcServer(loop, node, handler).listen(node.address().socket(NodePort.WORKER));
     Thread.currentThread().join();
   }
 

@@ -6,6 +6,7 @@ import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
 import java.util.BitSet;
 import java.util.List;
+import java.util.Optional;
 import java.util.stream.IntStream;
 
 /**
@@ -25,6 +26,8 @@ public final class View {
       return new Id(in.varint(), in.fixed64(), in.count());
     }
   }
+
+  private static final int CHILDREN = 4;
 
   public final Id id;
   public final List<PeerAddress> nodes;
@@ -100,6 +103,14 @@ public final class View {
     }
     // Each node begins with its successor, so that they do not all call the same one first.
     return IntStream.range(1, nodes.size()).map(step -> (node + step) % nodes.size()).filter(called::get);
+  }
+
+  /** Whom a node asks for a model. Each row is a tree below its leader, unless it is the only one. */
+  public Optional<PeerAddress> parentInRow(int node) {
+    int column = node % columns;
+    return column == 0 || rows() == 1
+        ? Optional.empty()
+        : Optional.of(nodes.get(node - column + (column - 1) / CHILDREN));
   }
 
   /** Begins a message, with room for so many more bytes. */
