@@ -175,7 +175,8 @@ public final class BenchCommand implements Callable<Integer> {
     OptionChecks.check("--pace", pace, 0, 100_000);
     OptionChecks.check("--pace-seconds", paceSeconds, 1, 86_400);
     if (pace > 0 && (long) pace * paceSeconds < parts) {
-      throw new BadInputException("--pace times --pace-seconds is less than --parts; each client needs a mention to send.");
+      throw new BadInputException(
+          "--pace times --pace-seconds is less than --parts; each client needs a mention to send.");
     }
     if (parts > 1 && (nodes != null || quality || !unverified)) {
       throw new BadInputException(

@@ -145,7 +145,8 @@ final class AnswerChecker {
     for (long epoch : claims.descendingKeySet()) {
       try {
         client.download(
-            "/v1/snapshots/%d/assignments?part=%d&parts=%d".formatted(epoch, (epoch + own.from(parts)) % parts, parts),
+            "/v1/snapshots/%d/assignments?part=%d&parts=%d"
+                .formatted(epoch, (epoch + own.from(parts)) % parts, parts),
             file);
       } catch (ErrorResponseException e) {
         if (e.status() == 410) {

@@ -16,8 +16,8 @@ import java.util.Queue;
 import java.util.concurrent.ConcurrentLinkedQueue;
 
 /**
- * Sends mentions at a steady rate, ten requests a second among all clients, and times each request from its
- * acknowledgement until a look-up finds its last mention.
+ * Sends mentions at a steady rate, ten requests a second among all clients, and times each request
+ * from its acknowledgement until a look-up finds its last mention.
  */
 final class FreshnessBenchmark {
   private static final int REQUESTS_PER_SECOND = 10;
@@ -42,7 +42,8 @@ final class FreshnessBenchmark {
    * Sends this client's part of {@code rate * seconds} mentions from {@code first} on. The clients
    * take turns, and each has at least one.
    */
-  Percentiles run(long first, int rate, int seconds, CorpusPart part) throws IOException, InterruptedException {
+  Percentiles run(long first, int rate, int seconds, CorpusPart part)
+      throws IOException, InterruptedException {
     int turns = Math.max(1, Math.min(rate, REQUESTS_PER_SECOND) * seconds / part.count());
     int requests = turns * part.count();
     long mentions = (long) rate * seconds;

@@ -116,8 +116,9 @@ public final class MainJobBenchmark {
     BenchResult.FreshnessResult paced;
     QueryMix queryMix = new QueryMix(mentionSequence.corpus(), client);
     try (QueryLoadGenerator queryLoad =
-        new QueryLoadGenerator(service.shareOf(settings.part), queryMix, checker, settings.queriesPerSecond)) {
- queryLoad.skip(settings.part.index() * QUERIES_PER_PART);
+        new QueryLoadGenerator(
+            service.shareOf(settings.part), queryMix, checker, settings.queriesPerSecond)) {
+      queryLoad.skip(settings.part.index() * QUERIES_PER_PART);
       warmUp(queryLoad);
       queryLoad.start();
       for (Path file : files) {
@@ -126,7 +127,8 @@ public final class MainJobBenchmark {
       queries = queryLoad.stop();
       paced = settings.pace == 0 ? null : measureFreshness(queryLoad);
     }
-    checker.checkAgainstAssignments(client, figure("mentions"), settings.part, scratch.resolve("slice.tsv"));
+    checker.checkAgainstAssignments(
+        client, figure("mentions"), settings.part, scratch.resolve("slice.tsv"));
     List<QualityCheck.SliceScores> quality =
         settings.verify || settings.quality ? verify(earlier) : null;
     return new BenchResult(

@@ -83,7 +83,7 @@ class BenchTest {
   }
 
   @Test
-  void twoClientsShareTheBaseAndEachDay() throws Exception {
+  void twoClientsShareTheBaseEachDayAndTheFeed() throws Exception {
     ListenAddress listener = new ListenAddress("127.0.0.1", 0, null, null);
     try (LocalService running =
             new LocalService(
@@ -99,14 +99,14 @@ class BenchTest {
             job(
                 service,
                 new MainJobBenchmark.Settings(
-                    oneDay, new CorpusPart(part, 2), 0, 0, 0, 1, false, false)));
+                    oneDay, new CorpusPart(part, 2), 0, 0, 25, 1, false, false)));
       }
       for (MainJobBenchmark job : jobs) {
         clients.start(() -> assertThat(job.run().failures()).isEmpty());
       }
       clients.awaitAll();
 
-      assertThat(service.client().latest().get("mentions").asLong()).isEqualTo(3090);
+      assertThat(service.client().latest().get("mentions").asLong()).isEqualTo(3180);
     }
   }
 
