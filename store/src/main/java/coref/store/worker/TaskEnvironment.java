@@ -8,7 +8,8 @@ import java.util.function.Supplier;
  * What a stage finds where it runs, and cannot carry with it: access to the log and the blobs, and
  * the node's segment files. Whoever creates an environment closes its parts.
  */
-public record TaskEnvironment(Storage storage, SegmentCache segments, BlobModelStore.Source models) {
+public record TaskEnvironment(
+    Storage storage, SegmentCache segments, BlobModelStore.Source models) {
   /** By thread and not by process, since one JVM may run several services. */
   private static final ThreadLocal<TaskEnvironment> CURRENT = new ThreadLocal<>();
 

@@ -31,6 +31,7 @@ final class GridConnections {
   private final Transport transport;
   private final Map<PeerAddress, CompletableFuture<Boolean>> firstContacts = new HashMap<>();
   private List<PeerAddress> neighbours = List.of();
+  private Long attempt;
   private int tick;
 
   GridConnections(Scheduler loop, Transport transport) {
@@ -38,7 +39,10 @@ final class GridConnections {
     loop.repeat(TICK, this::keepAlive);
   }
 
-  /** Completes once each new neighbour has answered or has been given up. It never fails. */
+  /**
+   * Completes once each new neighbour has answered or has been given up. It never fails. Those that
+   * are new in the middle of an attempt are not waited for, since a whole rack may be silent then.
+   */
   CompletableFuture<Void> connect(Peers peers) {
     View view = peers.view();
     neighbours =
@@ -46,6 +50,14 @@ final class GridConnections {
             ? List.of()
             : view.neighbours(peers.self()).mapToObj(view.nodes::get).toList();
     firstContacts.keySet().retainAll(neighbours);
+    if (attempt == null || attempt != view.id.attempt()) {
+      attempt = view.id.attempt();
+      contactNewNeighbours();
+    }
+    return CompletableFuture.allOf(firstContacts.values().toArray(CompletableFuture<?>[]::new));
+  }
+
+  private void contactNewNeighbours() {
     Queue<CompletableFuture<Boolean>> handshakes = new ArrayDeque<>();
     for (PeerAddress peer : neighbours) {
       if (!firstContacts.containsKey(peer)) {
@@ -57,10 +69,10 @@ final class GridConnections {
         firstContacts.put(peer, withRetries(peer, first));
       }
     }
-    return CompletableFuture.allOf(firstContacts.values().toArray(CompletableFuture<?>[]::new));
   }
 
-  private CompletableFuture<Boolean> withRetries(PeerAddress peer, CompletableFuture<Boolean> first) {
+  private CompletableFuture<Boolean> withRetries(
+      PeerAddress peer, CompletableFuture<Boolean> first) {
     CompletableFuture<Boolean> last = first;
     for (int retry = 0; retry < RETRIES; retry++) {
       last = last.thenCompose(answered -> answered ? completedFuture(true) : ping(peer));
@@ -76,6 +88,8 @@ final class GridConnections {
   }
 
   private CompletableFuture<Boolean> ping(PeerAddress peer) {
-    return transport.call(peer, RpcMethod.PING, new byte[0]).handle((any, failure) -> failure == null);
+    return transport
+        .call(peer, RpcMethod.PING, new byte[0])
+        .handle((any, failure) -> failure == null);
   }
 }

@@ -77,7 +77,8 @@ public final class WorkerMain {
     storage.setPreferredNodes(new PreferredBookies(new PlacementCache(curator), members));
     EventLoop loop = new EventLoop();
     Transport transport = Transport.of(loop, node);
-    ModelRelay models = new ModelRelay(transport, address -> BlobModelStore.bytesOf(storage.blobs(), address));
+    ModelRelay models =
+        new ModelRelay(transport, address -> BlobModelStore.bytesOf(storage.blobs(), address));
     TaskEnvironment environment =
         new TaskEnvironment(storage, new SegmentCache(node.segments(), storage.blobs()), models);
     WorkerWarmup warmup = new WorkerWarmup();
@@ -90,7 +91,9 @@ public final class WorkerMain {
             Scheduler.of(loop),
             transport,
             new NodeMachine(node.cores(), environment, warmup, models));
-    RpcServer.RpcHandler handler = (method, payload) -> method == RpcMethod.MODEL ? models.answer(payload) : worker.answer(method, payload);
+    RpcServer.RpcHandler handler =
+        (method, payload) ->
+            method == RpcMethod.MODEL ? models.answer(payload) : worker.answer(method, payload);
     new RpcServer(loop, node, handler).listen(node.address().socket(NodePort.WORKER));
     Thread.currentThread().join();
   }

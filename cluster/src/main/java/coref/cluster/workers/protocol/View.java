@@ -102,10 +102,14 @@ public final class View {
       }
     }
     // Each node begins with its successor, so that they do not all call the same one first.
-    return IntStream.range(1, nodes.size()).map(step -> (node + step) % nodes.size()).filter(called::get);
+    return IntStream.range(1, nodes.size())
+        .map(step -> (node + step) % nodes.size())
+        .filter(called::get);
   }
 
-  /** Whom a node asks for a model. Each row is a tree below its leader, unless it is the only one. */
+  /**
+   * Whom a node asks for a model. Each row is a tree below its leader, unless it is the only one.
+   */
   public Optional<PeerAddress> parentInRow(int node) {
     int column = node % columns;
     return column == 0 || rows() == 1

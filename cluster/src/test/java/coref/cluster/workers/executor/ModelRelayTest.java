@@ -23,15 +23,20 @@ class ModelRelayTest {
 
   /** How often the storage is read when each of 1,000 workers loads the model. */
   private int storageReads(Transport transport) throws IOException {
-    List<PeerAddress> nodes = IntStream.range(0, 1000).mapToObj(i -> new PeerAddress("n", i)).toList();
-    View view = new View(new View.Id(1, 1, 1), nodes, new int[0], new int[0], ExchangeSettings.STANDARD);
+    List<PeerAddress> nodes =
+        IntStream.range(0, 1000).mapToObj(i -> new PeerAddress("n", i)).toList();
+    View view =
+        new View(new View.Id(1, 1, 1), nodes, new int[0], new int[0], ExchangeSettings.STANDARD);
     AtomicInteger reads = new AtomicInteger();
     relays.clear();
     for (PeerAddress node : nodes) {
-      ModelRelay relay = new ModelRelay(transport, address -> {
-        reads.incrementAndGet();
-        return MODEL;
-      });
+      ModelRelay relay =
+          new ModelRelay(
+              transport,
+              address -> {
+                reads.incrementAndGet();
+                return MODEL;
+              });
       relay.setParent(view.parentInRow(node.port()));
       relays.add(relay);
     }
@@ -43,12 +48,15 @@ class ModelRelayTest {
 
   @Test
   void onlyTheFirstOfEachRowReadsTheStorage() throws IOException {
-    assertThat(storageReads((peer, method, address) -> relays.get(peer.port()).answer(address))).isEqualTo(32);
+    assertThat(storageReads((peer, method, address) -> relays.get(peer.port()).answer(address)))
+        .isEqualTo(32);
   }
 
   @Test
   void aWorkerThatGetsWrongBytesOrNoneReadsTheStorage() throws IOException {
-    assertThat(storageReads((peer, method, address) -> completedFuture(new byte[3]))).isEqualTo(1000);
-    assertThat(storageReads((peer, method, address) -> failedFuture(new IOException()))).isEqualTo(1000);
+    assertThat(storageReads((peer, method, address) -> completedFuture(new byte[3])))
+        .isEqualTo(1000);
+    assertThat(storageReads((peer, method, address) -> failedFuture(new IOException())))
+        .isEqualTo(1000);
   }
 }
