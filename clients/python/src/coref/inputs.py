@@ -109,6 +109,8 @@ def _line(mention: Mention | Mapping[str, Any], source: str | None) -> bytes:
     attrs = fields.get("attrs")
     if isinstance(attrs, Mapping):
         fields["attrs"] = {key: _attribute(value) for key, value in attrs.items()}
+    if source is not None and "mentions" in fields and "name" not in map(str.lower, map(str, fields)):
+        raise ValueError("With a source, give a filing's mentions one by one, or give a file of filings.")
     # A missing id stays so, and the service refuses it.
     if source is not None and (id := cells.text(fields.get("id"), in_id=True)):
         fields["id"] = f"{source}:{id}"

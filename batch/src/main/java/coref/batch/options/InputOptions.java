@@ -222,6 +222,11 @@ public final class InputOptions implements Serializable {
     return !sharedIds && files.stream().filter(f -> formatOf(f).isPresent()).count() > 1;
   }
 
+  /** As --skip-bad-rows. Call it after {@link #check}, or NDJSON would be read as a table. */
+  public void leaveOutBadRows() {
+    lenient = true;
+  }
+
   public boolean sharesIds() {
     return sharedIds;
   }

@@ -5,6 +5,7 @@ import coref.batch.tables.ColumnNames;
 import coref.inference.batch.FileMentionInput;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import coref.model.mentions.FilingJson;
 import coref.model.mentions.LineReader;
 import coref.model.mentions.Mention;
 import java.io.IOException;
@@ -13,6 +14,8 @@ import java.util.List;
 
 /** Decides whether a file of NDJSON holds mentions as they are to be stored, or a table's rows. */
 final class NdjsonAsTable {
+  private static final int MAX_BAD_LINES = 100;
+
   private NdjsonAsTable() {}
 
   /**
@@ -34,15 +37,36 @@ final class NdjsonAsTable {
     }
     try (InputStream stored = file.open(0);
         InputStream in = FileMentionInput.unzipped(file, stored)) {
-      LineReader lines = new LineReader(in);
-      if (!lines.next()) {
+      Mention first =
+          firstMention(new LineReader(in).truncatingLongLines(), hasOptions ? 0 : MAX_BAD_LINES);
+      if (first == null) {
         return false;
       }
-      Mention first = lines.mention();
       return (partitioned && first.attrs().isEmpty() && !first.extra().isEmpty())
           || mapping.concerns(file, new ColumnNames(List.copyOf(first.extra().keySet())));
     } catch (BadInputException | IOException noMention) {
       return true;
     }
+  }
+
+  /** Null if the file is empty or holds filings. Throws if it has only bad lines at its start. */
+  private static Mention firstMention(LineReader lines, int maxBadLines) throws IOException {
+    BadInputException last = null;
+    for (int bad = 0; lines.next(); bad++) {
+      try {
+        return FilingJson.parse(lines.bytes(), 0, lines.length()).isPresent()
+            ? null
+            : lines.mention();
+      } catch (BadInputException e) {
+        if (bad == maxBadLines) {
+          throw e;
+        }
+        last = e;
+      }
+    }
+    if (last != null) {
+      throw last;
+    }
+    return null;
   }
 }

@@ -41,7 +41,7 @@ public final class StatusCommand implements Callable<Integer> {
   }
 
   /** A snapshot in one line. */
-  static String describe(JsonNode snapshot) {
+  public static String describe(JsonNode snapshot) {
     return describe(snapshot, snapshot.path("settled").asBoolean() ? "settled" : "not settled yet");
   }
 

@@ -92,7 +92,7 @@ public final class FileMentionInput implements MentionInput {
       long start = from == 0 ? 0 : from + skipLine(in);
       for (LineReader lines = new LineReader(in);
           start < to && lines.next() && start + lines.offset() < to; ) {
-        consumer.accept(lines.mention());
+        lines.forEachMention(consumer);
       }
     } catch (BadInputException e) {
       // Read from the start, to report the first error with its line number.

@@ -4,6 +4,7 @@ import coref.model.codec.ByteWriter;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.Arrays;
+import java.util.function.Consumer;
 
 /**
  * The lines of a stream, as bytes, in bounded memory. Blank lines and a byte order mark are passed
@@ -17,6 +18,8 @@ public final class LineReader {
   private final InputStream in;
   private final int maxLineBytes;
   private boolean skipsByteOrderMark = true;
+  private boolean truncates;
+  private boolean truncated;
   private byte[] buffer = new byte[1 << 16];
   private int start;
   private int end;
@@ -42,6 +45,14 @@ public final class LineReader {
   }
 
   /**
+   * Gives the start of a line that is too long, one byte over the limit, and can go on after it.
+   */
+  public LineReader truncatingLongLines() {
+    truncates = true;
+    return this;
+  }
+
+  /**
    * Moves to the next line that is not blank, or returns false at the end.
    *
    * @throws BadInputException if the line is too long; reading cannot go on after that
@@ -49,7 +60,7 @@ public final class LineReader {
   public boolean next() throws IOException {
     while (advance()) {
       for (int i = start; i < end; i++) {
-        if (buffer[i] != ' ' && buffer[i] != '\t') {
+        if ((buffer[i] != ' ' && buffer[i] != '\t') || truncated) {
           return true;
         }
       }
@@ -63,6 +74,9 @@ public final class LineReader {
   }
 
   private boolean advance() throws IOException {
+    if (truncated) {
+      skipRestOfLine();
+    }
     number++;
     start = next;
     offset = discarded + start;
@@ -70,7 +84,8 @@ public final class LineReader {
     do {
       length = lineBreak(start + length) - start;
       if (length > maxLineBytes) {
-        throw tooLong(maxLineBytes);
+        truncate();
+        return true;
       }
     } while (start + length == filled && fill());
     if (start == filled) {
@@ -85,6 +100,23 @@ public final class LineReader {
       start += 3;
     }
     return true;
+  }
+
+  private void truncate() {
+    if (!truncates) {
+      throw tooLong(maxLineBytes);
+    }
+    truncated = true;
+    end = start + maxLineBytes + 1;
+  }
+
+  private void skipRestOfLine() throws IOException {
+    truncated = false;
+    start = end;
+    do {
+      start = lineBreak(start);
+    } while (start == filled && fill());
+    next = Math.min(start + 1, filled);
   }
 
   /**
@@ -142,6 +174,19 @@ public final class LineReader {
   /** A copy of the current line, without its line break. */
   public byte[] bytes() {
     return Arrays.copyOfRange(buffer, start, end);
+  }
+
+  /** Gives the current line's mention, or those of the filing that it is. */
+  public void forEachMention(Consumer<Mention> consumer) {
+    Mention mention;
+    try {
+      mention = mention();
+    } catch (BadInputException noMention) {
+      // Filings are looked for only here, so that they cost ordinary lines nothing.
+      FilingJson.parse(buffer, start, end - start).orElseThrow(() -> noMention).forEach(consumer);
+      return;
+    }
+    consumer.accept(mention);
   }
 
   /** The current line as a mention. */

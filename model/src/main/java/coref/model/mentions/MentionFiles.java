@@ -11,7 +11,7 @@ import java.util.function.Consumer;
 public final class MentionFiles {
   private MentionFiles() {}
 
-  /** Returns how many mentions the file held. */
+  /** Returns how many lines the file held, each a mention or a filing. */
   public static long read(Path file, Consumer<Mention> consumer) {
     if (Files.isDirectory(file) || !Files.isReadable(file)) {
       throw new BadInputException(file + ": no such file, or not readable; check the path");
@@ -30,7 +30,7 @@ public final class MentionFiles {
     LineReader lines = new LineReader(in);
     try {
       for (; lines.next(); count++) {
-        consumer.accept(lines.mention());
+        lines.forEachMention(consumer);
       }
     } catch (BadInputException e) {
       throw new BadInputException(name + ":" + lines.number() + ": " + e.getMessage());

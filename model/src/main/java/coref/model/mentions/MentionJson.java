@@ -175,7 +175,7 @@ public final class MentionJson {
   }
 
   /** A float may have lost digits, and so could be the id of another row. */
-  private static String stringOrInteger(JsonParser json, String field) throws IOException {
+  static String stringOrInteger(JsonParser json, String field) throws IOException {
     return json.currentToken() == JsonToken.VALUE_NUMBER_INT ? json.getText() : string(json, field);
   }
 
@@ -187,7 +187,7 @@ public final class MentionJson {
   }
 
   /** JSON can escape half of a surrogate pair, which UTF-8 cannot store. */
-  private static String unicode(String text, String field) {
+  static String unicode(String text, String field) {
     for (int i = 0; i < text.length(); i++) {
       if (Character.isSurrogate(text.charAt(i))
           && !Character.isSupplementaryCodePoint(text.codePointAt(i++))) {
@@ -205,7 +205,7 @@ public final class MentionJson {
     return json.getLongValue();
   }
 
-  private static String copy(JsonParser json) throws IOException {
+  static String copy(JsonParser json) throws IOException {
     StringWriter text = new StringWriter();
     try (JsonGenerator out = JSON.createGenerator(text)) {
       int depth = 0;

@@ -1,11 +1,11 @@
 package coref.server.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.batch.InputFile;
 import coref.server.client.IngestClient.LineFormat;
 import coref.server.client.LineSorter.Line;
 import java.io.Closeable;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Comparator;
@@ -43,7 +43,7 @@ public final class BaseClient implements Closeable {
   private final Consumer<String> progress;
   private final long startedNanos = System.nanoTime();
   private final LineSorter byName;
-  private List<Path> files;
+  private List<InputFile> files;
   private LineFormat format;
 
   /**
@@ -86,7 +86,8 @@ public final class BaseClient implements Closeable {
   }
 
   /** Reads the files, once, and checks every line as {@link IngestClient#check} does. */
-  public void read(List<Path> files, LineFormat format) throws IOException, InterruptedException {
+  public void read(List<InputFile> files, LineFormat format)
+      throws IOException, InterruptedException {
     this.files = files;
     this.format = format;
     ingest.check(
@@ -209,13 +210,13 @@ public final class BaseClient implements Closeable {
 
   /** The request that is being filled. */
   private static final class Request {
-    private final List<Path> files;
+    private final List<InputFile> files;
     private final boolean replacing;
     private final IngestClient.BatchConsumer batches;
     private final List<Line> lines = new ArrayList<>();
     private int bytes;
 
-    Request(List<Path> files, boolean replacing, IngestClient.BatchConsumer batches) {
+    Request(List<InputFile> files, boolean replacing, IngestClient.BatchConsumer batches) {
       this.files = files;
       this.replacing = replacing;
       this.batches = batches;

@@ -1,13 +1,10 @@
 package coref.server.client;
 
-import com.fasterxml.jackson.databind.JsonNode;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
-import coref.server.Revisions;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -15,7 +12,7 @@ import java.util.List;
 final class IngestBatch {
   static final int BYTES = 1 << 20;
 
-  private final List<Path> files = new ArrayList<>();
+  private final List<Object> files = new ArrayList<>();
   private final List<byte[]> lines = new ArrayList<>();
   private final List<Long> numbers = new ArrayList<>();
   private final boolean replacing;
@@ -30,7 +27,8 @@ final class IngestBatch {
     return replacing;
   }
 
-  void add(Path file, long number, byte[] line) {
+  /** The file, or the stream, is what messages name. */
+  void add(Object file, long number, byte[] line) {
     files.add(file);
     lines.add(line);
     numbers.add(number);
@@ -45,7 +43,7 @@ final class IngestBatch {
     return lines;
   }
 
-  Path file(int index) {
+  Object file(int index) {
     return files.get(index);
   }
 
@@ -56,18 +54,10 @@ final class IngestBatch {
   /** Returns the lines' mentions. Throws for the first bad line, as a gateway would. */
   List<Mention> check(CorefClient client) throws IOException, InterruptedException {
     List<Mention> mentions = new ArrayList<>(lines.size());
-    long max = Revisions.BASE_MAX;
+    MentionCheck service = new MentionCheck(client);
     for (int i = 0; i < lines.size(); i++) {
       try {
-        Mention mention = MentionJson.parse(lines.get(i), 0, lines.get(i).length);
-        if (mention.revision() > max) {
-          JsonNode latest = client.latest();
-          max =
-              Revisions.max(
-                  latest.path("epoch").asLong(), latest.path("restored_revision").asLong());
-          Revisions.check(mention, max);
-        }
-        mentions.add(mention);
+        mentions.add(service.check(MentionJson.parse(lines.get(i), 0, lines.get(i).length)));
       } catch (BadInputException e) {
         throw badLine(i, e.getMessage());
       }

@@ -11,7 +11,6 @@ import coref.server.client.CorefClient.AcknowledgingGateway;
 import java.io.EOFException;
 import java.io.IOException;
 import java.io.InputStream;
-import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.List;
@@ -29,15 +28,15 @@ public final class IngestClient {
 
   /** Reads a file as lines of NDJSON. */
   public interface LineFormat {
-    LineFormat NDJSON = (file, lines) -> readLines(LocalFile.of(file), lines);
+    LineFormat NDJSON = IngestClient::readLines;
 
-    void read(Path file, LineConsumer lines) throws IOException, InterruptedException;
+    void read(InputFile file, LineConsumer lines) throws IOException, InterruptedException;
 
     /**
      * Whether the file is a table without revisions, whose rows replace those of earlier loads. It
      * is asked only once the file has given a line, since a pipe can be opened just once.
      */
-    default boolean isReplacing(Path file) {
+    default boolean isReplacing(InputFile file) {
       return false;
     }
   }
@@ -93,12 +92,12 @@ public final class IngestClient {
   }
 
   /** Throws {@link BadInputException} for a bad line. */
-  public void check(List<Path> files, LineFormat format) throws IOException, InterruptedException {
-    requireReadable(files);
+  public void check(List<InputFile> files, LineFormat format)
+      throws IOException, InterruptedException {
     check(files, format, (batch, mentions) -> {});
   }
 
-  void check(List<Path> files, LineFormat format, CheckedBatchConsumer consumer)
+  void check(List<InputFile> files, LineFormat format, CheckedBatchConsumer consumer)
       throws IOException, InterruptedException {
     int threads = Math.min(Runtime.getRuntime().availableProcessors(), 8);
     forEachBatch(
@@ -107,11 +106,11 @@ public final class IngestClient {
 
   /** Returns once every mention of these files of NDJSON is acknowledged. */
   public void send(List<Path> files) throws IOException, InterruptedException {
-    send(files, LineFormat.NDJSON);
+    send(files.stream().<InputFile>map(LocalFile::of).toList(), LineFormat.NDJSON);
   }
 
-  public void send(List<Path> files, LineFormat format) throws IOException, InterruptedException {
-    requireReadable(files);
+  public void send(List<InputFile> files, LineFormat format)
+      throws IOException, InterruptedException {
     send(batchesOf(files, format));
   }
 
@@ -127,33 +126,17 @@ public final class IngestClient {
     return acknowledged.get();
   }
 
-  public static void requireReadable(List<Path> files) {
-    for (Path file : files) {
-      if (Files.isDirectory(file) || !Files.isReadable(file)) {
-        throw new BadInputException(file + ": no such file, or not readable; check the path");
-      }
-    }
-  }
-
-  /** Reads NDJSON, plain or gzipped. */
+  /** Reads NDJSON, plain or gzipped. A line that is too long is cut one byte over the limit. */
   public static void readLines(InputFile file, LineConsumer consumer)
       throws IOException, InterruptedException {
     try (InputStream stored = file.open(0);
         InputStream in = FileMentionInput.unzipped(file, stored)) {
-      LineReader lines = new LineReader(in);
-      while (advance(file, lines)) {
+      LineReader lines = new LineReader(in).truncatingLongLines();
+      while (lines.next()) {
         consumer.accept(lines.bytes(), lines.number());
       }
     } catch (ZipException | EOFException e) {
       throw new BadInputException(file + ": the file is damaged or cut short; fetch it again");
-    }
-  }
-
-  private static boolean advance(InputFile file, LineReader lines) throws IOException {
-    try {
-      return lines.next();
-    } catch (BadInputException e) {
-      throw new BadInputException(file + ":" + lines.number() + ": " + e.getMessage());
     }
   }
 
@@ -166,9 +149,9 @@ public final class IngestClient {
   }
 
   /** Each batch has lines of one file. */
-  private static BatchSource batchesOf(List<Path> files, LineFormat format) {
+  private static BatchSource batchesOf(List<InputFile> files, LineFormat format) {
     return batches -> {
-      for (Path file : files) {
+      for (InputFile file : files) {
         IngestBatch[] filling = {null};
         format.read(
             file,

@@ -1,10 +1,10 @@
 package coref.server.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.inference.batch.InputFile;
 import coref.model.mentions.Mention;
 import coref.model.mentions.MentionJson;
 import java.io.IOException;
-import java.nio.file.Path;
 import java.util.HashSet;
 import java.util.List;
 import java.util.Set;
@@ -22,7 +22,7 @@ public final class ListedConflicts {
    * may not read it, or if it is very long.
    */
   public static boolean mayConcern(
-      List<Path> files, IngestClient.LineFormat format, CorefClient client)
+      List<InputFile> files, IngestClient.LineFormat format, CorefClient client)
       throws IOException, InterruptedException {
     Set<Version> listed = new HashSet<>();
     if (!readAll(client, listed)) {

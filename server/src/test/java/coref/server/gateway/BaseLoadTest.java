@@ -7,6 +7,7 @@ import static coref.server.gateway.QueryEndpointsTest.problem;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
 
+import coref.inference.batch.LocalFile;
 import coref.inference.schema.ResolutionState;
 import coref.inference.stages.fitting.ModelFitter;
 import coref.model.Model;
@@ -228,7 +229,7 @@ final class BaseLoadTest {
         };
     IngestClient ingest = new IngestClient(fixture.client(), 2);
     try (BaseClient base = new BaseClient(fixture.client(), ingest, part, parts, progress)) {
-      base.read(List.of(Path.of("base")), format);
+      base.read(List.of(new LocalFile("base", "base", false, 0)), format);
       base.send();
     }
     await(() -> fixture.waiting() == 0 && held().settled());

@@ -13,6 +13,7 @@ import com.google.common.base.Strings;
 import com.google.common.util.concurrent.Uninterruptibles;
 import com.sun.net.httpserver.HttpExchange;
 import com.sun.net.httpserver.HttpServer;
+import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.server.client.AuditClient;
 import coref.server.client.CorefClient;
@@ -202,7 +203,8 @@ class ClientTest {
     String where = files.get(0) + ":30004: \"type\" is missing";
     assertThatThrownBy(
             () ->
-                new IngestClient(fixture.client(), 1).check(files, IngestClient.LineFormat.NDJSON))
+                new IngestClient(fixture.client(), 1)
+                    .check(LocalFile.list(files.get(0)), IngestClient.LineFormat.NDJSON))
         .isInstanceOf(BadInputException.class)
         .hasMessageStartingWith(where);
     List<Path> small = file("\n\n" + GatewayFixture.mentions(0, 3) + "\n{\"id\":\"x\"}\n");

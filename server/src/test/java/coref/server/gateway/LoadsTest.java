@@ -6,6 +6,7 @@ import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.stream.Collectors.joining;
 import static org.assertj.core.api.Assertions.assertThat;
 
+import coref.inference.batch.LocalFile;
 import coref.server.client.IngestClient.LineFormat;
 import coref.server.client.ListedConflicts;
 import coref.server.client.RestoreClient;
@@ -141,7 +142,9 @@ final class LoadsTest {
       fixture.resolve(row("a", "Ann Lee", "York") + row("a", "Bo Day", "York"));
       for (String id : List.of("a", "b")) {
         Path file = Files.writeString(folder.resolve(id), row(id, "Ann Lee", "York"));
-        assertThat(ListedConflicts.mayConcern(List.of(file), LineFormat.NDJSON, fixture.client()))
+        assertThat(
+                ListedConflicts.mayConcern(
+                    LocalFile.list(file), LineFormat.NDJSON, fixture.client()))
             .isEqualTo(id.equals("a"));
       }
     }

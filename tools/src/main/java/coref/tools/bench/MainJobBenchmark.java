@@ -2,6 +2,7 @@ package coref.tools.bench;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import com.google.common.collect.Iterables;
+import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
 import coref.server.client.BaseClient;
 import coref.server.client.CorefClient;
@@ -178,7 +179,9 @@ public final class MainJobBenchmark {
     IngestClient ingest = new IngestClient(client, parallel);
     try (BaseClient base =
         new BaseClient(client, ingest, settings.part.index(), settings.part.count(), log)) {
-      base.read(List.of(Path.of("base")), (file, lines) -> generate(from, to, lines));
+      base.read(
+          List.of(new LocalFile("base", "base", false, 0)),
+          (file, lines) -> generate(from, to, lines));
       base.send();
       log.accept("all mentions are acknowledged");
     }

@@ -1,4 +1,4 @@
-package coref.cli.client;
+package coref.cli.ingest;
 
 import coref.batch.options.InputOptions;
 import coref.batch.tables.IdCollisionDetector;

@@ -1,25 +1,22 @@
-package coref.cli.client;
+package coref.cli.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.options.InputOptions;
+import coref.batch.output.AtomicOutputFile;
 import coref.batch.output.ProgressReporter;
-import coref.batch.profile.InputProfile;
 import coref.batch.tables.NamedFile;
-import coref.batch.tables.TableMentionReader;
+import coref.cli.client.StatusCommand;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
-import coref.model.mentions.Mention;
-import coref.model.mentions.MentionJson;
 import coref.server.client.BaseClient;
 import coref.server.client.CorefClient;
 import coref.server.client.EpochFailureMonitor;
 import coref.server.client.IngestClient;
 import coref.server.client.ListedConflicts;
 import coref.server.client.NumberedRowsCheck;
-import coref.store.base.StagedSurvey;
 import java.io.File;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -27,10 +24,8 @@ import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
 import java.util.Collections;
-import java.util.HashSet;
-import java.util.LinkedHashMap;
+import java.util.LinkedHashSet;
 import java.util.List;
-import java.util.Map;
 import java.util.Objects;
 import java.util.Set;
 import java.util.concurrent.Callable;
@@ -54,8 +49,19 @@ public final class IngestCommand implements Callable<Integer> {
   @Mixin ClientOptions service;
   @Mixin InputOptions input;
 
-  @Parameters(arity = "1..*", paramLabel = "FILE", description = InputOptions.FILES)
-  List<Path> files;
+  @Parameters(
+      arity = "1..*",
+      paramLabel = "FILE",
+      description = InputOptions.FILES + " Or a folder of them.")
+  List<Path> names;
+
+  // Keeps one bad line from holding up a feed. Off, since no line may be left out unasked. Turn it
+  // on for a feed that runs unattended, and watch the file. See journal/feeds.md.
+  @Option(
+      names = "--rejects",
+      paramLabel = "FILE",
+      description = "Appends bad lines to this file, with their reasons, and sends the rest.")
+  Path rejectsPath;
 
   // Lets the next query see what was sent. Off, since the mentions are safe once acknowledged, and
   // settling takes epochs. Turn it on if a script queries or exports next. No gain was measured.
@@ -91,88 +97,150 @@ public final class IngestCommand implements Callable<Integer> {
   boolean base;
 
   @ArgGroup(exclusive = false)
-  Part part;
-
-  static final class Part {
-    @Option(
-        names = "--part",
-        required = true,
-        paramLabel = "I",
-        description = "With --base: which part of it these files are, counted from 0.")
-    int index;
-
-    @Option(
-        names = "--parts",
-        required = true,
-        paramLabel = "N",
-        description = "How many clients each send a part. Start them together.")
-    int count;
-  }
+  InputPart part;
 
   private volatile String baseStep = "sending the mentions";
 
-  private final Map<Path, InputFile> contents = new LinkedHashMap<>();
+  /** How far the reading has come, as the end of a line of progress. */
+  private volatile String position = "";
+
+  private final List<InputFile> files = new ArrayList<>();
+
+  /** Null without --rejects. */
+  private RejectsFile rejects;
 
   @Override
   public Integer call() throws IOException, InterruptedException {
 
     OptionChecks.check("--failure-timeout", failureTimeout, 0, Integer.MAX_VALUE);
     if (part != null) {
-      if (!base) {
-        throw new BadInputException(
-            "--part and --parts go with --base; add it, or leave them out.");
-      }
-      OptionChecks.check("--parts", part.count, 1, StagedSurvey.MAX_PARTS);
-      OptionChecks.check("--part", part.index, 0, part.count - 1);
+      part.check();
       // Or else all clients would send each request to the same node.
       Collections.rotate(service.urls, -part.index * service.urls.size() / part.count);
     }
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size() / parts()) : parallel;
     OptionChecks.check("--parallel", requests, 1, 4096);
-    files.forEach(file -> contents.put(file, LocalFile.of(file)));
-    input.check(inputs());
+    listFiles();
     CorefClient client = service.client(TIMEOUT);
     IngestClient ingestClient = new IngestClient(client, requests);
     PrintWriter out = spec.commandLine().getOut();
-    try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr());
-        BaseClient baseClient = baseClient(client, ingestClient)) {
-      if (baseClient != null || !unchecked || checksIds()) {
-        progress.setActivity("checking the files");
-        check(client, ingestClient, baseClient, progress);
+    try (ProgressReporter progress = new ProgressReporter(spec.commandLine().getErr())) {
+      long conflicts;
+      try (RejectsFile opened = openRejects()) {
+        rejects = opened;
+        conflicts = sendFiles(client, ingestClient, progress);
       }
-      long conflicts = await ? client.latest().path("conflicts").asLong() : 0;
-      progress.setActivity(
-          () ->
-              ingestClient.acknowledged() == 0
-                  ? baseStep
-                  : ingestClient.acknowledged() + " mentions acknowledged so far");
-      send(ingestClient, baseClient);
       out.println(ingestClient.acknowledged() + " mentions acknowledged.");
+      if (rejects != null) {
+        out.println(rejects.count() + " bad lines are in " + rejectsPath + ".");
+      }
       if (await) {
-        EpochFailureMonitor failures =
-            new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout));
-        progress.setActivity(
-            () ->
-                Objects.requireNonNullElse(
-                    failures.failure(), "waiting for a settled snapshot that holds them"));
-        JsonNode settled = ingestClient.awaitSettled(failures);
-        out.println(StatusCommand.describe(settled));
-        conflicts = settled.path("conflicts").asLong() - conflicts;
-        if (conflicts > 0 && mayBeOurs(client)) {
-          throw new IOException(
-              ("%d more mentions are left out, since a different one has the same id and revision;"
-                      + " /v1/conflicts lists them. Send corrections with a higher \"revision\", and other people with --source.")
-                  .formatted(conflicts));
-        }
+        awaitSettled(client, ingestClient, progress, conflicts);
       }
     }
     return 0;
   }
 
+  private void listFiles() throws IOException {
+    Set<InputFile> all = new LinkedHashSet<>();
+    for (Path name : names) {
+      all.addAll(LocalFile.list(name));
+    }
+    all.stream().filter(file -> part == null || part.takes(file, base)).forEach(files::add);
+    if (files.size() < all.size()) {
+      spec.commandLine()
+          .getErr()
+          .printf("Part %d has %d of the %d files.%n", part.index, files.size(), all.size());
+    }
+    if (!files.isEmpty()) {
+      input.check(files);
+    }
+  }
+
+  private RejectsFile openRejects() throws IOException {
+    if (rejectsPath == null) {
+      return null;
+    }
+    AtomicOutputFile.check(
+        List.of(rejectsPath),
+        files.stream()
+            .filter(LocalFile.class::isInstance)
+            .map(file -> Path.of(file.toString()))
+            .toList());
+    input.leaveOutBadRows();
+    return RejectsFile.open(rejectsPath);
+  }
+
+  /** Returns {@link #conflicts} as it was before the first mention was sent. */
+  private long sendFiles(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
+      throws IOException, InterruptedException {
+    try (BaseClient baseClient = baseClient(client, ingestClient)) {
+      if (baseClient != null || checksLinesFirst() || checksIds()) {
+        progress.setActivity("checking the files");
+        check(client, ingestClient, baseClient, progress);
+      }
+      long conflicts = conflicts(client);
+      progress.setActivity(
+          () -> ingestClient.acknowledged() == 0 ? baseStep : progressOf(ingestClient));
+      send(client, ingestClient, baseClient);
+      return conflicts;
+    }
+  }
+
+  private long conflicts(CorefClient client) throws IOException, InterruptedException {
+    return await ? client.latest().path("conflicts").asLong() : 0;
+  }
+
+  private String progressOf(IngestClient ingestClient) {
+    return ingestClient.acknowledged()
+        + " mentions acknowledged so far"
+        + (rejects == null ? "" : ", " + rejects.count() + " lines rejected")
+        + position;
+  }
+
+  private void awaitSettled(
+      CorefClient client,
+      IngestClient ingestClient,
+      ProgressReporter progress,
+      long conflictsBefore)
+      throws IOException, InterruptedException {
+    EpochFailureMonitor failures =
+        new EpochFailureMonitor(client, Duration.ofSeconds(failureTimeout));
+    progress.setActivity(
+        () ->
+            Objects.requireNonNullElse(
+                failures.failure(), "waiting for a settled snapshot that holds them"));
+    JsonNode settled = ingestClient.awaitSettled(failures);
+    spec.commandLine().getOut().println(StatusCommand.describe(settled));
+    long conflicts = settled.path("conflicts").asLong() - conflictsBefore;
+    if (conflicts > 0 && mayBeOurs(client)) {
+      throw new IOException(
+          ("%d more mentions are left out, since a different one has the same id and revision;"
+                  + " /v1/conflicts lists them. Send corrections with a higher \"revision\", and other people with --source.")
+              .formatted(conflicts));
+    }
+  }
+
+  /** With --rejects no line can stop the others, so each is checked as it is sent. */
+  private boolean checksLinesFirst() {
+    return !unchecked && rejects == null;
+  }
+
+  /** A further reading, which tells the user nothing and keeps no rejects. */
+  private FileLines silentLines(CorefClient client) {
+    return new FileLines(
+        input, client, rejects == null ? null : Rejects.DISCARDED, note -> {}, null);
+  }
+
   /** Null unless the files are to be sent as a base. */
   private BaseClient baseClient(CorefClient client, IngestClient ingestClient)
       throws IOException, InterruptedException {
-    if (!base && (unchecked || !isLargeAndSortable() || !BaseClient.isAdvisable(client))) {
+    if (files.isEmpty()
+        || (!base
+            && (unchecked
+                || part != null
+                || !isLargeAndSortable()
+                || !BaseClient.isAdvisable(client)))) {
       return null;
     }
     int index = part == null ? 0 : part.index;
@@ -186,7 +254,7 @@ public final class IngestCommand implements Callable<Integer> {
 
   /** Whether the files are large, and the temporary folder has room to sort them. */
   private boolean isLargeAndSortable() {
-    long bytes = inputs().stream().mapToLong(file -> Math.max(0, file.size())).sum();
+    long bytes = files.stream().mapToLong(file -> Math.max(0, file.size())).sum();
     return bytes >= MIN_BASE_BYTES
         && new File(System.getProperty("java.io.tmpdir")).getUsableSpace() > 2 * bytes;
   }
@@ -197,18 +265,17 @@ public final class IngestCommand implements Callable<Integer> {
       BaseClient baseClient,
       ProgressReporter progress)
       throws IOException, InterruptedException {
-    for (Path file : files) {
-      contents.put(file, NamedFile.rereadable(contents.get(file)));
+    for (int i = 0; i < files.size(); i++) {
+      files.set(i, NamedFile.rereadable(files.get(i)));
     }
     TableIdCheck ids = new TableIdCheck(input, tables());
     try {
       // A file with a bad line gets that line's message alone.
       List<String> notes = new ArrayList<>();
-      Lines lines = new Lines(notes::add, checksIds() ? ids : null);
+      FileLines lines = new FileLines(input, client, rejects, notes::add, checksIds() ? ids : null);
       if (baseClient != null) {
-        IngestClient.requireReadable(files);
         baseClient.read(files, lines);
-      } else if (unchecked) {
+      } else if (!checksLinesFirst()) {
         tables().forEach(table -> input.read(table, note -> {}, ids.rowsOf(table)));
       } else {
         ingestClient.check(files, lines);
@@ -232,8 +299,8 @@ public final class IngestCommand implements Callable<Integer> {
 
   /** Other clients cause conflicts too. A pipe that was not copied cannot be read again. */
   private boolean mayBeOurs(CorefClient client) throws IOException, InterruptedException {
-    return inputs().stream().anyMatch(file -> file.size() == InputFile.UNKNOWN_SIZE)
-        || ListedConflicts.mayConcern(files, new Lines(note -> {}, null), client);
+    return files.stream().anyMatch(file -> file.size() == InputFile.UNKNOWN_SIZE)
+        || ListedConflicts.mayConcern(files, silentLines(client), client);
   }
 
   private boolean checksIds() {
@@ -242,22 +309,25 @@ public final class IngestCommand implements Callable<Integer> {
 
   private void requireNewNames(CorefClient client) throws IOException, InterruptedException {
     NumberedRowsCheck earlier = new NumberedRowsCheck(client, input.namesSource());
-    for (Path file : files) {
-      if (input.formatOf(contents.get(file)).isPresent()) {
-        earlier.require(file, new Lines(note -> {}, null));
-      }
+    for (InputFile table : tables()) {
+      earlier.require(table, silentLines(client));
     }
   }
 
-  private void send(IngestClient ingestClient, BaseClient baseClient)
+  private void send(CorefClient client, IngestClient ingestClient, BaseClient baseClient)
       throws IOException, InterruptedException {
     try {
       // The check has shown how the files are read, before anything was sent.
       if (baseClient != null) {
         baseClient.send();
       } else {
-        Consumer<String> notes = unchecked ? spec.commandLine().getErr()::println : note -> {};
-        ingestClient.send(files, new Lines(notes, null));
+        Consumer<String> notes =
+            checksLinesFirst() ? note -> {} : spec.commandLine().getErr()::println;
+        FileLines lines = new FileLines(input, client, rejects, notes, null);
+        if (files.size() > 1) {
+          lines.onFile(number -> position = ", at file %d of %d".formatted(number, files.size()));
+        }
+        ingestClient.send(files, lines);
       }
     } catch (BadInputException e) {
       throw new BadInputException(
@@ -265,80 +335,7 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  private List<InputFile> inputs() {
-    return List.copyOf(contents.values());
-  }
-
   private List<InputFile> tables() {
-    return inputs().stream().filter(file -> input.formatOf(file).isPresent()).toList();
-  }
-
-  /** The files as they are sent. */
-  private final class Lines implements IngestClient.LineFormat {
-    private final Consumer<String> notes;
-    private final TableIdCheck ids;
-    private final Set<Path> replacing = new HashSet<>();
-
-    /**
-     * @param notes tell the user how the files were read
-     * @param ids is given the rows of tables, unless it is null
-     */
-    Lines(Consumer<String> notes, TableIdCheck ids) {
-      this.notes = notes;
-      this.ids = ids;
-    }
-
-    @Override
-    public boolean isReplacing(Path file) {
-      return replacing.contains(file);
-    }
-
-    @Override
-    public void read(Path file, IngestClient.LineConsumer lines)
-        throws IOException, InterruptedException {
-      InputFile local = contents.get(file);
-      if (input.formatOf(local).isEmpty()) {
-        readNdjson(file, lines);
-        return;
-      }
-      Consumer<Mention> rows = ids == null ? row -> {} : ids.rowsOf(local);
-      try (TableMentionReader table = input.open(local, notes)) {
-        if (!table.hasRevisions()) {
-          replacing.add(file);
-        }
-        while (table.next()) {
-          rows.accept(table.mention());
-          lines.accept(table.line(), table.number());
-        }
-      }
-    }
-
-    private void readNdjson(Path file, IngestClient.LineConsumer lines)
-        throws IOException, InterruptedException {
-      boolean[] empty = {true};
-      InputProfile profile = new InputProfile(file.toString());
-      IngestClient.readLines(
-          contents.get(file),
-          (line, number) -> {
-            empty[0] = false;
-            profile.add(line);
-            lines.accept(input.namesSource() ? inSource(line, file, number) : line, number);
-          });
-      if (empty[0]) {
-        throw new BadInputException(
-            file + ":1: the file is empty; expected one mention on each line");
-      }
-      if (input.isProfiled(contents.get(file))) {
-        profile.reportTo(notes);
-      }
-    }
-
-    private byte[] inSource(byte[] line, Path file, long number) {
-      try {
-        return MentionJson.toBytes(input.inSource(MentionJson.parse(line, 0, line.length)));
-      } catch (BadInputException e) {
-        throw new BadInputException(file + ":" + number + ": " + e.getMessage());
-      }
-    }
+    return files.stream().filter(file -> input.formatOf(file).isPresent()).toList();
   }
 }

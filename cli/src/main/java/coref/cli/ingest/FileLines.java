@@ -1,0 +1,107 @@
+package coref.cli.ingest;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.batch.options.InputOptions;
+import coref.batch.profile.InputProfile;
+import coref.batch.tables.TableMentionReader;
+import coref.inference.batch.InputFile;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+import coref.server.client.CorefClient;
+import coref.server.client.IngestClient;
+import java.io.IOException;
+import java.util.HashSet;
+import java.util.Set;
+import java.util.function.Consumer;
+import java.util.function.IntConsumer;
+
+/** One reading of the files, as the lines that are sent. */
+final class FileLines implements IngestClient.LineFormat {
+  private static final ObjectMapper JSON = new ObjectMapper();
+
+  private final InputOptions input;
+  private final MentionLines mentions;
+  private final Rejects rejects;
+  private final Consumer<String> notes;
+  private final TableIdCheck ids;
+  private final Set<InputFile> replacing = new HashSet<>();
+  private IntConsumer progress = number -> {};
+  private int begun;
+
+  /**
+   * @param rejects null if a bad line is to be refused
+   * @param notes tell the user how the files were read
+   * @param ids is given the rows of tables, unless it is null
+   */
+  FileLines(
+      InputOptions input,
+      CorefClient client,
+      Rejects rejects,
+      Consumer<String> notes,
+      TableIdCheck ids) {
+    this.input = input;
+    this.mentions = new MentionLines(input, client, rejects);
+    this.rejects = rejects;
+    this.notes = notes;
+    this.ids = ids;
+  }
+
+  /** Tells of each file that is begun, counted from 1. */
+  void onFile(IntConsumer listener) {
+    progress = listener;
+  }
+
+  @Override
+  public boolean isReplacing(InputFile file) {
+    return replacing.contains(file);
+  }
+
+  @Override
+  public void read(InputFile file, IngestClient.LineConsumer lines)
+      throws IOException, InterruptedException {
+    progress.accept(++begun);
+    if (input.formatOf(file).isEmpty()) {
+      readNdjson(file, lines);
+      return;
+    }
+    Consumer<Mention> rows = ids == null ? row -> {} : ids.rowsOf(file);
+    try (TableMentionReader table = input.open(file, notes)) {
+      if (rejects != null) {
+        table.onRowLeftOut(
+            (cells, reason) ->
+                rejects.add(
+                    file.toString(), table.number(), reason, JSON.writeValueAsBytes(cells)));
+      }
+      if (!table.hasRevisions()) {
+        replacing.add(file);
+      }
+      while (table.next()) {
+        rows.accept(table.mention());
+        lines.accept(table.line(), table.number());
+      }
+    }
+  }
+
+  private void readNdjson(InputFile file, IngestClient.LineConsumer lines)
+      throws IOException, InterruptedException {
+    boolean[] empty = {true};
+    String name = file.toString();
+    InputProfile profile = new InputProfile(name);
+    IngestClient.readLines(
+        file,
+        (line, number) -> {
+          empty[0] = false;
+          for (byte[] mention : mentions.of(name, number, line)) {
+            profile.add(mention);
+            lines.accept(mention, number);
+          }
+        });
+    if (empty[0] && !file.inFolder()) {
+      throw new BadInputException(
+          file + ":1: the file is empty; expected one mention on each line");
+    }
+    if (input.isProfiled(file)) {
+      profile.reportTo(notes);
+    }
+  }
+}

@@ -1,0 +1,57 @@
+package coref.cli.ingest;
+
+import coref.cli.options.OptionChecks;
+import coref.inference.batch.InputFile;
+import coref.inference.batch.LocalFile;
+import coref.model.mentions.BadInputException;
+import coref.store.base.StagedSurvey;
+import java.util.regex.Pattern;
+import picocli.CommandLine.Option;
+
+/** Which of the input this client sends, if there are several clients. */
+final class InputPart {
+  private static final Pattern NUMBER = Pattern.compile("[0-9]{1,18}");
+
+  @Option(
+      names = "--part",
+      required = true,
+      paramLabel = "I",
+      description =
+          "Which client this is, counted from 0. The clients divide a folder's files. With --base, each may name its own files.")
+  int index;
+
+  @Option(
+      names = "--parts",
+      required = true,
+      paramLabel = "N",
+      description = "How many clients each send a part. Start those of a base together.")
+  int count;
+
+  void check() {
+    OptionChecks.check("--parts", count, 1, StagedSurvey.MAX_PARTS);
+    OptionChecks.check("--part", index, 0, count - 1);
+  }
+
+  /** Refuses an input that could be this client's own as well as that of all. */
+  boolean takes(InputFile file, boolean base) {
+    if (!file.inFolder() && !base) {
+      throw new BadInputException(
+          file
+              + ": --part divides a folder's files; name the folder, or add --base if this file is this client's own part of a base");
+    }
+    if (file.inFolder() && base && count > 1 && file instanceof LocalFile) {
+      throw new BadInputException(
+          "With --base and --parts, a local folder could be this client's own or that of all. Name this client's own files, as in FOLDER/*.");
+    }
+    return !file.inFolder() || partOf(file.shortName()) == index;
+  }
+
+  /**
+   * Depends on the name alone, so that clients agree even if a file arrives between their listings.
+   * Numbers count by their values, which spreads numbered files evenly.
+   */
+  private int partOf(String name) {
+    long numbers = NUMBER.matcher(name).results().mapToLong(n -> Long.parseLong(n.group())).sum();
+    return Math.floorMod(numbers + NUMBER.matcher(name).replaceAll("").hashCode(), count);
+  }
+}

@@ -1,0 +1,20 @@
+# Feeds: rejects, filings, and where mentions are read from
+
+## The problem
+
+Trying the product as a user showed that `ingest` refused a folder that `resolve` read, that Kafka and S3 needed the user's own code, and that one bad line would block such code for ever.
+
+## Decisions
+
+The alternatives in this section were reasoned about, and not built.
+
+**The client finds bad lines.** A parameter that makes the gateway skip them would save the client one parse. But a 200 would no longer mean that every line is stored, and rows of tables and overlong lines have to be judged by the client anyway.
+With `--rejects` the first reading of the files is dropped, since no line can stop the others.
+
+**The rejects file is appended to, and skips entries that it has.** Replacing it would lose the rejects of a stream's earlier runs. Appending alone would double those between the last commit and a crash.
+
+**A filing is looked for only after a line has failed as a mention.** So the gateway does no further work for an ordinary line, and every line that was a mention stays one. A filing pays for the failed parse.
+Its other fields go under `_filing`: as fields of the mention they would be evidence, and dropping them would lose data.
+
+**Clients divide a folder by the files' names.** Taking every Nth file of the listing is more even, but a file that arrives between two clients' listings shifts the others, and some are then sent by nobody.
+A plain hash leaves about a third of N clients idle on N files, so the numbers in a name are added to the hash of the rest.

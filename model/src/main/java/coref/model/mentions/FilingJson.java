@@ -1,0 +1,132 @@
+package coref.model.mentions;
+
+import static java.nio.charset.StandardCharsets.ISO_8859_1;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.core.JsonParser;
+import com.fasterxml.jackson.core.JsonToken;
+import com.fasterxml.jackson.core.io.JsonStringEncoder;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.nio.ByteBuffer;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.StringJoiner;
+
+/**
+ * A whole filing as one line of JSON: an object with a list "mentions", and without a name. No
+ * mention lacks a name, so no line is both.
+ */
+public final class FilingJson {
+  /** Each mention gets a copy of the filing's fields, so a short line could fill the memory. */
+  private static final int MAX_GROWTH = 16;
+
+  private static final List<String> INHERITED = List.of(Mention.DATE, "revision");
+
+  /** Holds the filing's other fields. Its first character keeps them out of the evidence. */
+  private static final String OTHER_FIELDS = "_filing";
+
+  private FilingJson() {}
+
+  /**
+   * The mentions of a filing, or nothing if the line is none. Most other lines are not parsed.
+   *
+   * @throws BadInputException if the filing or any of its mentions is bad
+   */
+  public static Optional<List<Mention>> parse(byte[] line, int from, int length) {
+    if (!new String(line, from, length, ISO_8859_1).contains("mentions\"")) {
+      return Optional.empty();
+    }
+    Map<String, String> fields;
+    try (JsonParser json =
+        MentionJson.parserAtStartOf(
+            UTF_8.newDecoder().decode(ByteBuffer.wrap(line, from, length)).toString())) {
+      fields = json.isExpectedStartObjectToken() ? fields(json) : Map.of();
+      if (json.nextToken() != null
+          || !fields.getOrDefault("mentions", "").startsWith("[")
+          || fields.keySet().stream().anyMatch(key -> key.strip().equalsIgnoreCase("name"))) {
+        return Optional.empty();
+      }
+    } catch (IOException broken) {
+      return Optional.empty(); // Reading it as a mention names the fault.
+    }
+    try {
+      return Optional.of(mentions(fields, (long) MAX_GROWTH * length));
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+
+  private static List<Mention> mentions(Map<String, String> filing, long maxBytes)
+      throws IOException {
+    String list = filing.remove("mentions");
+    String doc = doc(filing.remove(filing.containsKey("doc") ? "doc" : "id"));
+    Map<String, String> shared = new LinkedHashMap<>(filing);
+    shared.keySet().retainAll(INHERITED);
+    filing.keySet().removeAll(INHERITED);
+    shared.put("doc", quoted(doc));
+    if (!filing.isEmpty()) {
+      shared.put(OTHER_FIELDS, object(filing));
+    }
+    List<Mention> mentions = new ArrayList<>();
+    try (JsonParser json = MentionJson.parserAtStartOf(list)) {
+      for (long bytes = 0; json.nextToken() != JsonToken.END_ARRAY; ) {
+        if (!json.isExpectedStartObjectToken()) {
+          throw new BadInputException("it is not a JSON object; give it a type and a name");
+        }
+        Map<String, String> own = fields(json);
+        own.putIfAbsent("id", quoted(doc + "#" + (mentions.size() + 1)));
+        shared.forEach(own::putIfAbsent);
+        byte[] line = MentionJson.unicode(object(own), "mentions").getBytes(UTF_8);
+        bytes += line.length;
+        mentions.add(parseMention(line, bytes > maxBytes));
+      }
+    } catch (BadInputException e) {
+      throw new BadInputException(
+          "mention %d of the filing: %s".formatted(mentions.size() + 1, e.getMessage()));
+    }
+    return mentions;
+  }
+
+  private static Mention parseMention(byte[] line, boolean hasGrownTooMuch) {
+    if (hasGrownTooMuch || line.length > LineReader.MAX_LINE_BYTES) {
+      throw new BadInputException(
+          "the filing's own fields are too long to be kept with each mention; remove the longest");
+    }
+    return MentionJson.parse(line, 0, line.length);
+  }
+
+  private static String doc(String value) throws IOException {
+    try (JsonParser json = MentionJson.parserAtStartOf(value == null ? "\"\"" : value)) {
+      String doc = MentionJson.stringOrInteger(json, "doc");
+      if (doc.isBlank()) {
+        throw new BadInputException("\"doc\" is missing or empty; every filing needs one");
+      }
+      return doc;
+    }
+  }
+
+  /** The fields that are not null, as JSON text by name. */
+  private static Map<String, String> fields(JsonParser json) throws IOException {
+    Map<String, String> fields = new LinkedHashMap<>();
+    for (String key; (key = json.nextFieldName()) != null; ) {
+      if (json.nextToken() != JsonToken.VALUE_NULL) {
+        fields.put(key, MentionJson.copy(json));
+      }
+    }
+    return fields;
+  }
+
+  private static String object(Map<String, String> fields) {
+    StringJoiner object = new StringJoiner(",", "{", "}");
+    fields.forEach((key, value) -> object.add(quoted(key) + ":" + value));
+    return object.toString();
+  }
+
+  private static String quoted(String text) {
+    return '"' + new String(JsonStringEncoder.getInstance().quoteAsString(text)) + '"';
+  }
+}
