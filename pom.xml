@@ -23,6 +23,7 @@
     <module>cluster</module>
     <module>server</module>
     <module>batch</module>
+    <module>feeds</module>
     <module>tools</module>
     <module>cli</module>
   </modules>

@@ -91,19 +91,19 @@ def free_port() -> int:
         return probe.getsockname()[1]
 
 
+def is_listening(process: subprocess.Popen[bytes], port: int) -> bool:
+    assert process.poll() is None, f"{process.args!r} has ended"
+    with socket.socket() as probe:
+        return probe.connect_ex(("127.0.0.1", port)) == 0
+
+
 @contextmanager
 def daemon(port: int, *command: object) -> Iterator[None]:
     """Runs another project's server, which is to listen on this port."""
-
-    def listens() -> bool:
-        assert process.poll() is None, f"{command[0]} has ended"
-        with socket.socket() as probe:
-            return probe.connect_ex(("127.0.0.1", port)) == 0
-
     # In a group of its own, since Apache signals its whole group when it stops.
     with subprocess.Popen([str(part) for part in command], start_new_session=True) as process:
         try:
-            eventually(listens)
+            eventually(lambda: is_listening(process, port))
             yield
         finally:
             process.terminate()

@@ -22,6 +22,11 @@
     </dependency>
     <dependency>
       <groupId>coref</groupId>
+      <artifactId>coref-feeds</artifactId>
+      <version>${project.version}</version>
+    </dependency>
+    <dependency>
+      <groupId>coref</groupId>
       <artifactId>coref-batch</artifactId>
       <version>${project.version}</version>
     </dependency>

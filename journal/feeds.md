@@ -16,5 +16,10 @@ With `--rejects` the first reading of the files is dropped, since no line can st
 **A filing is looked for only after a line has failed as a mention.** So the gateway does no further work for an ordinary line, and every line that was a mention stays one. A filing pays for the failed parse.
 Its other fields go under `_filing`: as fields of the mention they would be evidence, and dropping them would lose data.
 
+**Kafka is read in windows.** The client polls and sends for up to two seconds, waits for every acknowledgement, syncs the rejects, and commits its positions. Tracking offsets for each request would avoid that wait, but needs its own bookkeeping across rebalances.
+`auto.offset.reset` is `none`, since `earliest` silently passes over records that have expired unread. `--until-end` looks at the whole group's commits, since a member that has no partitions yet would think that it is done.
+
+**An S3 object is an `InputFile`,** so every format, the checks and the base load work on it unchanged. Hadoop's S3A would have needed an SDK of 686 MB. Each request names the listed ETag, so that a resumed download cannot join two versions.
+
 **Clients divide a folder by the files' names.** Taking every Nth file of the listing is more even, but a file that arrives between two clients' listings shifts the others, and some are then sent by nobody.
 A plain hash leaves about a third of N clients idle on N files, so the numbers in a name are added to the hash of the rest.

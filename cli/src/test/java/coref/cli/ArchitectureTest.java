@@ -37,7 +37,7 @@ final class ArchitectureTest {
 
   private static final Pattern USE =
       Pattern.compile(
-          "^import (?:static )?(?:coref\\.(\\w+)|org\\.apache\\.(spark|bookkeeper|zookeeper|curator))\\.",
+          "^import (?:static )?(?:coref\\.(\\w+)|org\\.apache\\.(spark|bookkeeper|zookeeper|curator|kafka))\\.",
           Pattern.MULTILINE);
 
   private static final JavaClasses CLASSES =
@@ -57,8 +57,9 @@ final class ArchitectureTest {
     "cluster,     model inference store distributor cluster bookkeeper zookeeper curator",
     "server,      model inference store query distributor cluster server curator",
     "batch,       model inference store spark batch",
+    "feeds,       model inference feeds kafka",
     "tools,       model inference store cluster server tools",
-    "cli,         model inference store query distributor cluster server batch tools cli curator",
+    "cli,         model inference store query distributor cluster server batch feeds tools cli curator",
   })
   void aModuleUsesOnlyWhatIsAboveIt(String module, String allowed) throws IOException {
     List<String> used = new ArrayList<>();
@@ -74,8 +75,13 @@ final class ArchitectureTest {
 
   /** The clusters of this module's tests run on its class path. */
   @Test
-  void noModuleBringsSparkOrScalaAlong() {
-    assertThat(List.of("/org/apache/spark/SparkConf.class", "/scala/Option.class"))
+  void noModuleBringsSparkKafkaOrS3Along() {
+    assertThat(
+            List.of(
+                "/org/apache/spark/SparkConf.class",
+                "/scala/Option.class",
+                "/org/apache/kafka/common/Uuid.class",
+                "/software/amazon/awssdk/core/SdkClient.class"))
         .allMatch(name -> Main.class.getResource(name) == null);
   }
 

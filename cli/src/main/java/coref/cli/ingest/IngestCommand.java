@@ -2,12 +2,15 @@ package coref.cli.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.options.InputOptions;
+import coref.batch.options.LocalPaths;
 import coref.batch.output.AtomicOutputFile;
 import coref.batch.output.ProgressReporter;
 import coref.batch.tables.NamedFile;
 import coref.cli.client.StatusCommand;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
+import coref.feeds.kafka.TopicReader;
+import coref.feeds.s3.S3Store;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
 import coref.model.mentions.BadInputException;
@@ -34,26 +37,33 @@ import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
 import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Model.OptionSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Parameters;
 import picocli.CommandLine.Spec;
 
-@Command(name = "ingest", description = "Sends files of mentions to a running service.")
+@Command(
+    name = "ingest",
+    description = "Sends mentions from files, S3 or Kafka to a running service.")
 public final class IngestCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(5);
 
   /** About 200,000 mentions. A smaller load is one epoch, which needs no refit either. */
   private static final long MIN_BASE_BYTES = 64 << 20;
 
+  private static final Set<String> FILE_OPTIONS = Set.of("--base", "--part", "--no-check");
+
   @Spec CommandSpec spec;
   @Mixin ClientOptions service;
   @Mixin InputOptions input;
+  @Mixin TopicIngest kafka;
 
   @Parameters(
       arity = "1..*",
       paramLabel = "FILE",
-      description = InputOptions.FILES + " Or a folder of them.")
-  List<Path> names;
+      description =
+          InputOptions.FILES + " Or a folder of them, s3://BUCKET/PATH, or kafka://BROKER/TOPIC.")
+  List<String> names;
 
   // Keeps one bad line from holding up a feed. Off, since no line may be left out unasked. Turn it
   // on for a feed that runs unattended, and watch the file. See journal/feeds.md.
@@ -120,7 +130,10 @@ public final class IngestCommand implements Callable<Integer> {
     }
     int requests = parallel == null ? Math.max(4, 2 * service.urls.size() / parts()) : parallel;
     OptionChecks.check("--parallel", requests, 1, 4096);
-    listFiles();
+    requireFittingOptions();
+    if (!readsTopic()) {
+      listFiles();
+    }
     CorefClient client = service.client(TIMEOUT);
     IngestClient ingestClient = new IngestClient(client, requests);
     PrintWriter out = spec.commandLine().getOut();
@@ -128,7 +141,10 @@ public final class IngestCommand implements Callable<Integer> {
       long conflicts;
       try (RejectsFile opened = openRejects()) {
         rejects = opened;
-        conflicts = sendFiles(client, ingestClient, progress);
+        conflicts =
+            readsTopic()
+                ? sendTopic(client, ingestClient, progress)
+                : sendFiles(client, ingestClient, progress);
       }
       out.println(ingestClient.acknowledged() + " mentions acknowledged.");
       if (rejects != null) {
@@ -141,10 +157,42 @@ public final class IngestCommand implements Callable<Integer> {
     return 0;
   }
 
+  private boolean readsTopic() {
+    return names.stream().anyMatch(name -> name.startsWith(TopicIngest.SCHEME));
+  }
+
+  /** An option that would change nothing is a mistake. */
+  private void requireFittingOptions() {
+    if (readsTopic() && names.size() > 1) {
+      throw new BadInputException("A topic has to be the only input; run a command for each.");
+    }
+    for (OptionSpec option : spec.commandLine().getParseResult().matchedOptions()) {
+      String name = option.longestName();
+      boolean forFiles =
+          FILE_OPTIONS.contains(name) || (isOptionOf("input", name) && !name.equals("--source"));
+      if (readsTopic() ? forFiles : isOptionOf("kafka", name)) {
+        throw new BadInputException(
+            "%s is not for %s; leave it out.".formatted(name, readsTopic() ? "a topic" : "files"));
+      }
+    }
+  }
+
+  private boolean isOptionOf(String mixin, String name) {
+    return spec.mixins().get(mixin).findOption(name) != null;
+  }
+
   private void listFiles() throws IOException {
     Set<InputFile> all = new LinkedHashSet<>();
-    for (Path name : names) {
-      all.addAll(LocalFile.list(name));
+    for (String name : names) {
+      if (name.startsWith(S3Store.SCHEME)) {
+        all.addAll(S3Store.list(name));
+      } else if (LocalPaths.isUrl(name)) {
+        throw new BadInputException(
+            name
+                + " is a URL that cannot be read; expected a path, s3://BUCKET/PATH or kafka://BROKER/TOPIC.");
+      } else {
+        all.addAll(LocalFile.list(Path.of(name)));
+      }
     }
     all.stream().filter(file -> part == null || part.takes(file, base)).forEach(files::add);
     if (files.size() < all.size()) {
@@ -185,6 +233,24 @@ public final class IngestCommand implements Callable<Integer> {
       send(client, ingestClient, baseClient);
       return conflicts;
     }
+  }
+
+  /** The same for a topic. */
+  private long sendTopic(CorefClient client, IngestClient ingestClient, ProgressReporter progress)
+      throws IOException, InterruptedException {
+    kafka.untilEnd |= await;
+    long conflicts = conflicts(client);
+    progress.setActivity("connecting to Kafka");
+    try (TopicReader topic = kafka.open(names.get(0), service.retryTimeout(TIMEOUT))) {
+      progress.setActivity(() -> progressOf(ingestClient));
+      kafka.send(
+          topic,
+          new MentionLines(input, client, rejects),
+          rejects,
+          ingestClient,
+          lag -> position = ", " + lag + " records behind");
+    }
+    return conflicts;
   }
 
   private long conflicts(CorefClient client) throws IOException, InterruptedException {
@@ -297,9 +363,10 @@ public final class IngestCommand implements Callable<Integer> {
     }
   }
 
-  /** Other clients cause conflicts too. A pipe that was not copied cannot be read again. */
+  /** Other clients cause conflicts too. A topic, or an uncopied pipe, cannot be read again. */
   private boolean mayBeOurs(CorefClient client) throws IOException, InterruptedException {
-    return files.stream().anyMatch(file -> file.size() == InputFile.UNKNOWN_SIZE)
+    return readsTopic()
+        || files.stream().anyMatch(file -> file.size() == InputFile.UNKNOWN_SIZE)
         || ListedConflicts.mayConcern(files, silentLines(client), client);
   }
 

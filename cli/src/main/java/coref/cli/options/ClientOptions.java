@@ -28,11 +28,11 @@ public final class ClientOptions {
 
   /** A client with this timeout, unless the user has asked for another. */
   public CorefClient client(Duration timeout) {
-    return new CorefClient(
-        urls,
-        token(),
-        retrySeconds == null ? timeout : Duration.ofSeconds(retrySeconds),
-        System.err::println);
+    return new CorefClient(urls, token(), retryTimeout(timeout), System.err::println);
+  }
+
+  public Duration retryTimeout(Duration byDefault) {
+    return retrySeconds == null ? byDefault : Duration.ofSeconds(retrySeconds);
   }
 
   public static String token() {

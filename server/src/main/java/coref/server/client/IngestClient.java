@@ -17,6 +17,7 @@ import java.util.List;
 import java.util.Set;
 import java.util.concurrent.ConcurrentHashMap;
 import java.util.concurrent.atomic.AtomicLong;
+import java.util.function.BooleanSupplier;
 import java.util.zip.ZipException;
 
 /** Sends files of mentions, and can then wait until a settled snapshot holds them. */
@@ -44,6 +45,11 @@ public final class IngestClient {
   /** Takes a line, with the number by which a message names its place in the file. */
   public interface LineConsumer {
     void accept(byte[] line, long number) throws IOException, InterruptedException;
+  }
+
+  /** Gives lines, one after another. */
+  public interface LineSource {
+    void read(LineConsumer lines) throws IOException, InterruptedException;
   }
 
   interface BatchConsumer {
@@ -114,6 +120,11 @@ public final class IngestClient {
     send(batchesOf(files, format));
   }
 
+  /** Returns once all of these lines are acknowledged. Messages call them by the name. */
+  public void send(String name, LineSource lines) throws IOException, InterruptedException {
+    send(batchesOf(name, lines, () -> false));
+  }
+
   void send(BatchSource batches) throws IOException, InterruptedException {
     if (repeat == null) {
       salvagedBefore = lastSalvage();
@@ -152,22 +163,28 @@ public final class IngestClient {
   private static BatchSource batchesOf(List<InputFile> files, LineFormat format) {
     return batches -> {
       for (InputFile file : files) {
-        IngestBatch[] filling = {null};
-        format.read(
-            file,
-            (line, number) -> {
-              if (filling[0] == null) {
-                filling[0] = new IngestBatch(format.isReplacing(file));
-              }
-              filling[0].add(file, number, line);
-              if (filling[0].isFull()) {
-                batches.accept(filling[0]);
-                filling[0] = null;
-              }
-            });
-        if (filling[0] != null) {
-          batches.accept(filling[0]);
-        }
+        batchesOf(file, lines -> format.read(file, lines), () -> format.isReplacing(file))
+            .forEach(batches);
+      }
+    };
+  }
+
+  private static BatchSource batchesOf(Object origin, LineSource lines, BooleanSupplier replacing) {
+    return batches -> {
+      IngestBatch[] filling = {null};
+      lines.read(
+          (line, number) -> {
+            if (filling[0] == null) {
+              filling[0] = new IngestBatch(replacing.getAsBoolean());
+            }
+            filling[0].add(origin, number, line);
+            if (filling[0].isFull()) {
+              batches.accept(filling[0]);
+              filling[0] = null;
+            }
+          });
+      if (filling[0] != null) {
+        batches.accept(filling[0]);
       }
     };
   }

@@ -1,0 +1,121 @@
+"""`coref ingest kafka://...`, from a real broker."""
+
+import json
+import os
+import subprocess
+import time
+from collections.abc import Iterator
+from contextlib import ExitStack
+from pathlib import Path
+
+import pytest
+from broker import Broker
+from confluent_kafka import Producer, TopicPartition
+from coref import Client
+from feeding import entries, ids_of, person
+from running import ENVIRONMENT, LAUNCHER, Service, coref, eventually, free_port, is_listening
+
+STREAM_MENTIONS = int(os.environ.get("COREF_STREAM_MENTIONS", 8000))
+
+
+@pytest.fixture(scope="module")
+def broker(tmp_path_factory: pytest.TempPathFactory) -> Iterator[Broker]:
+    running = Broker(tmp_path_factory.mktemp("kafka"))
+    try:
+        running.start()
+        yield running
+    finally:
+        running.kill()
+
+
+def test_a_bad_record_stops_the_feed_unless_it_is_kept(
+    broker: Broker, service: Service, client: Client, tmp_path: Path
+):
+    ingest = ["ingest", broker.create("mixed"), "--group", "mixed", "--source", "mixed", "--wait"]
+    filing = json.dumps({"doc": "f", "mentions": [{"type": "person", "name": "Ann Quill"}]})
+    for value, compression in (person("a"), "zstd"), ("{" * 500, "lz4"), (None, "none"), (filing, "snappy"):
+        broker.produce("mixed", [value and value + " " * 500], compression)
+    undone = Producer(broker.settings | {"transactional.id": "undone"})
+    undone.init_transactions()
+    undone.begin_transaction()
+    undone.produce("mixed", person("aborted"))
+    undone.flush()
+    undone.abort_transaction()
+
+    assert "mixed/0:1: broken JSON" in service.run(*ingest, expect=2).stderr
+    assert broker.committed("mixed") <= 1
+    service.run(*ingest, "--rejects", tmp_path / "bad")
+
+    assert ids_of(client, "mixed") == ["mixed:a", "mixed:f#1"]
+    assert [entry["line"] for entry in entries(tmp_path / "bad")] == [1, 2]
+
+    broker.produce("mixed", [person("expired"), person("after")])
+    for deletion in broker.admin.delete_records([TopicPartition("mixed", 0, 7)]).values():
+        deletion.result()
+    assert "no longer has the records" in service.run(*ingest, expect=1).stderr
+
+
+def test_tls_and_sasl_are_set_in_a_file(broker: Broker, service: Service, client: Client, tmp_path: Path):
+    broker.create("secure")
+    broker.produce("secure", [json.dumps(json.loads(person("secure-1")), indent=2)])
+    address, file = f"kafka://127.0.0.1:{broker.secure_port}/secure", tmp_path / "client.properties"
+    options = ["--kafka-properties", file, "--wait"]
+
+    file.write_text(broker.client_properties("wrong"))
+    assert "Authentication failed" in service.run("ingest", address, *options, expect=1).stderr
+    file.write_text(broker.client_properties("right"))
+    assert "no such topic" in service.run("ingest", address + "-typo", *options, expect=2).stderr
+    service.run("ingest", address, *options)
+
+    assert ids_of(client, "secure") == ["secure-1"]
+
+
+def test_nothing_is_lost_or_doubled_when_the_service_the_consumer_and_the_broker_are_killed(
+    broker: Broker, tmp_path: Path
+):
+    coref("generate", "--mentions", STREAM_MENTIONS, "--out", tmp_path / "corpus")
+    records = (tmp_path / "corpus/base.ndjson").read_text().splitlines()
+    bad = [f"bad {i}" for i in range(0, len(records), 100)]
+    records[::100] = bad
+    quarter = len(records) // 4
+    port, token = free_port(), os.urandom(16).hex()
+    service = Service(f"http://127.0.0.1:{port}", token)
+    ingest = ["ingest", broker.create("stream", 3), "--group", "stream", "--rejects", tmp_path / "bad"]
+
+    with ExitStack() as processes:
+
+        def start(*arguments: object) -> subprocess.Popen:
+            environment = ENVIRONMENT | {"COREF_URL": service.url, "COREF_TOKEN": token}
+            process = processes.enter_context(subprocess.Popen([LAUNCHER, *map(str, arguments)], env=environment))
+            processes.callback(process.kill)
+            return process
+
+        def serve() -> subprocess.Popen:
+            process = start("serve", "--dir", tmp_path / "data", "--port", port, "--idle-search", "off")
+            eventually(lambda: is_listening(process, port))
+            return process
+
+        server, consumer = serve(), start(*ingest)
+        broker.produce("stream", records[:quarter])
+        eventually(lambda: broker.committed("stream") > 0)
+        server.kill()
+        server.wait()
+        broker.produce("stream", records[quarter : 2 * quarter])
+        time.sleep(6)  # Kafka's client would have committed by itself after five seconds.
+        assert broker.committed("stream") <= quarter
+        consumer.kill()
+
+        server, consumer = serve(), start(*ingest)
+        eventually(lambda: broker.committed("stream") > quarter)
+        broker.produce("stream", records[2 * quarter : 3 * quarter])
+        broker.kill()
+        broker.start()
+        broker.produce("stream", records[3 * quarter :])
+        eventually(lambda: broker.committed("stream") == len(records))
+        consumer.kill()
+        assert sorted(entry["text"] for entry in entries(tmp_path / "bad")) == sorted(bad)
+
+        client = Client(service.url, token)
+        expected = sorted(json.loads(record)["id"] for record in records if record.startswith("{"))
+        client.ingest([json.loads(records[1])], wait=True)
+        assert ids_of(client, "") == expected

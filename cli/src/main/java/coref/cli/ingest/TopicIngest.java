@@ -1,0 +1,119 @@
+package coref.cli.ingest;
+
+import coref.feeds.kafka.TopicReader;
+import coref.inference.batch.LocalFile;
+import coref.model.mentions.BadInputException;
+import coref.server.client.IngestClient;
+import java.io.IOException;
+import java.io.InputStream;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.util.Properties;
+import java.util.function.LongConsumer;
+import picocli.CommandLine.Option;
+
+/**
+ * Sends the records of a Kafka topic, a window at a time. A window's offsets are committed once its
+ * mentions are acknowledged and its rejects are on disk. After a crash the window is sent again,
+ * which changes nothing.
+ */
+final class TopicIngest {
+  static final String SCHEME = "kafka://";
+
+  /** The requests under way drain at the end of each window, so it is not short. */
+  private static final Duration MAX_WINDOW = Duration.ofSeconds(2);
+
+  @Option(
+      names = "--group",
+      paramLabel = "NAME",
+      description =
+          "Kafka's consumer group, whose members divide the topic. Each service needs its own. Default: coref.")
+  String group;
+
+  @Option(
+      names = "--kafka-properties",
+      paramLabel = "FILE",
+      description = "Settings of Kafka's client, such as those for TLS and SASL.")
+  Path propertiesFile;
+
+  // Lets a scheduled job drain a topic. Off, since a stream has no end. Turn it on if something is
+  // to run afterwards. It changes no speed. See journal/feeds.md.
+  @Option(
+      names = "--until-end",
+      description = "Returns once all that the topic holds now is acknowledged. --wait implies it.")
+  boolean untilEnd;
+
+  TopicReader open(String address, Duration timeout) throws IOException {
+    Properties settings = new Properties();
+    settings.put("group.id", "coref");
+    if (propertiesFile != null) {
+      try (InputStream in = LocalFile.of(propertiesFile).open(0)) {
+        settings.load(in);
+      }
+    }
+    if (group != null) {
+      settings.put("group.id", group);
+    }
+    return TopicReader.open(address, settings, timeout);
+  }
+
+  /**
+   * @param rejects where {@code mentions} puts bad records, or null
+   * @param lag is told how many records wait
+   */
+  void send(
+      TopicReader topic,
+      MentionLines mentions,
+      RejectsFile rejects,
+      IngestClient client,
+      LongConsumer lag)
+      throws IOException, InterruptedException {
+    do {
+      try {
+        client.send("the records being sent", lines -> readWindow(topic, mentions, lines));
+      } catch (BadInputException e) {
+        throw new BadInputException(
+            e.getMessage() + ". The group stays before this record; pass --rejects FILE to go on.");
+      }
+      if (rejects != null) {
+        rejects.sync();
+      }
+      topic.commit();
+      lag.accept(topic.lag());
+    } while (!untilEnd || !topic.isGroupAtEnd());
+  }
+
+  private static void readWindow(
+      TopicReader topic, MentionLines mentions, IngestClient.LineConsumer lines)
+      throws IOException, InterruptedException {
+    TopicReader.RecordConsumer records =
+        (partition, offset, value) -> {
+          if (value == null) {
+            mentions.reject(
+                partition,
+                offset,
+                "the record has no value; to remove a mention, use coref erase",
+                new byte[0]);
+            return;
+          }
+          for (byte[] mention : mentions.checked(partition, offset, value)) {
+            lines.accept(onOneLine(mention), offset);
+          }
+        };
+    long start = System.nanoTime();
+    boolean more;
+    do {
+      more = topic.poll(records);
+    } while (more && System.nanoTime() - start < MAX_WINDOW.toNanos());
+  }
+
+  /** In valid JSON a line break can only be layout. */
+  private static byte[] onOneLine(byte[] json) {
+    for (int i = 0; i < json.length; i++) {
+      if (json[i] == '\n') {
+        json[i] = ' ';
+      }
+    }
+    return json;
+  }
+}

@@ -1,0 +1,2 @@
+/** Objects in S3, or in a store with its API. */
+package coref.feeds.s3;
