@@ -226,9 +226,11 @@ A reader who wrote none of them had about a quarter of an hour, so this is a fir
 | --- | --- | --- | --- | --- | --- | --- |
 | 7401 | 5 | 6 | 36,129 | 15,785 | 103 | No violation. `--seconds` cut off the last four kinds |
 | 7402 | `serve` | 2 | 4,672 | 4,428 | 116 | No violation |
+| 7403 | 4 | 2 | 8,190 | 4,919 | 9 | No violation. The logs from before the loss of power were kept |
 
     checker/check local --seed 7401 $READ --timeout 400 --stream-every 30 --seconds 330 --kinds kill-server,pause-zookeeper-leader,cut-node-of-zookeeper-leader,voter-with-old-disk,purge-and-kill-distributor,power-loss-on-all,voter-with-empty-disk,pause-server,split
     checker/check local --seed 7402 --nodes 1 --mentions 20 --queries 20 --inspect-every 2 --stall 0 --export-every 3600 --kinds purge-and-power-loss,power-loss-on-all
+    checker/check local --seed 7403 $READ --nodes 4 --kinds power-loss-on-all
 
 - Seed 7401 had 243 erasures and 44 revoked tokens. None of 342 queries failed while ZooKeeper's leader was paused. One of 2,171 failed while its node was cut off, so P211 did not quite hold; the cause was not looked for.
 - **Old folders.** `serve` of `66293c16` and of `5c77558f` was killed with 101 mentions published and 200 waiting. The new version had all of them. The 100 that were compared kept their entity ids, and the 300 that were not erased were found by their e-mails.
