@@ -15,7 +15,7 @@ from pathlib import Path
 import pyarrow as pa
 import pyarrow.parquet as pq
 import pytest
-from running import ENVIRONMENT, ROOT, Service, eventually
+from running import ENVIRONMENT, ROOT, Service, eventually, unreachable_url
 
 JDK_ONLY = ("jdk.compiler", "jdk.jartool", "jdk.javadoc", "jdk.jdeps", "jdk.jlink", "jdk.jpackage", "jdk.jshell")
 OFFICERS = ["--type", "person", "--map", "id=ref", "--map", "name=first_name+surname"]
@@ -68,6 +68,17 @@ def test_the_archive_resolves_a_file_in_one_process_and_on_spark(home: Path, bar
     run(*resolve, "--out", "spark.tsv", "--spark", "local[1]", folder=tmp_path, environment=bare)
 
     assert (tmp_path / "here.tsv").read_text() == (tmp_path / "spark.tsv").read_text() != ""
+
+
+def test_the_archive_has_the_clients_of_kafka_and_s3_apart_from_the_service(home: Path, bare: dict[str, str]):
+    assert not [*home.glob("lib/kafka*"), *home.glob("lib/aws*")]
+    with unreachable_url() as url:
+        environment = bare | {"COREF_URL": url, "COREF_TOKEN": "none", "AWS_ENDPOINT_URL_S3": url}
+        environment |= {"AWS_EC2_METADATA_DISABLED": "true", "AWS_REGION": "us-east-1"}
+        environment |= {"AWS_ACCESS_KEY_ID": "none", "AWS_SECRET_ACCESS_KEY": "none"}
+        for address, cause in ("s3://filings/", "Connection refused"), ("kafka://127.0.0.1/no-port", "Invalid url"):
+            done = subprocess.run([home / "coref", "ingest", address], env=environment, capture_output=True, text=True)
+            assert cause in done.stderr
 
 
 def test_nodes_that_run_the_command_of_the_systemd_unit_form_a_cluster(
