@@ -23,3 +23,10 @@ Its other fields go under `_filing`: as fields of the mention they would be evid
 
 **Clients divide a folder by the files' names.** Taking every Nth file of the listing is more even, but a file that arrives between two clients' listings shifts the others, and some are then sent by nobody.
 A plain hash leaves about a third of N clients idle on N files, so the numbers in a name are added to the hash of the rest.
+
+## What went wrong, and what was measured
+
+At first an entry of the rejects was known by all its bytes. The test of a repeated command then found one twice: the reason for too high a revision names a limit that grows with each epoch. The reason is now left out of the comparison.
+
+The aim was 80% of a local file's speed. By the medians in [Feeds](../docs/feeds.md#speed), S3 has 89% and Kafka 96%, but single runs of one source differ by more than that, and the worst pair was 73% for S3.
+The client's CPU time is steadier: `--rejects` by itself adds 2 µs a mention, and S3 or Kafka about 3 more, the loading of their classes included. A distant store, and a prefix of many small objects, were not timed. A client reads one object at a time.
