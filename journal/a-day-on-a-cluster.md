@@ -83,6 +83,22 @@ We chose between the designs by a throwaway **simulation, and timed neither on r
 
 With tasks that vary by 25%, the order gives 1.49 for 1.53. **Eight shards a node are the next thing to try on real machines,** and need only `--shards`. A third holder needs [the replica store](../docs/replica-store.md), and would read from a cold cache.
 
+## Compiling while the node waits
+
+Once a worker has run a large pass, its optimizing compiler gets a twelfth of the core beside a task, and no longer a quarter (`WorkerPriority`). By itself, on top of `046d701d`, which has all of the above. Seed 6122, in turn:
+
+| 24 nodes | before | after |
+| --- | --- | --- |
+| both days, s | 25.7, 22.8, 22.5 | 24.0, 22.5, 21.3 |
+| the first day alone | 13.1, 11.3, 11.4 | 12.4, 11.5, 10.4 |
+| the workers' optimizing compilers, CPU s | 84, not read, 73 | 67, not read, 57 |
+| their tasks, CPU s | 181, not read, 166 | 195, not read, 166 |
+| at barriers | 30, 30, 30% | 31, 32, 32% |
+| queries, p99 in ms | 36, 32, 33 | 36, 31, 32 |
+
+It was faster in each pair, but **the gain is within the runs' range,** and the runs also got faster as they went on. On three nodes of a busy machine, two days took 16.4, 17.1 and 18.4 s before, and 15.0, 15.3 and 22.2 after.
+The work is put off and not saved.
+
 ## What we left, and why
 
 - **Fewer bytes of mail.** The real day sent 2,790 bytes for each mention: 1,030 of entities to be scored, 440 of candidate pairs, 410 for the query index, 240 of text, 240 of look-ups, and 430 of all else.
@@ -90,3 +106,4 @@ With tasks that vary by 25%, the order gives 1.49 for 1.53. **Eight shards a nod
 - **Fewer stages.** The three that settle ids take 0.15 s of a day on 24 nodes, and 1.3 s of 81 on the real machines.
 - **Dividing a task.** On the ordinary corpus the slowest tasks are those of slow nodes, and their CPU times are as usual.
 - **Merging after the publication.** The real days wrote 1,000 to 1,500 bytes a mention, against 660 with ample disk. That is the largest item left, but the merges are what keeps full disks going.
+- **The servers' event loops** took 46 to 72 s in the last runs, beside about 7,000 queries. We suspect their own warm-up, which resumes between two days, and did not check that.

@@ -1,5 +1,7 @@
 # Warm workers, the first day, and queries first
 
+*The compiler now gives way further after a large pass: see [a day on a cluster](a-day-on-a-cluster.md#compiling-while-the-node-waits).*
+
 **The problem.** On 24 nodes with resident workers, the first day after a load cost twice the CPU of the second, and queries had a p99 of 54 ms where Spark's had 40.
 And every stage waits for the slowest node, so one restarted worker slowed the whole next day.
 

@@ -51,6 +51,9 @@ public enum ThreadPriority {
   /** A quarter of the core beside a task, and all of it while the node waits at a barrier. */
   WARM_WORKER_COMPILER(10),
 
+  /** A twelfth of the core beside a task. */
+  BACKGROUND_COMPILER(16),
+
   /** Not the quick compiler, which would starve behind the very code that it has yet to compile. */
   SERVER_COMPILER(6);
 

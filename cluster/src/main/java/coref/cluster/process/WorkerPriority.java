@@ -20,16 +20,28 @@ public final class WorkerPriority {
   /** By then the hot code is compiled. The rest can be while the node waits for others. */
   private static final long WARM_CPU_NANOS = SECONDS.toNanos(25);
 
+  /** Tasks that have taken less have seen too few mentions to get their stages compiled. */
+  private static final long LARGE_PASS_CPU_NANOS = SECONDS.toNanos(6);
+
   private static final OperatingSystemMXBean OS =
       ManagementFactory.getPlatformMXBean(OperatingSystemMXBean.class);
   private static final ThreadLocal<Boolean> APPLIED = ThreadLocal.withInitial(() -> false);
   private static final AtomicBoolean COMPUTING = new AtomicBoolean();
   private static final AtomicBoolean WARM = new AtomicBoolean();
+  private static final AtomicBoolean HAS_RUN_A_PASS = new AtomicBoolean();
 
   private WorkerPriority() {}
 
   public static void applyAtStart() {
     ThreadPriority.NONE.applyToAllThreads(MESSAGE_SLICE);
+  }
+
+  /** Call it when a pass has reached its last stage. Until then more hot code is still to come. */
+  public static void applyAtEndOfPass(long cpuNanosOfAllTasks) {
+    if (cpuNanosOfAllTasks > LARGE_PASS_CPU_NANOS && !HAS_RUN_A_PASS.getAndSet(true)) {
+      WARM.set(true);
+      ThreadPriority.BACKGROUND_COMPILER.applyToCompiler();
+    }
   }
 
   /** Call it before each task. It is cheap when there is nothing to change. */

@@ -72,6 +72,9 @@ final class NodeMachine implements Machine {
   public ShardTask.Result run(ShardTask task, List<StageWrites> earlier, List<Packet> received) {
     warmup.stop();
     WorkerPriority.applyToTaskThread();
+    if (task.stage().waitsForStorage()) {
+      WorkerPriority.applyAtEndOfPass(ThreadPools.cpuNanosWith(mailThread));
+    }
     Future<?> guard = TaskWatchdog.watchThisThread(timer);
     try {
       return task.run(environment, earlier, received);
