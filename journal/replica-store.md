@@ -22,6 +22,20 @@ The options that lost were argued, and not built.
 | The folder | `bookie/blobs/`, as before. A migration moves no byte, and the cases and the checker run unchanged | A folder of its own, with hard links |
 | Sending | One chunk of 512 KiB in flight for each copy, and a hard link for the writer's own. A small file is one round trip, one sync of the file, and a shared sync of the folder | A journal, which writes each byte twice. One file for several segments, which lives as long as the last |
 
+## What it gains
+
+Three local nodes with 256 shards, and six epochs of 400 mentions each, after 8,400. The stores ran in turn, on three seeds. The figures are for one epoch, and CPU is the sum over the nodes. The machine was busy, so the wall times say least.
+
+| | ledgers | replicas |
+| --- | --- | --- |
+| ZooKeeper transactions | 1,949, 1,944, 1,963 | 29, 27, 27 |
+| voters' CPU, s | 2.75, 2.37, 2.35 | 0.56, 0.42, 0.41 |
+| workers' CPU, s | 5.83, 5.08, 4.93 | 4.96, 3.88, 3.98 |
+| bookies' CPU, s | 1.85, 1.92, 1.59 | 2.22, 1.68, 2.18 |
+| wall time, s | 4.07, 3.65, 4.02 | 3.14, 2.58, 2.84 |
+
+The bookies are no cheaper. They take about 1 ms for each copy of a tiny file, which has its own call and its own sync. One call for all of a shard's files is the next thing to try. Large files were not timed.
+
 ## Old bugs in new forms
 
 - A ledger was read entry by entry, so copies that were damaged in different places still gave the file. One checksum for the whole file would have lost that. `CopyMerger` takes each block from the majority, and tries the disputed ones.
@@ -35,7 +49,7 @@ The options that lost were argued, and not built.
 
 ## What has passed
 
-All of it ran once, on four cores of a machine with a load average of 60 to 180. The checker had six nodes, whose servers and workers used only the quick compiler.
+The two `replicas-` cases ran on two seeds, and the rest once, on four cores of a machine with a load average of 60 to 180. The checker had six nodes, whose servers and workers used only the quick compiler.
 
 | test | result |
 | --- | --- |
@@ -44,6 +58,7 @@ All of it ran once, on four cores of a machine with a load average of 60 to 180.
 | `replicas-follow-the-nodes`: 3 to 6 nodes, a drain, a node without a bookie | Holds. The fullest node had 1.01 times the mean, and all 37 files had exactly three copies |
 | 3 to 6 nodes with 150,000 mentions | The first three went from 164 MB to 91 |
 | `one-bit-costs-an-entry`, `emptied-while-draining`, `lost-audit-archive`, `drain-after-a-salvage`, `node-returns-during-salvage` | Hold, on the first version |
+| `index-deletes-segments`, `swapped-disks` | Hold |
 | `former-bookie` | Judges nothing, since the node has deleted what moved away |
 | The checker, seed 1: `empty-disk`, `two-empty-disks`, `old-disk`, `most-disks-old`, `corrupt-segments`, `corrupt-segments-in-use`, `lose-all-segments`, `power-loss-on-all`, `power-loss-while-refilling`, `derived-ledgers-lost`, `record-ledgers-away`, `full-disk`, `purge-while-node-away`, `salvage-one-shard` | **Failed** in `progress`, twice. The other 27 groups passed, with 103,835 mentions acknowledged. One failure is the bug of the list, above. The other is open: see below |
 | The checker, seed 1, after that fix: `salvage-one-shard` | No violation |
@@ -58,7 +73,7 @@ So the machine is the likely cause, but the ledger store was not run beside it t
 
 ## What remains before it is the default
 
-1. Repeat both long runs of the checker on the final code and a quiet machine. Run its other faults of disks, power and purges, above all `swapped-disks`, `foreign-disk`, `damaged-files`, `corrupt-bookie`, `slow-disk`, `gone-from-nearly-full-disks`, `salvage-three-bookies` and `upgrade-under-kills`. Run the rest of `cases/run loss`, and `acceptance/test`.
+1. Repeat both long runs of the checker on the final code and a quiet machine. Run its other faults of disks, power and purges, above all `foreign-disk`, `damaged-files`, `corrupt-bookie`, `slow-disk`, `gone-from-nearly-full-disks`, `salvage-three-bookies` and `upgrade-under-kills`. Run the rest of `cases/run loss`, and `acceptance/test`.
 2. Have someone who did not write it try to lose data with it.
 3. Migrate a cluster of an older release, and a large one. Only a small one of this version was tried. Make `FolderFormat` keep every build without this store off a switched folder, whose bookie would delete all its files.
 4. Try more than 32 nodes, where models are relayed. That has only run in the simulation.
