@@ -4,13 +4,14 @@ import subprocess
 from collections.abc import Iterable
 from pathlib import Path
 
-from confluent_kafka import ConsumerGroupTopicPartitions, Producer
+from confluent_kafka import ConsumerGroupTopicPartitions, KafkaError, Producer
 from confluent_kafka.admin import AdminClient, NewTopic
 from running import eventually, free_port, is_listening
 
 JAVA = ["java", "-Xmx512m", "-XX:TieredStopAtLevel=1", "-XX:+UseSerialGC"]
 JAVA += ["-cp", str(Path(__file__).parent / "kafka/target/dependency/*")]
 LOGIN = "org.apache.kafka.common.security.plain.PlainLoginModule required"
+STARTING = {KafkaError.COORDINATOR_LOAD_IN_PROGRESS, KafkaError.COORDINATOR_NOT_AVAILABLE, KafkaError.NOT_COORDINATOR}
 
 
 class Broker:
@@ -67,9 +68,16 @@ class Broker:
         assert producer.flush(120) == 0
 
     def committed(self, group: str) -> int:
-        """The sum of the group's offsets."""
-        answer = self.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])[group].result()
-        return sum(partition.offset for partition in answer.topic_partitions)
+        """The sum of the group's offsets. A broker that has just started knows them only after a while."""
+        answer = None
+
+        def is_answered() -> bool:
+            nonlocal answer
+            answer = self.admin.list_consumer_group_offsets([ConsumerGroupTopicPartitions(group)])[group]
+            return answer.exception() is None or answer.exception().args[0].code() not in STARTING
+
+        eventually(is_answered)
+        return sum(partition.offset for partition in answer.result().topic_partitions)
 
     def client_properties(self, password: str) -> str:
         return f"""
