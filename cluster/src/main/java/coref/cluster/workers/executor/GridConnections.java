@@ -21,20 +21,26 @@ import java.util.concurrent.CompletableFuture;
  * here a failure accuses nobody. Used on the event loop only. See journal/a-thousand-workers.md.
  */
 final class GridConnections {
-  private static final int CONCURRENT_HANDSHAKES = 8;
+  private static final int CONCURRENT_HANDSHAKES = 2;
   private static final int RETRIES = 3;
   private static final Duration TICK = Duration.ofSeconds(1);
+
+  /** A leader waits, and then its row. A distributor resigns after a minute without progress. */
+  private static final Duration MAX_WAIT = Duration.ofSeconds(25);
 
   /** Tunnels and firewalls may forget a route that has been idle for half a minute. */
   private static final int TICKS_PER_ROUND = 15;
 
+  private final Scheduler loop;
   private final Transport transport;
   private final Map<PeerAddress, CompletableFuture<Boolean>> firstContacts = new HashMap<>();
   private List<PeerAddress> neighbours = List.of();
   private Long attempt;
+  private CompletableFuture<Void> connecting = completedFuture(null);
   private int tick;
 
   GridConnections(Scheduler loop, Transport transport) {
+    this.loop = loop;
     this.transport = transport;
     loop.repeat(TICK, this::keepAlive);
   }
@@ -58,22 +64,26 @@ final class GridConnections {
   }
 
   private void contactNewNeighbours() {
+    CompletableFuture<Boolean> timeout = new CompletableFuture<>();
     Queue<CompletableFuture<Boolean>> handshakes = new ArrayDeque<>();
     for (PeerAddress peer : neighbours) {
       if (!firstContacts.containsKey(peer)) {
-        CompletableFuture<Boolean> first =
+        CompletableFuture<Boolean> contact =
             handshakes.size() < CONCURRENT_HANDSHAKES
-                ? ping(peer)
-                : handshakes.remove().thenCompose(any -> ping(peer));
-        handshakes.add(first);
-        firstContacts.put(peer, withRetries(peer, first));
+                ? pingWithRetries(peer)
+                : handshakes.remove().thenCompose(any -> pingWithRetries(peer));
+        handshakes.add(contact);
+        firstContacts.put(peer, contact.applyToEither(timeout, answered -> answered));
       }
+    }
+    if (!handshakes.isEmpty()) {
+      loop.schedule(MAX_WAIT, () -> timeout.complete(false));
+      connecting = CompletableFuture.allOf(handshakes.toArray(CompletableFuture<?>[]::new));
     }
   }
 
-  private CompletableFuture<Boolean> withRetries(
-      PeerAddress peer, CompletableFuture<Boolean> first) {
-    CompletableFuture<Boolean> last = first;
+  private CompletableFuture<Boolean> pingWithRetries(PeerAddress peer) {
+    CompletableFuture<Boolean> last = ping(peer);
     for (int retry = 0; retry < RETRIES; retry++) {
       last = last.thenCompose(answered -> answered ? completedFuture(true) : ping(peer));
     }
@@ -82,7 +92,7 @@ final class GridConnections {
 
   private void keepAlive() {
     tick = (tick + 1) % TICKS_PER_ROUND;
-    for (int i = tick; i < neighbours.size(); i += TICKS_PER_ROUND) {
+    for (int i = tick; i < neighbours.size() && connecting.isDone(); i += TICKS_PER_ROUND) {
       var unused = ping(neighbours.get(i));
     }
   }
