@@ -86,7 +86,7 @@ A simulated task is atomic, so races between a worker's threads are left to the 
 | 2,000 a shard | 63 | 23 (18) | **110** (27) |
 
 The aim of 30 ms for the distributor is missed for heavy mail. Its cost grew with the wall time, at about 17 ms a second in stages that took 1.8 and 6.4 s here, so the heartbeats are the likely cause. That was not profiled.
-While 125 workers in each JVM made their first connections, handshakes timed out and a few sound workers had to leave an attempt. Connecting ahead of time is not built.
+While 125 workers in each JVM made their first connections, handshakes timed out and a few sound workers had to leave an attempt. [A later entry](a-thousand-workers.md) has the profile, and connects ahead of time.
 
 ## On real processes
 
