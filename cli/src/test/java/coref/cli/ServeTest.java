@@ -18,7 +18,7 @@ import coref.model.mentions.MentionFiles;
 import coref.model.mentions.MentionJson;
 import coref.server.client.CorefClient;
 import coref.server.client.IngestClient;
-import coref.server.node.NodeServer;
+import coref.server.node.ClientListener;
 import coref.store.local.LocalStorage;
 import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.CorpusPart;
@@ -211,7 +211,7 @@ class ServeTest {
       options.settings = new HashMap<>(Map.of("plain-http", "off"));
       options.settings.putAll(word);
       NodeConfig node = options.applyTo(NodeConfig.read(config));
-      assertThatCode(() -> NodeServer.requireProtectedClients(node)).doesNotThrowAnyException();
+      assertThatCode(() -> ClientListener.requireProtected(node)).doesNotThrowAnyException();
     }
   }
 

@@ -10,7 +10,7 @@ import coref.cluster.node.LocalCluster;
 import coref.cluster.node.LocalCluster.ClusterFile;
 import coref.cluster.node.LocalCluster.Settings;
 import coref.model.mentions.BadInputException;
-import coref.server.node.NodeServer;
+import coref.server.node.ClientListener;
 import io.netty.handler.ssl.util.InsecureTrustManagerFactory;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -80,7 +80,7 @@ public final class ClusterUpCommand implements Callable<Integer> {
       requireSamePortsAndZones(cluster.nodes(), count);
     }
     for (NodeConfig node : cluster.nodes()) {
-      NodeServer.requireProtectedClients(count == existing ? options.applyTo(node) : node);
+      ClientListener.requireProtected(count == existing ? options.applyTo(node) : node);
     }
     for (String name : cluster.dropRemovedSettings()) {
       spec.commandLine()

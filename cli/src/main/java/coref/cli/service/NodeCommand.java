@@ -8,6 +8,7 @@ import coref.cluster.config.RemovedSettings;
 import coref.cluster.node.NodeSupervisor;
 import coref.cluster.process.ChildSpec;
 import coref.model.mentions.BadInputException;
+import coref.server.node.ClientListener;
 import coref.server.node.DistributorMain;
 import coref.server.node.NodeServer;
 import java.io.IOException;
@@ -71,7 +72,7 @@ public final class NodeCommand implements Callable<Integer> {
   public Integer call() throws IOException, InterruptedException {
     NodeConfig node = config == null ? fromFlags() : NodeConfig.read(config);
     RemovedSettings.requireNone(node.settings());
-    NodeServer.requireProtectedClients(node);
+    ClientListener.requireProtected(node);
     NodeSupervisor.run(node, Optional.ofNullable(config), NodeCommand::roles);
     return 0;
   }
