@@ -258,3 +258,44 @@ A reader who wrote none of them had about a quarter of an hour, so this is a fir
 | `ClusterStorageTest`, a lost table of users | **A little less strict.** It now announces the loss to the registers, in place of the reload of restarted voters, which it does not test |
 | `ManifestTest` | Its tests of deltas went with them. `aDeltaIsWholeAfterARestoreOrADivision` and `aDeltaRefusesAnotherManifestOfItsPreviousEpoch` have no successor there or in `ClusterStorageTest`, though `continuesChain` has the same rules |
 | `PurgeTest`, `RunningCluster`, `BookieStorageTest`, `VoterFaultsTest`, `planted/fresh.patch` | As strict. The first also searches for a filing's id |
+
+## The check of the final code
+
+A reader who wrote none of the code ran these, two at a time on 12 cores of a machine at a load of 50 to 180. No run judged speed, and none was repeated.
+All used the default store of segments. The first two tried what the reading above had left out.
+
+| seed | product | nodes | faults | requests | acknowledged | epochs | verdict |
+| --- | --- | --- | --- | --- | --- | --- | --- |
+| 7501 | `59b2bb09`, after `66293c16` | 5 | 9 | 33,387 | 13,017 | 126 | No violation |
+| 7502 | `59b2bb09`, with 128 shards | 5 | 8 | 76,479 | 29,957 | 75 | No violation. `--seconds` cut off the last two kinds |
+| 7503 | `bf03a50c` | 5 | 6 | 33,413 | 212,651 | 106 | No violation |
+| 7504 | `bf03a50c` | 5 | 6 | 15,631 | 8,096 | 64 | No violation |
+| 7505 | `fad9ced1` | 5 | 5 | 12,198 | 6,931 | 62 | No violation |
+| 7506 | `fad9ced1` | 3 | 3 | 7,627 | 4,299 | 8 | No violation |
+
+    FINAL="$READ --timeout 400 --stream-every 30 --seconds 600"
+    checker/check local --seed 7501 $FINAL --old-coref OLD/coref --kinds upgrade-under-kills,pause-server,logged-reads-and-a-kill,voter-with-empty-disk,lost-voter-declared,split
+    checker/check local --seed 7502 $FINAL --kinds replaced-voter-returns,erasures-race-a-purge-pause-server,kill-all,export-outlasts-retention,pause-server,split
+    checker/check local --seed 7503 $FINAL --timeout 600 --base 200000 --hot-name 0.05 --stream-every 120 --kinds base-under-kills,pause-executors-at-any-stage
+    checker/check local --seed 7504 $FINAL --kinds kill-distributor,power-loss-on-all,empty-disk,old-disk,pause-node
+    checker/check local --seed 7505 $FINAL --seconds 200 --kinds kill-node-of-distributor,power-loss-on-all,empty-disk,full-disk
+    checker/check local --seed 7506 $READ --nodes 3 --timeout 400 --stream-every 30 --kinds two-empty-disks
+
+- The checker has no option for the number of shards. Seed 7502 ran from a copy of it, with `self.shards = 128` in `testbed/cluster.py`. So its epochs had the directory of changes.
+- **In seed 7502 two purges held up epochs for 35 and 52 s,** with under 10,000 mentions. In the first, one `RewriteShardsStage` took all 128 shards, and the slowest tasks had about 60 ms of CPU in 1.3 s. What they waited for was not looked into.
+- Ingest paused for 7.4 s in the split of seed 7501, and for 6.2 s when the distributor's node was killed in seed 7503. The aim for one lost node is 5 s, or 10 s if it has ZooKeeper's leader. The record does not say whether it had.
+- In seed 7503 moved shards caught up 14 times, on up to 34 stages, with the same rows and mail.
+- Before `fad9ced1` the supervisor wrote no `node.log`, so only the runs from seed 7505 on searched that file.
+
+**Not tried.** The replica store. A million mentions, and the limits that `--stall` sets, so the failure of seed 7301 is still not explained by a run. A restore, damaged files and over five nodes.
+
+### A second reading of four changed tests
+
+The Java tests were read, and not run.
+
+| changed test | verdict |
+| --- | --- |
+| `aReaderThatIsCutOffAnswersNothingFromWhatItKnew`, now in `RegisterFaultsTest` | **Stricter in two ways, and less strict in one.** It has real voters, and covers the users. But the old cut took no time, while `kill` sleeps for 20 ms and lists all processes twice, so a shorter lease would pass. `RegisterSimulationTest` catches a planted lease of 20 ms, but ends at `RegisterReader`. Neither would catch one in `EpochPointerReader`. It has none, by its code |
+| `declare_lost_if_most`, `replaced-voter-returns`, `lost-voter-declared` | As strict. The kills, the waits and the expectations are the same, and the command must also exit with 0. It is given to one node, where every node had the setting |
+| the port `REPLICAS` in `RunningCluster.attackEveryPort` | As strict as at `5c77558f`. The sets must be equal, so it also fails if that port is open under the default store. **But no test of `./test` attacks that port,** since this one runs on the default store unless `COREF_SEGMENT_STORE` is set |
+| P198 | **Weaker, on purpose, and marked so.** A mistaken `--base` on a service that is not empty was refused, and now adds its mentions as a plain `ingest` would. The admin right and the 409 for a sample stay. `aServiceThatIsNotEmptyTakesAnyPartButNoSurvey` asks for that 409 and for the counts of mentions and entities, but does not compare the model |
