@@ -272,6 +272,8 @@ All used the default store of segments. The first two tried what the reading abo
 | 7504 | `bf03a50c` | 5 | 6 | 15,631 | 8,096 | 64 | No violation |
 | 7505 | `fad9ced1` | 5 | 5 | 12,198 | 6,931 | 62 | No violation |
 | 7506 | `fad9ced1` | 3 | 3 | 7,627 | 4,299 | 8 | No violation |
+| 7507 | `fad9ced1` | 5 | 4 | 4,889 | 4,414 | 8 | No violation |
+| 7508 | `fad9ced1` | 5 | 3 | 9,847 | 5,717 | 36 | No violation |
 
     FINAL="$READ --timeout 400 --stream-every 30 --seconds 600"
     checker/check local --seed 7501 $FINAL --old-coref OLD/coref --kinds upgrade-under-kills,pause-server,logged-reads-and-a-kill,voter-with-empty-disk,lost-voter-declared,split
@@ -280,6 +282,8 @@ All used the default store of segments. The first two tried what the reading abo
     checker/check local --seed 7504 $FINAL --kinds kill-distributor,power-loss-on-all,empty-disk,old-disk,pause-node
     checker/check local --seed 7505 $FINAL --seconds 200 --kinds kill-node-of-distributor,power-loss-on-all,empty-disk,full-disk
     checker/check local --seed 7506 $READ --nodes 3 --timeout 400 --stream-every 30 --kinds two-empty-disks
+    checker/check local --seed 7507 $FINAL --kinds restore-under-kills
+    checker/check local --seed 7508 $FINAL --kinds damaged-files,pause-node-of-zookeeper-leader
 
 - The checker has no option for the number of shards. Seed 7502 ran from a copy of it, with `self.shards = 128` in `testbed/cluster.py`. So its epochs had the directory of changes.
 - **In seed 7502 two purges held up epochs for 35 and 52 s,** with under 10,000 mentions. In the first, one `RewriteShardsStage` took all 128 shards, and the slowest tasks had about 60 ms of CPU in 1.3 s. What they waited for was not looked into.
@@ -287,7 +291,7 @@ All used the default store of segments. The first two tried what the reading abo
 - In seed 7503 moved shards caught up 14 times, on up to 34 stages, with the same rows and mail.
 - Before `fad9ced1` the supervisor wrote no `node.log`, so only the runs from seed 7505 on searched that file.
 
-**Not tried.** The replica store. A million mentions, and the limits that `--stall` sets, so the failure of seed 7301 is still not explained by a run. A restore, damaged files and over five nodes.
+**Not tried.** The replica store. A million mentions, and the limits that `--stall` sets, so the failure of seed 7301 is still not explained by a run. Over five nodes, and `sources-under-kills`.
 
 ### A second reading of four changed tests
 
