@@ -53,3 +53,32 @@ At 75.5 million the load stopped, because of [the room that ingest leaves for a 
 
 The first run showed a load of 380 µs a mention, and days with a third of each core idle. What do the changes made since then gain, together with the store of replicas?
 Does a load work with every node as its own client, as it has to at the full size? The machines differ twofold, so only the same 32 can give the comparison.
+
+## The changes did not make it faster
+
+`5cf9bd55` with `segment-store=replicas` and `rebuild-reserve=off`, on the same machines and corpus; one run. Each node also ran its own client, which took 384 MB of heap and a part of its core.
+One VM was lost for good at about 60 million, unplanned, and we do not know why. An empty one replaced it some minutes later, and sent its part again. So four things differ from the first run, and they cannot be told apart.
+
+| | `5c77558f` | `5cf9bd55` |
+| --- | --- | --- |
+| until the first epoch is published, s | 445 | 234 |
+| until 64 million are, s | about 1,170 | 890 |
+| the whole load, s | it stopped | 1,591 |
+| the three days, s | 93.5, 86.8, 69.0 | **108.9, 100.9, 94.8** |
+| bytes written to each copy for a day's mention | 1,121 | **2,246** |
+| a warm day's writing and merging, s | 17 | 28 |
+| a node's reads from disk during the days, MB/s | 19 | 34 |
+| the cores' time at barriers | 41% | 32% |
+| ZooKeeper's transactions a second; its znodes | 686; 17,948 | 12; 535 |
+| queries at the worst client, p50 and p99 in ms; none failed | 30, 116 | 23, 153 |
+
+`verify` passed on all 104.6 million mentions, in under seven minutes. So the store of replicas lost nothing with that node. B-cubed precision was .973 and recall .945, of which the search lost .016.
+
+**Full disks now cost more than barriers.** With 5.8 of 7.8 GiB in use, compaction tolerates little garbage, and the bytes show that it spent its whole budget of two deltas in every day. With under 2 GB of page cache, its inputs come from the disk.
+The days of the first run grew dearer in the same way as its disks filled: 790 bytes a mention on the third day, and 1,890 on the tenth.
+
+**A load's epochs shrink and grow dearer.** Gateways count 10 KiB of free disk for each waiting mention, twice over, so epochs fell from 10 million to 3.3 million.
+A mention cost 330 µs of wall time × cores in the third epoch, and 600 in the eighth. Offers took 400 bytes a mention in the second and 1,130 in the eighth, and the edges that gained grew as much.
+So more entities merge across epochs. Parts that were out of step may be why; we did not check.
+
+To try next: fewer bytes at rest, merges between the days and not in them, a smaller allowance of disk for a base's mention, and eight shards a node.
