@@ -57,11 +57,11 @@ Does a load work with every node as its own client, as it has to at the full siz
 ## The changes did not make it faster
 
 `5cf9bd55` with `segment-store=replicas` and `rebuild-reserve=off`, on the same machines and corpus; one run. Each node also ran its own client, which took 384 MB of heap and a part of its core.
-One VM was lost for good at about 60 million, unplanned, and we do not know why. An empty one replaced it some minutes later, and sent its part again. So four things differ from the first run, and they cannot be told apart.
+One VM was lost for good before 64 million were in, unplanned, and we do not know why. An empty one replaced it some minutes later, and sent its part again. So four things differ from the first run, and they cannot be told apart.
 
 | | `5c77558f` | `5cf9bd55` |
 | --- | --- | --- |
-| until the first epoch is published, s | 445 | 234 |
+| until the first epoch is published, s | 424 | 234 |
 | until 64 million are, s | about 1,170 | 890 |
 | the whole load, s | it stopped | 1,591 |
 | the three days, s | 93.5, 86.8, 69.0 | **108.9, 100.9, 94.8** |
