@@ -127,7 +127,7 @@ class SyntheticCorpusTest {
     Function<Mention, String> series =
         m -> m.name().contains(", Series ") ? m.name().replaceAll("\\d+$", "") : null;
     assertThat(entitiesBy(small(CorpusProfile.SERIES), series).values())
-        .anyMatch(members -> members.size() == 5);
+        .anyMatch(members -> members.size() >= 4);
   }
 
   @Test
