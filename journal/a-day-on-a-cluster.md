@@ -107,3 +107,18 @@ The work is put off and not saved.
 - **Dividing a task.** On the ordinary corpus the slowest tasks are those of slow nodes, and their CPU times are as usual.
 - **Merging after the publication.** The real days wrote 1,000 to 1,500 bytes a mention, against 660 with ample disk. That is the largest item left, but the merges are what keeps full disks going.
 - **The servers' event loops** took 46 to 72 s in the last runs, beside about 7,000 queries. We suspect their own warm-up, which resumes between two days, and did not check that.
+
+## All changes together
+
+The command of [the results](../docs/results.md#24-nodes-on-one-machine): `5c77558f` on resident workers against `59b2bb09`, in turn. All six runs passed `verify`, with an F1 of .9659.
+
+| | `5c77558f` | `59b2bb09` |
+| --- | --- | --- |
+| the load, s | 130.2, 116.3, 103.6 | 85.2, 88.4, 80.9 |
+| both days, s | 31.2, 33.1, 30.5 | 22.7, 22.7, 23.1 |
+| their CPU seconds | 598, 603, 603 | 473, 474, 468 |
+| queries' p99, ms | 56, 93, 50 | 34, 33, 35 |
+| seconds for which the VM's cores waited for their host | 171, 131, 2 | 50, 19, 2 |
+
+Other tenants slowed the first two old runs, so the third pair is the fairest: the days take 24% less time, and the load 22%.
+On an earlier day and with seed 4107, `2b9d5abe` had taken 24.7 s (23.7-25.6) on resident workers, with a load of 106 s, and 42.8 s (38.8-43.6) on Spark, with a load of 151 s.

@@ -303,3 +303,18 @@ The Java tests were read, and not run.
 | `declare_lost_if_most`, `replaced-voter-returns`, `lost-voter-declared` | As strict. The kills, the waits and the expectations are the same, and the command must also exit with 0. It is given to one node, where every node had the setting |
 | the port `REPLICAS` in `RunningCluster.attackEveryPort` | As strict as at `5c77558f`. The sets must be equal, so it also fails if that port is open under the default store. **But no test of `./test` attacks that port,** since this one runs on the default store unless `COREF_SEGMENT_STORE` is set |
 | P198 | **Weaker, on purpose, and marked so.** A mistaken `--base` on a service that is not empty was refused, and now adds its mentions as a plain `ingest` would. The admin right and the 409 for a sample stay. `aServiceThatIsNotEmptyTakesAnyPartButNoSurvey` asks for that 409 and for the counts of mentions and entities, but does not compare the model |
+
+## The cases outside `./test`, without Spark
+
+One run each, on seed 1 and a busy machine.
+
+| | hold | not judged, or not finished | fail |
+| --- | --- | --- | --- |
+| the 65 that can start a cluster, at `400143a1` | 60 | `promises-of-a-cluster` lacked the Python client; `many-tokens` was stopped after 22 minutes | 3 |
+| the other 236, at `bf03a50c` | 66 | four need an older build, and one the network. The rest were not reached | 0 |
+
+- `rotten-journal` and `rotten-log-of-a-follower` failed because no supervisor wrote `logs/node.log`. That is mended, and the second is now in `./test`.
+- `random-histories` found a reconciled gain that differed from the explanation's in the prior, by 6/1024 of a nat. A new source's name is capped, and the prior between two sources depends on the names' weights, so this may be as designed. The case was left as it is.
+
+**One difference is not explained.** At `fad9ced1`, under a load average of 150, `short-history` left its usual course. With under 100 mentions, a mention with no attributes had a `spread` of 0 in its explanation, and of -64/1024 in reconciliation, for the same entity.
+Its exports verified. NSEEDS other runs did not show it. By the code, both requests score the same summary under the same model.
