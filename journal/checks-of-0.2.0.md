@@ -315,6 +315,5 @@ One run each, on seed 1 and a busy machine.
 
 - `rotten-journal` and `rotten-log-of-a-follower` failed because no supervisor wrote `logs/node.log`. That is mended, and the second is now in `./test`.
 - `random-histories` found a reconciled gain that differed from the explanation's in the prior, by 6/1024 of a nat. A new source's name is capped, and the prior between two sources depends on the names' weights, so this may be as designed. The case was left as it is.
-
-**One difference is not explained.** At `fad9ced1`, under a load average of 150, `short-history` left its usual course. With under 100 mentions, a mention with no attributes had a `spread` of 0 in its explanation, and of -64/1024 in reconciliation, for the same entity.
-Its exports verified. NSEEDS other runs did not show it. By the code, both requests score the same summary under the same model.
+- `short-history` failed once in `./test`, and then on 4 of 42 other seeds, with a `spread` that differed in the same two answers. The case was wrong. In a mention without `attrs`, further fields are evidence, and its query had left them out.
+  It now sends them, and still asks for equal gains. We first suspected a race, since the failed run was under load.
