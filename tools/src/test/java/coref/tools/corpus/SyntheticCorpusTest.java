@@ -98,7 +98,11 @@ class SyntheticCorpusTest {
   }
 
   private static List<LabeledMention> small(CorpusProfile profile) {
-    SyntheticCorpus small = new SyntheticCorpus(CorpusSpec.of(profile, SEED, 10_000));
+    return ofProfile(profile, 10_000);
+  }
+
+  private static List<LabeledMention> ofProfile(CorpusProfile profile, int size) {
+    SyntheticCorpus small = new SyntheticCorpus(CorpusSpec.of(profile, SEED, size));
     List<LabeledMention> mentions = all(small, 0);
     assertThat(mentions).allMatch(m -> small.truth(m.mention().id()).entity() == m.entity());
     return mentions;
@@ -126,8 +130,8 @@ class SyntheticCorpusTest {
   void theMembersOfASeriesDifferOnlyInTheirNumbers() {
     Function<Mention, String> series =
         m -> m.name().contains(", Series ") ? m.name().replaceAll("\\d+$", "") : null;
-    assertThat(entitiesBy(small(CorpusProfile.SERIES), series).values())
-        .anyMatch(members -> members.size() >= 4);
+    assertThat(entitiesBy(ofProfile(CorpusProfile.SERIES, MENTIONS), series).values())
+        .anyMatch(members -> members.size() == 5);
   }
 
   @Test
