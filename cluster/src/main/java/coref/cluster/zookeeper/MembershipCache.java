@@ -3,8 +3,10 @@ package coref.cluster.zookeeper;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.MILLISECONDS;
 
+import com.google.common.util.concurrent.Uninterruptibles;
 import coref.cluster.config.NodeAddress;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -31,6 +33,9 @@ public final class MembershipCache implements AutoCloseable {
   static final String MEMBERS = "/coref/members";
   static final String LIVE = "/coref/live";
   static final String DRAINING = "/coref/draining";
+
+  private static final Duration RECONNECT_TIMEOUT = Duration.ofSeconds(10);
+  private static final Duration RECONNECT_PAUSE = Duration.ofMillis(100);
 
   private static final Logger LOG = LoggerFactory.getLogger(MembershipCache.class);
 
@@ -86,12 +91,27 @@ public final class MembershipCache implements AutoCloseable {
     listeners.add(listener);
   }
 
-  /** Asks a node to hand its data and duties to the others, or takes that back. */
+  /**
+   * Asks a node to hand its data and duties to the others, or takes that back. The drain of a voter
+   * drops connections, so this waits for a new one.
+   */
   public void setDraining(String id, boolean draining) throws IOException {
-    if (draining) {
-      ZooKeeperClients.ensure(curator, DRAINING + "/" + id);
-    } else {
-      ZooKeeperClients.call(() -> curator.delete().quietly().forPath(DRAINING + "/" + id));
+    long deadline = System.nanoTime() + RECONNECT_TIMEOUT.toNanos();
+    while (true) {
+      try {
+        if (draining) {
+          ZooKeeperClients.ensure(curator, DRAINING + "/" + id);
+        } else {
+          ZooKeeperClients.call(() -> curator.delete().quietly().forPath(DRAINING + "/" + id));
+        }
+        return;
+      } catch (IOException e) {
+        if (!(e.getCause() instanceof KeeperException.ConnectionLossException)
+            || System.nanoTime() - deadline > 0) {
+          throw e;
+        }
+        Uninterruptibles.sleepUninterruptibly(RECONNECT_PAUSE);
+      }
     }
   }
 
