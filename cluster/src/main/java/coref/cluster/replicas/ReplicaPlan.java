@@ -44,9 +44,12 @@ public record ReplicaPlan(
     return new Sharding(shards()).shardOf(key);
   }
 
-  /** The shard whose owners also keep this blob, which is no segment. */
+  /**
+   * The shard whose owners also keep this blob, which is no segment. After a split it is a half of
+   * the former one, and so begins with the same owners.
+   */
   public int homeOf(long blob) {
-    return Math.floorMod(Hashes.of(blob, 0), shards());
+    return shardOf(Sharding.key(Hashes.of(blob, 0)));
   }
 
   public List<NodeAddress> addresses() {

@@ -85,6 +85,29 @@ final class ReplicaScenariosTest {
   }
 
   @Test
+  void theOwnersOfOneHalfRepairASharedFileFromThoseOfTheOther() throws IOException {
+    long key = SimulatedTree.SHARDING.firstKey(1);
+    List<SimulatedNode> others = cluster.nodes.subList(3, 6);
+    cluster.planOwners(List.of(addresses(owners), addresses(others), addresses(others)));
+    cluster.publish(cluster.leader, List.of(segment, segment.forKeys(key, key)));
+    cluster.settle();
+    assertThat(intactCopies()).isEqualTo(cluster.nodes);
+
+    for (SimulatedNode owner : owners) {
+      owner.restore(SimulatedNode.Image.EMPTY);
+    }
+    cluster.settle();
+    assertThat(intactCopies()).isEqualTo(cluster.nodes);
+
+    cluster.publish(cluster.leader, List.of(segment.forKeys(key, key)));
+    cluster.settle();
+    assertThat(intactCopies()).as("while the epoch before is retained").isEqualTo(cluster.nodes);
+    cluster.publish(cluster.leader, List.of(segment.forKeys(key, key)));
+    cluster.settle();
+    assertThat(intactCopies()).isEqualTo(others);
+  }
+
+  @Test
   void aRelayAsksTheOwnersOnlyOnce() throws IOException {
     NodeAddress relay = cluster.nodes.get(5).address;
     for (String name : List.of("first", "second")) {

@@ -4,7 +4,9 @@ import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
 import static java.util.concurrent.TimeUnit.SECONDS;
 import static org.assertj.core.api.Assertions.assertThat;
 
-import com.google.common.collect.Maps;
+import com.google.common.collect.Multimaps;
+import com.google.common.collect.SetMultimap;
+import com.google.common.collect.TreeMultimap;
 import coref.cluster.bookkeeper.naming.LedgerIds;
 import coref.cluster.config.NodeAddress;
 import coref.cluster.replicas.coordinator.OwnerPlanner;
@@ -86,6 +88,9 @@ final class ReplicaSimulation {
   final ReplicaNetwork network = network(() -> {});
   Leader leader;
   long now;
+
+  /** Whether the next shard names each new file too, as both halves of a split shard do. */
+  boolean sharesFiles;
 
   private final Path folder;
   private final Random random;
@@ -258,13 +263,17 @@ final class ReplicaSimulation {
     while (serving.size() < SimulatedTree.SHARDING.shards()) {
       serving.add(some.isEmpty() ? List.of() : List.of(any(some).address, any(some).address));
     }
+    planOwners(OwnerPlanner.plan(tree.plan.owners(), serving, zones));
+  }
+
+  void planOwners(List<List<NodeAddress>> owners) {
     tree.plan =
         new ReplicaPlan(
             tree.plan.version() + 1,
             nodes.stream()
                 .map(it -> new ReplicaPlan.PlannedNode(it.address, "", true, false))
                 .toList(),
-            OwnerPlanner.plan(tree.plan.owners(), serving, zones),
+            owners,
             false);
     leader.plan = ReplicaPlan.fromBytes(tree.plan.toBytes());
   }
@@ -296,7 +305,7 @@ final class ReplicaSimulation {
       }
       if (succeeds && by.tree.leadingTerm == by.term) {
         Stream<Segment> kept = by.tree.newest().stream().filter(any -> random.nextBoolean());
-        publish(by, Stream.concat(kept, written.stream()).toList());
+        publish(by, Stream.concat(kept, written.stream().flatMap(this::entriesOf)).toList());
         written.clear();
       }
     } finally {
@@ -305,6 +314,14 @@ final class ReplicaSimulation {
     if (!succeeds) {
       discardAttempts(by);
     }
+  }
+
+  private Stream<Segment> entriesOf(Segment segment) {
+    int next = SimulatedTree.SHARDING.shardOf(segment.firstKey()) + 1;
+    long key = SimulatedTree.SHARDING.firstKey(next);
+    return sharesFiles && next < SimulatedTree.SHARDING.shards()
+        ? Stream.of(segment, segment.forKeys(key, key))
+        : Stream.of(segment);
   }
 
   Segment writeSegment(Leader by, long epoch, int shard, int bytes) throws IOException {
@@ -317,10 +334,10 @@ final class ReplicaSimulation {
   void publish(Leader by, List<Segment> segments) {
     by.tree.epochs.put(by.tree.epoch() + 1, segments);
     by.coordinator.onPublished(by.tree.epoch());
-    Set<Segment> retired = new HashSet<>(by.tree.retained().toList());
+    Set<BlobFile> retired = new HashSet<>(by.tree.retained().map(BlobFile::of).toList());
     by.tree.epochs.headMap(by.tree.epoch() - 1).clear();
-    tree.retained().forEach(retired::remove);
-    retired.forEach(segment -> owed.remove(BlobFile.of(segment)));
+    tree.retained().map(BlobFile::of).forEach(retired::remove);
+    retired.forEach(owed::remove);
   }
 
   /** As the collector does it. */
@@ -400,19 +417,20 @@ final class ReplicaSimulation {
   }
 
   void requireExactlyTheOwners() throws IOException {
-    Map<Long, Integer> shards = new TreeMap<>();
+    SetMultimap<Long, Integer> shards = TreeMultimap.create();
     tree.retained().forEach(it -> shards.put(it.blob(), tree.plan.shardOf(it.firstKey())));
     tree.registered.keySet().forEach(id -> shards.put(id, tree.plan.homeOf(id)));
     for (SimulatedNode node : nodes) {
       assertThat(node.held())
           .as("the files of %s", node.address)
           .isEqualTo(
-              Maps.filterValues(shards, it -> tree.plan.owners().get(it).contains(node.address))
+              Multimaps.filterValues(
+                      shards, it -> tree.plan.owners().get(it).contains(node.address))
                   .keySet());
       assertThat(node.replica.summary().lacking()).isZero();
       assertThat(node.replica.hasCaughtUp()).isTrue();
     }
-    assertThat(owed).hasSameSizeAs(shards).doesNotContainValue(1).doesNotContainValue(2);
+    assertThat(owed).hasSameSizeAs(shards.keySet()).doesNotContainValue(1).doesNotContainValue(2);
   }
 
   private void step(Step step) {

@@ -27,6 +27,16 @@ final class ReplicaSimulationTest {
     }
   }
 
+  @Test
+  void aFileThatTwoShardsShareEndsOnTheOwnersOfBoth() throws IOException {
+    for (long seed = 0; seed < Integer.getInteger("replica.seeds", 5); seed++) {
+      var cluster =
+          new ReplicaSimulation(folder.resolve("" + seed), seed, ReplicaSimulation.PlantedBug.NONE);
+      cluster.sharesFiles = true;
+      cluster.run(STEPS);
+    }
+  }
+
   @ParameterizedTest
   @EnumSource(mode = EnumSource.Mode.EXCLUDE, names = "NONE")
   void aPlantedBugLosesACopy(ReplicaSimulation.PlantedBug bug) throws IOException {

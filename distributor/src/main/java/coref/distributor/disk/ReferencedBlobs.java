@@ -14,9 +14,20 @@ import java.util.stream.Stream;
 final class ReferencedBlobs {
   /**
    * {@code spareBytes} is 0 for a blob that an export needs, and otherwise its size. The segment is
-   * null for any other blob.
+   * null for any other blob. Its keys span all for which the file was named, since after a split
+   * that says which shards share it.
    */
-  private record BlobReference(long lastEpoch, long spareBytes, Segment segment) {}
+  private record BlobReference(long lastEpoch, long spareBytes, Segment segment) {
+    BlobReference and(BlobReference other) {
+      long last = Math.max(lastEpoch, other.lastEpoch);
+      if (segment == null) {
+        return new BlobReference(last, spareBytes, null);
+      }
+      long firstKey = Math.min(segment.firstKey(), other.segment.firstKey());
+      long lastKey = Math.max(segment.lastKey(), other.segment.lastKey());
+      return new BlobReference(last, spareBytes, segment.forKeys(firstKey, lastKey));
+    }
+  }
 
   private final Map<Long, BlobReference> uses = new HashMap<>();
 
@@ -36,7 +47,7 @@ final class ReferencedBlobs {
   }
 
   private void use(long blob, BlobReference reference) {
-    uses.merge(blob, reference, (one, other) -> one.lastEpoch > other.lastEpoch ? one : other);
+    uses.merge(blob, reference, BlobReference::and);
   }
 
   Stream<Segment> segments() {

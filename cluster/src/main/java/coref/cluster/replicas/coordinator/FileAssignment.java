@@ -4,9 +4,11 @@ import coref.cluster.config.NodeAddress;
 import coref.cluster.replicas.BlobFile;
 import coref.cluster.replicas.ReplicaOrders;
 import coref.cluster.replicas.ReplicaPlan;
+import coref.cluster.replicas.coordinator.RetainedFiles.ShardSpan;
 import coref.model.codec.Hashes;
 import it.unimi.dsi.fastutil.longs.LongArrayList;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.HashMap;
 import java.util.List;
 import java.util.Map;
@@ -60,22 +62,40 @@ final class FileAssignment {
   ReplicaOrders.Verdicts judge(NodeAddress node, List<Long> strays) {
     List<Long> garbage = new LongArrayList();
     List<Long> spared = new LongArrayList();
-    Map<Integer, List<Long>> byShard = new TreeMap<>();
+    Map<ShardSpan, List<Long>> bySpan =
+        new TreeMap<>(Comparator.comparingInt(ShardSpan::first).thenComparingInt(ShardSpan::last));
     for (long id : strays) {
-      int shard = registered.complete().containsKey(id) ? plan.homeOf(id) : segments.shardOf(id);
-      if (shard < 0) {
+      Optional<ShardSpan> span = spanOf(id);
+      if (span.isEmpty()) {
         (registered.contains(id) || segments.mayBeNamedElsewhere(id) ? spared : garbage).add(id);
-      } else if (!plan.owners().get(shard).contains(node)) {
-        byShard.computeIfAbsent(shard, any -> new LongArrayList()).add(id);
+      } else {
+        bySpan.computeIfAbsent(span.get(), any -> new LongArrayList()).add(id);
       }
     }
     List<ReplicaOrders.Surplus> surplus = new ArrayList<>();
-    byShard.forEach(
-        (shard, ids) -> {
-          surplus.add(new ReplicaOrders.Surplus(plan.owners().get(shard), ids));
-          otherHolders.computeIfAbsent(shard, any -> new ArrayList<>()).add(node);
+    bySpan.forEach(
+        (span, ids) -> {
+          // A span narrows with no change of the plan. If all its owners vouch, so have those that
+          // keep the file to the end.
+          List<NodeAddress> owners = ownersOf(span);
+          if (!owners.contains(node)) {
+            surplus.add(new ReplicaOrders.Surplus(owners, ids));
+            span.shards()
+                .forEach(
+                    it -> otherHolders.computeIfAbsent(it, any -> new ArrayList<>()).add(node));
+          }
         });
     return new ReplicaOrders.Verdicts(garbage, surplus, spared);
+  }
+
+  private Optional<ShardSpan> spanOf(long id) {
+    return registered.complete().containsKey(id)
+        ? Optional.of(new ShardSpan(plan.homeOf(id), plan.homeOf(id)))
+        : segments.spanOf(id);
+  }
+
+  private List<NodeAddress> ownersOf(ShardSpan span) {
+    return span.shards().mapToObj(plan.owners()::get).flatMap(List::stream).distinct().toList();
   }
 
   /** Call it once all nodes have been judged. The lists are left out if the node has them. */
@@ -108,7 +128,7 @@ final class FileAssignment {
   }
 
   private List<NodeAddress> sourcesOf(int shard) {
-    return concat(plan.owners().get(shard), otherHolders.getOrDefault(shard, List.of()));
+    return concat(ownersOf(segments.sharersOf(shard)), otherHolders.getOrDefault(shard, List.of()));
   }
 
   private static <T> List<T> concat(List<T> first, List<T> second) {

@@ -287,7 +287,7 @@ public final class ReplicaCoordinator implements SegmentCatalogue {
   public Optional<LongPredicate> segments() {
     return Optional.ofNullable(retained)
         .filter(RetainedFiles::isComplete)
-        .map(files -> id -> files.shardOf(id) >= 0);
+        .map(files -> id -> files.spanOf(id).isPresent());
   }
 
   /** Whether the node has failed every exchange for so long. */

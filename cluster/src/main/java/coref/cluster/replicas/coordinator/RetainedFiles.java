@@ -8,14 +8,36 @@ import coref.inference.dataflow.Sharding;
 import coref.model.codec.Hashes;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
-import it.unimi.dsi.fastutil.longs.Long2IntOpenHashMap;
+import it.unimi.dsi.fastutil.longs.Long2ObjectOpenHashMap;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
-/** The segments that the retained snapshots up to one epoch name, by shard. Immutable. */
+/**
+ * The segments that the retained snapshots up to one epoch name, by shard. A file from before a
+ * split belongs to every shard for whose keys it is named. Immutable.
+ */
 final class RetainedFiles {
+  /** The consecutive shards that a file belongs to. */
+  record ShardSpan(int first, int last) {
+    ShardSpan union(ShardSpan other) {
+      return new ShardSpan(Math.min(first, other.first), Math.max(last, other.last));
+    }
+
+    boolean contains(int shard) {
+      return first <= shard && shard <= last;
+    }
+
+    IntStream shards() {
+      return IntStream.rangeClosed(first, last);
+    }
+  }
+
   /** The files of one shard, and a hash of them that does not depend on their order. */
   static final class OfShard {
     final List<BlobFile> current = new ArrayList<>();
@@ -32,7 +54,8 @@ final class RetainedFiles {
   private final long unknownThrough;
   private final Set<Long> models;
   private final List<OfShard> shards;
-  private final Long2IntOpenHashMap shardById = new Long2IntOpenHashMap();
+  private final Long2ObjectOpenHashMap<ShardSpan> spanById = new Long2ObjectOpenHashMap<>();
+  private final Map<Integer, ShardSpan> sharers = new HashMap<>();
 
   /** The arguments are those of {@link SegmentCatalogue#update}. */
   RetainedFiles(Manifest newest, Stream<Segment> retained, long unknownThrough) {
@@ -42,15 +65,23 @@ final class RetainedFiles {
     this.models =
         newest.resolution().modelAddresses().stream().map(Manifest::blobOfModel).collect(toSet());
     this.shards = Stream.generate(OfShard::new).limit(sharding.shards()).toList();
-    shardById.defaultReturnValue(-1);
     newest.segments().forEach(stack -> stack.forEach(it -> add(it, sharding, true)));
     retained.forEach(it -> add(it, sharding, false));
   }
 
   private void add(Segment segment, Sharding sharding, boolean isCurrent) {
-    int shard = sharding.shardOf(segment.firstKey());
-    if (shardById.putIfAbsent(segment.blob(), shard) < 0) {
-      shards.get(shard).add(BlobFile.of(segment), isCurrent);
+    ShardSpan named =
+        new ShardSpan(sharding.shardOf(segment.firstKey()), sharding.shardOf(segment.lastKey()));
+    ShardSpan before = spanById.get(segment.blob());
+    ShardSpan span = before == null ? named : before.union(named);
+    spanById.put(segment.blob(), span);
+    for (int shard = span.first; shard <= span.last; shard++) {
+      if (before == null || !before.contains(shard)) {
+        shards.get(shard).add(BlobFile.of(segment), isCurrent);
+      }
+      if (span.first < span.last) {
+        sharers.merge(shard, span, ShardSpan::union);
+      }
     }
   }
 
@@ -71,13 +102,18 @@ final class RetainedFiles {
     return shards.get(shard);
   }
 
-  /** It is -1 if no snapshot that has been read names the file as a segment. */
-  int shardOf(long id) {
-    return shardById.get(id);
+  /** It is absent if no snapshot that has been read names the file as a segment. */
+  Optional<ShardSpan> spanOf(long id) {
+    return Optional.ofNullable(spanById.get(id));
+  }
+
+  /** The shard, and those with which it shares a file. */
+  ShardSpan sharersOf(int shard) {
+    return sharers.getOrDefault(shard, new ShardSpan(shard, shard));
   }
 
   boolean namesSegmentBefore(long first) {
-    return shardById.keySet().longStream().anyMatch(id -> LedgerIds.epochOf(id) < first);
+    return spanById.keySet().longStream().anyMatch(id -> LedgerIds.epochOf(id) < first);
   }
 
   /** Whether a registered blob is needed now, and not only by older snapshots. */

@@ -21,7 +21,10 @@ final class WantedFiles {
 
   WantedFiles(List<ReplicaOrders.ShardFiles> shards) {
     for (ReplicaOrders.ShardFiles shard : shards) {
-      shard.older().forEach(it -> byId.put(it.id(), new WantedFile(it, shard.sources(), false)));
+      // A file that two shards share is current if either needs it now.
+      shard
+          .older()
+          .forEach(it -> byId.putIfAbsent(it.id(), new WantedFile(it, shard.sources(), false)));
       shard.current().forEach(it -> byId.put(it.id(), new WantedFile(it, shard.sources(), true)));
     }
   }
