@@ -100,6 +100,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Epoch numbers after a restore](epochs-after-a-restore.md)
 - [Erasure: a tombstone, and a purge that is the one rebuild](erasure.md)
 - [Compaction](compaction.md), and [merges in the background](merges-in-the-background.md)
+- [Merges between the days, and reading only what a day needs](merges-between-days.md)
 - [A directory for the feed of changes](change-directory.md)
 - [Deleting blobs while distributors come and go](collection-without-locks.md)
 - [Where a node's disk goes](disk.md)

@@ -1,5 +1,6 @@
 package coref.distributor;
 
+import coref.distributor.disk.MergeTiming;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
@@ -330,7 +331,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private void commit(
       PassResult outcome, FusingWorkers pipeline, EpochWorkers workers, boolean unhurried) {
     Compactor.CompactionLimits limits = limits(allowance().mergedBytes());
-    Counters written = write(pipeline, unhurried ? limits.forIdleEpoch() : limits);
+    Counters written = write(pipeline, unhurried ? limits.forIdleEpoch() : merging().adapt(limits));
     built = assemble(outcome, written, pipeline, workers.reports());
     first = false;
     totals.add(outcome.totals());
@@ -430,6 +431,22 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     ResolutionState previous = built.resolution().atSameEpoch(base.resolution());
     return environment.host(
         () -> epochStages.resolve(pipeline, base.epoch() + 1, pass, previous, spec));
+  }
+
+  /**
+   * A full cut is followed by another at once, so it has no later time for its merges. Nor has a
+   * day while a refit waits for room.
+   */
+  MergeTiming merging() {
+    int shards = base.sharding().shards();
+    if (CutDebouncer.isDay(mentions, base.resolution().mentions(), shards)
+        && !search.isFull(mentions, shards)
+        && allowance().freeRatio() > 0) {
+      return MergeTiming.DEFERRED;
+    }
+    return mentions == 0 && diskBudget.isCompactionDue()
+        ? MergeTiming.CATCHING_UP
+        : MergeTiming.ORDINARY;
   }
 
   private Compactor.CompactionLimits limits(long mergedBytes) {

@@ -355,6 +355,26 @@ final class ShardTest {
   }
 
   @Test
+  void onAFullDiskADayMergesOnlyOnceThatFreesMuch() throws IOException {
+    Compactor.CompactionLimits day = limits(1, 1 << 30).within(1 << 30, 0.1).forDay();
+    long[] keys = LongStream.generate(this::freshKey).limit(8000).toArray();
+    epoch(1, day, shard -> LongStream.of(keys).forEach(k -> shard.put(PACKED, k, row(100))));
+    long live = storedBytes();
+    Consumer<Shard> replace =
+        shard ->
+            random.ints(400, 0, keys.length).forEach(i -> shard.put(PACKED, keys[i], row(100)));
+    for (int days = 0; days < 3; days++) {
+      epoch(1, day, replace);
+    }
+    assertThat(compactedBytes).isZero();
+
+    for (int days = 0; days < 40; days++) {
+      epoch(1, day, replace);
+    }
+    assertThat(storedBytes()).as("after days without a pause").isLessThan(live * 5 / 2);
+  }
+
+  @Test
   void aGenerationThatIsClearedIsDroppedWithoutWritingAnything() throws IOException {
     Table keys = InferenceTables.of(0).keys();
     for (int i = 0; i < 2; i++) {

@@ -79,6 +79,7 @@ public final class DiskBudget {
   private int failedSlices;
   private boolean refitFits = true;
   private boolean needsCompaction;
+  private boolean owesMerges;
 
   /**
    * @param ownRoom that of this node. A cluster that is full sends its new distributor no mentions
@@ -190,16 +191,13 @@ public final class DiskBudget {
     }
   }
 
-  /**
-   * The attempt has succeeded.
-   *
-   * @param wrote whether it wrote any segment
-   */
-  public void built(Allowance allowance, boolean wrote) {
+  /** The attempt has succeeded. */
+  public void built(Allowance allowance, MergeTiming merging, Manifest next) {
     failures = 0;
     failuresWithoutRoom = 0;
     failedSlices = allowance.refit == RefitDiskSpace.NOT_YET ? failedSlices : 0;
-    needsCompaction = allowance.freeRatio < Compactor.LOW_SPACE_RATIO && wrote;
+    needsCompaction = allowance.freeRatio < Compactor.LOW_SPACE_RATIO && next.report().bytesWritten() > 0;
+    owesMerges = merging.leavesMerges(owesMerges, next);
     builtAt = clock.getAsLong();
   }
 
@@ -213,8 +211,13 @@ public final class DiskBudget {
     RefitProgress refit = base.resolution().refit();
     boolean needsRoom = refit != null && refit.needsDiskSpace();
     return base.resolution().settled()
-        ? needsCompaction && collected
+        ? isCompactionDue()
         : noSpaceSince == null || !needsRoom || collected;
+  }
+
+  /** Whether an epoch should be built only to merge: for room, or because a day has put that off. */
+  public boolean isCompactionDue() {
+    return (needsCompaction || owesMerges) && hasPassed(GC_DELAY, builtAt);
   }
 
   private boolean hasPassed(Duration time, long since) {

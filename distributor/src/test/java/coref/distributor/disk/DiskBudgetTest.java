@@ -1,5 +1,11 @@
 package coref.distributor.disk;
 
+import coref.store.worker.WriteSegmentsStage;
+import coref.store.snapshot.EpochReport;
+import org.junit.jupiter.api.Test;
+import java.util.concurrent.atomic.AtomicLong;
+import java.util.List;
+import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.context.RefitDiskSpace;
@@ -27,9 +33,36 @@ class DiskBudgetTest {
       assertThat(budget.allocate(ROOM, base, 0).refit()).isEqualTo(RefitDiskSpace.ENOUGH);
       budget.failed(base, ofCode, false);
       ofRetry = budget.allocate(ROOM, base, 0);
-      budget.built(ofRetry, false);
+      budget.built(ofRetry, MergeTiming.ORDINARY, base);
     }
 
     assertThat(ofRetry.refit()).isEqualTo(RefitDiskSpace.NONE);
+  }
+
+  @Test
+  void theMergesThatADayPutsOffAreMadeWhenTheServiceIsIdleUntilNoneIsLeft() {
+    AtomicLong now = new AtomicLong();
+    DiskBudget budget = new DiskBudget(1, ROOM, now::get);
+    Manifest day = written(20 << 20, 0);
+    DiskBudget.Allowance ample = budget.allocate(ROOM, day, 0);
+
+    budget.built(ample, MergeTiming.DEFERRED, day);
+    assertThat(budget.hasBackgroundWork(day)).as("at once").isFalse();
+    budget.built(ample, MergeTiming.ORDINARY, written(1000, 0));
+    for (long merged : new long[] {8 << 20, 0}) {
+      now.addAndGet(DiskBudget.GC_DELAY.toNanos());
+      assertThat(budget.hasBackgroundWork(day)).isTrue();
+      budget.built(ample, MergeTiming.CATCHING_UP, written(merged, merged));
+    }
+
+    now.addAndGet(DiskBudget.GC_DELAY.toNanos());
+    assertThat(budget.hasBackgroundWork(day)).isFalse();
+  }
+
+  private static Manifest written(long bytes, long merged) {
+    Manifest empty = Manifest.empty(1, 0);
+    Map<String, Long> totals = Map.of(WriteSegmentsStage.COMPACTED_BYTES, merged);
+    EpochReport report = new EpochReport(0, bytes, List.of(), totals, List.of());
+    return new Manifest(1, 0, empty.cut(), empty.resolution(), empty.segments(), report);
   }
 }

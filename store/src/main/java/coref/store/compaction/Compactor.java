@@ -37,6 +37,7 @@ import java.util.stream.Stream;
  *       slices. So they are written once, and what they replace is gone at once.
  *   <li>Slices are merged in full at a pace that rises with the garbage. So all shards have about
  *       as much to do in an epoch, and none keeps the others waiting.
+ *   <li>A day's epoch {@linkplain CompactionLimits#forDay puts its merges off}.
  *   <li>A small epoch's merges follow from the stack that it finds. So they are {@linkplain
  *       PreparedMerges made in the background} once the epoch before has written that stack.
  * </ul>
@@ -68,6 +69,12 @@ public final class Compactor {
 
   /** Merging the record frees nothing, and what it replaces stays for the whole retention. */
   private static final int RECORD_RATIO_FACTOR = 3;
+
+  /** A day's epoch lets a tier grow to so many times its usual number of layers. */
+  private static final int DAY_RATIO_FACTOR = 2;
+
+  /** It also tolerates so much more garbage, so that none of its merges frees under a fifth. */
+  private static final double DAY_GARBAGE = 0.3;
 
   /** The share of epochs that train a new dictionary for their text, to follow its changes. */
   private static final double NEW_DICTIONARY = 1.0 / 16;
@@ -115,8 +122,26 @@ public final class Compactor {
 
     /** For an epoch that no mention waits for: it makes merges that a later one would have to. */
     public CompactionLimits forIdleEpoch() {
-      long budget = Math.max(minBudget, IDLE_BUDGET_FILES * fileBytes);
-      return new CompactionLimits(youngBytes, fileBytes, ratio, maxGarbage, freeBytes, budget);
+      return withMinBudget(IDLE_BUDGET_FILES * fileBytes);
+    }
+
+    /**
+     * For a day's epoch, which leaves its merges to those {@linkplain #betweenDays between the
+     * days}. It merges only where those have long failed to come.
+     */
+    public CompactionLimits forDay() {
+      return new CompactionLimits(
+          youngBytes, fileBytes, DAY_RATIO_FACTOR * ratio, maxGarbage + DAY_GARBAGE, freeBytes, 0);
+    }
+
+    /** For an epoch that is only there to merge. It is short, since a day may have to wait. */
+    public CompactionLimits betweenDays() {
+      return withMinBudget(fileBytes);
+    }
+
+    private CompactionLimits withMinBudget(long budget) {
+      return new CompactionLimits(
+          youngBytes, fileBytes, ratio, maxGarbage, freeBytes, Math.max(minBudget, budget));
     }
 
     /** For a writer that has not measured the disks: half of the usual garbage is tolerated. */
@@ -351,7 +376,9 @@ public final class Compactor {
    */
   private long stagger(MergePlan deepest, long budget) {
     double lateness = Math.max(1, deepest.inputs().size() - ratio + 1) / OVERDUE;
-    return lateness > 1 ? Math.max(budget, deepest.bytes()) : (long) (lateness * budget);
+    return lateness > 1
+        ? Math.max(budget, deepest.bytes())
+        : Math.max(limits.minBudget, (long) (lateness * budget));
   }
 
   private List<KeySlice> slicesWithout(List<MergePlan> merges) {

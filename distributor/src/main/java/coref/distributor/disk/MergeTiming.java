@@ -1,0 +1,39 @@
+package coref.distributor.disk;
+
+import coref.store.compaction.Compactor.CompactionLimits;
+import coref.store.snapshot.Manifest;
+import coref.store.worker.WriteSegmentsStage;
+
+/**
+ * When an epoch's merges of old segments are made. A day puts them off, and short epochs without
+ * mentions make them once the service is idle. See journal/merges-between-days.md.
+ */
+public enum MergeTiming {
+  /** The epoch merges in proportion to what it writes. */
+  ORDINARY,
+
+  /** It is a day's, and merges only what cannot wait. */
+  DEFERRED,
+
+  /** It has no mentions, and makes some of the merges that are owed. */
+  CATCHING_UP;
+
+  public CompactionLimits adapt(CompactionLimits limits) {
+    return switch (this) {
+      case ORDINARY -> limits;
+      case DEFERRED -> limits.forDay();
+      case CATCHING_UP -> limits.betweenDays();
+    };
+  }
+
+  /** Whether merges may be owed after such an epoch. A day that adds no old segment owes none. */
+  boolean leavesMerges(boolean owedBefore, Manifest built) {
+    long bytesPerShard = built.report().bytesWritten() / built.sharding().shards();
+    return switch (this) {
+      case ORDINARY -> owedBefore;
+      case DEFERRED -> owedBefore || bytesPerShard >= CompactionLimits.DEFAULT.youngBytes();
+      case CATCHING_UP ->
+          built.report().totals().getOrDefault(WriteSegmentsStage.COMPACTED_BYTES, 0L) > 0;
+    };
+  }
+}
