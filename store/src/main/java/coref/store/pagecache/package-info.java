@@ -1,0 +1,2 @@
+/** Tells the operating system which parts of a file will be read. */
+package coref.store.pagecache;
