@@ -38,11 +38,6 @@
 
   <dependencyManagement>
     <dependencies>
-      <dependency>
-        <groupId>net.java.dev.jna</groupId>
-        <artifactId>jna</artifactId>
-        <version>5.17.0</version>
-      </dependency>
       <!-- Spark, BookKeeper and ZooKeeper start together only if these four are pinned. -->
       <dependency>
         <groupId>io.netty</groupId>

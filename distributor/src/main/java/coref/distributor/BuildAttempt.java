@@ -1,6 +1,5 @@
 package coref.distributor;
 
-import coref.distributor.disk.MergeTiming;
 import static java.util.concurrent.TimeUnit.NANOSECONDS;
 import static java.util.stream.Collectors.toCollection;
 
@@ -8,6 +7,7 @@ import coref.distributor.EpochBuilder.EpochStages;
 import coref.distributor.PreemptibleWorkers.PreemptionSignal;
 import coref.distributor.disk.DiskBudget;
 import coref.distributor.disk.FreeSpaceMeasuringWorkers;
+import coref.distributor.disk.MergeTiming;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.RecoveryPass;
 import coref.inference.context.RecoveryPass.RecoveryAction;

@@ -196,7 +196,8 @@ public final class DiskBudget {
     failures = 0;
     failuresWithoutRoom = 0;
     failedSlices = allowance.refit == RefitDiskSpace.NOT_YET ? failedSlices : 0;
-    needsCompaction = allowance.freeRatio < Compactor.LOW_SPACE_RATIO && next.report().bytesWritten() > 0;
+    needsCompaction =
+        allowance.freeRatio < Compactor.LOW_SPACE_RATIO && next.report().bytesWritten() > 0;
     owesMerges = merging.leavesMerges(owesMerges, next);
     builtAt = clock.getAsLong();
   }
@@ -215,7 +216,9 @@ public final class DiskBudget {
         : noSpaceSince == null || !needsRoom || collected;
   }
 
-  /** Whether an epoch should be built only to merge: for room, or because a day has put that off. */
+  /**
+   * Whether an epoch should be built only to merge: for room, or because a day has put that off.
+   */
   public boolean isCompactionDue() {
     return (needsCompaction || owesMerges) && hasPassed(GC_DELAY, builtAt);
   }

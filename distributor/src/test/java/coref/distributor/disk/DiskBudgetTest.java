@@ -1,18 +1,18 @@
 package coref.distributor.disk;
 
-import coref.store.worker.WriteSegmentsStage;
-import coref.store.snapshot.EpochReport;
-import org.junit.jupiter.api.Test;
-import java.util.concurrent.atomic.AtomicLong;
-import java.util.List;
-import java.util.Map;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.inference.context.RefitDiskSpace;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
+import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.Manifest;
+import coref.store.worker.WriteSegmentsStage;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.atomic.AtomicLong;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
 

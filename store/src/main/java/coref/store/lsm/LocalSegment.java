@@ -96,11 +96,6 @@ final class LocalSegment implements SegmentBytes {
     file.read(from, count, target);
   }
 
-  @Override
-  public void willRead(long from, long count) {
-    file.willRead(from, count);
-  }
-
   /** Reads, and if that meets corruption, reads again from a fresh copy. */
   <T> T read(Function<SegmentReader, T> read) {
     for (int repeats = 0; ; repeats++) {
@@ -171,7 +166,6 @@ final class LocalSegment implements SegmentBytes {
   }
 
   private void use(FileBytes fresh) {
-    fresh.takeOverReadAhead();
     FileBytes old = file;
     file = fresh;
     if (old != null) {

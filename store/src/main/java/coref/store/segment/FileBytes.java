@@ -1,6 +1,5 @@
 package coref.store.segment;
 
-import coref.store.pagecache.ReadAdvice;
 import java.io.IOException;
 import java.nio.ByteBuffer;
 import java.nio.channels.AsynchronousFileChannel;
@@ -33,7 +32,6 @@ public final class FileBytes implements SegmentBytes {
   private final AsynchronousFileChannel channel;
   private final long length;
   private volatile Path path;
-  private volatile ReadAdvice advice = ReadAdvice.NONE;
 
   public FileBytes(Path file) throws IOException {
     path = file;
@@ -66,16 +64,6 @@ public final class FileBytes implements SegmentBytes {
       done +=
           read(ByteBuffer.wrap(target, done, Math.min(count - done, MAX_READ_BYTES)), from + done);
     }
-  }
-
-  /** From now on, the system reads ahead only what {@link #willRead} names. */
-  public void takeOverReadAhead() {
-    advice = ReadAdvice.takeOver(channel);
-  }
-
-  @Override
-  public void willRead(long from, long count) {
-    advice.willRead(from, count);
   }
 
   /** Of the whole file. */

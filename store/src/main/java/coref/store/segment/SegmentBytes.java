@@ -64,9 +64,6 @@ public interface SegmentBytes {
    */
   void read(long from, int count, byte[] target);
 
-  /** Says that these bytes will soon be read. */
-  default void willRead(long from, long count) {}
-
   default byte[] copy(long from, int count) {
     requireWithin(from, count);
     byte[] copy = new byte[count];
