@@ -34,11 +34,13 @@ import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.erasure.ErasedBodies;
 import coref.inference.stages.idle.IdleSearch;
 import coref.inference.stages.ids.SettleIds;
+import coref.query.changelog.TrimChangeLogStage;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
+import coref.store.snapshot.ChangeLogState;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.IdleSearchProgress;
@@ -212,7 +214,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         RoundContext context = RoundContext.after(before, salted, models);
         SettleIds.run(pipeline, context, QueryIndex::publishedSize);
       }
-      EpochBuilder.index(pipeline, outcome, base.epoch() + 1, pass, search);
+      EpochBuilder.index(pipeline, outcome, base.epoch() + 1, pass, search, /* logged= */ true);
       // A cancelled task could still be storing blobs under the next epoch's number.
       writing.set(true);
       commit(outcome, pipeline, workers, alone);
@@ -229,7 +231,9 @@ final class BuildAttempt implements PassPlanner.PassRunner {
                 built.resolution(),
                 base.epoch() + 1,
                 PassPosition.LAST,
-                search.movableBytes()));
+                search.movableBytes(),
+                /* logged= */ true,
+                totals));
     EpochReport report =
         new EpochReport(
             NANOSECONDS.toMillis(System.nanoTime() - start),
@@ -238,15 +242,16 @@ final class BuildAttempt implements PassPlanner.PassRunner {
             built.report().stages(),
             totals.sums(),
             built.report().rounds());
+    long now = System.currentTimeMillis();
     return new Manifest(
         base.epoch() + 1,
-        System.currentTimeMillis(),
+        now,
         cut,
         built.resolution(),
         refitRequests,
         built.stacks(),
         report,
-        base.provenance().upgraded());
+        base.provenance().upgraded().with(ChangeLogState.after(base, totals, now)));
   }
 
   @Override
@@ -331,6 +336,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private void commit(
       PassResult outcome, FusingWorkers pipeline, EpochWorkers workers, boolean unhurried) {
     Compactor.CompactionLimits limits = limits(allowance().mergedBytes());
+    pipeline.defer(TrimChangeLogStage.after(base));
     Counters written = write(pipeline, unhurried ? limits.forIdleEpoch() : merging().adapt(limits));
     built = assemble(outcome, written, pipeline, workers.reports());
     first = false;

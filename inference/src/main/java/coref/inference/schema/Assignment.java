@@ -13,6 +13,11 @@ public record Assignment(long entity, long page) {
     return (page == EntityIds.NONE ? out : out.fixed64(page)).toBytes();
   }
 
+  /** {@link EntityIds#NONE} for no assignment. */
+  public static long entityOf(Assignment assignment) {
+    return assignment == null ? EntityIds.NONE : assignment.entity;
+  }
+
   /** Null for no row. */
   public static Assignment fromRow(byte[] row) {
     if (row == null) {

@@ -2,6 +2,7 @@ package coref.inference.schema;
 
 import coref.inference.dataflow.Table;
 import coref.inference.dataflow.Table.Kind;
+import java.util.List;
 
 /**
  * The tables of the query index, whose ids are 32 to 63. The module {@code query} writes and reads
@@ -29,7 +30,7 @@ public final class IndexTables {
   /** The entities of a long list that have several mentions of its name, the largest first. */
   public static final Table POSTING_RANKS = new Table(38, "ranked namesakes", Kind.GROUPED);
 
-  /** The feed of changes to entities. Unlike the other tables here, it cannot be made again. */
+  /** The feed of changes to entities. */
   public static final Table HISTORY = new Table(40, "history", Kind.PACKED);
 
   /**
@@ -61,6 +62,19 @@ public final class IndexTables {
 
   /** The handles of the other mentions of each long filing. */
   public static final Table DOCUMENT_TAILS = new Table(49, "document tails", Kind.GROUPED);
+
+  /** A bucket of handles and an epoch to the mentions that changed. */
+  public static final Table MENTION_LOG = new Table(58, "mention log", Kind.PACKED);
+
+  /** A bucket of entity ids and an epoch to the mentions that joined or left those entities. */
+  public static final Table ENTITY_LOG = new Table(59, "entity log", Kind.PACKED);
+
+  /** Epoch to its time and its running totals of changes. */
+  public static final Table EPOCH_SUMMARIES = new Table(60, "epoch summaries", Kind.PACKED);
+
+  /** Those that tell of the past. They cannot be made again, so they belong to the record. */
+  public static final List<Table> OF_THE_PAST =
+      List.of(HISTORY, MENTION_LOG, ENTITY_LOG, EPOCH_SUMMARIES);
 
   private IndexTables() {}
 }

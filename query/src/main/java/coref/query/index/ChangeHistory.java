@@ -12,6 +12,7 @@ import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.query.index.EntityChange.Kind;
+import coref.store.snapshot.ChangeLogState;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;
@@ -179,7 +180,8 @@ public final class ChangeHistory {
     changes.computeIfAbsent(change.kind(), kind -> new ArrayList<>()).add(change);
   }
 
-  void save() {
+  void save(Counters counters) {
+    changes.forEach((kind, all) -> counters.add(ChangeLogState.TOTAL + kind.label(), all.size()));
     changes.forEach(
         (kind, all) ->
             writeRows(shard, keyOf(shard.sharding(), shard.index(), epoch, kind, 0), all));

@@ -55,7 +55,7 @@ record EmitIndexDeltasStage(
           emit(shard, lookup, handle, MentionChange.fromRow(row), flows, erasures, combiner);
           return true;
         });
-    erasures.save();
+    erasures.save(counters);
     resumeMoves(shard, lookup, combiner, counters);
     combiner.close();
     if (pass == PassPosition.ONLY) {

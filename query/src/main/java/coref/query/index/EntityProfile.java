@@ -73,7 +73,7 @@ public final class EntityProfile {
     names.sendAll(list, entity, terms, exchange);
   }
 
-  long size() {
+  public long size() {
     return size;
   }
 

@@ -1,11 +1,13 @@
 package coref.query.index;
 
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.Shard;
 import coref.inference.schema.EntityIds;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.EntityChange.Kind;
+import coref.store.snapshot.ChangeLogState;
 import java.util.ArrayList;
 import java.util.List;
 
@@ -33,7 +35,10 @@ final class MentionErasures {
   }
 
   /** Writes them after those of the epoch's earlier passes. */
-  void save() {
+  void save(Counters counters) {
+    if (!erased.isEmpty()) {
+      counters.add(ChangeLogState.TOTAL + Kind.MENTION_ERASED.label(), erased.size());
+    }
     long key = ChangeHistory.keyOf(shard.sharding(), shard.index(), epoch, Kind.MENTION_ERASED, 0);
     while (!erased.isEmpty() && shard.get(IndexTables.HISTORY, key) != null) {
       key++;

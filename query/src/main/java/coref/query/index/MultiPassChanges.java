@@ -89,7 +89,7 @@ final class MultiPassChanges {
             return true;
           });
       shard.clear(IndexTables.PREVIOUS_SIZES);
-      history.save();
+      history.save(counters);
     }
   }
 }

@@ -1,5 +1,6 @@
 package coref.query.index;
 
+import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Stage;
@@ -7,7 +8,10 @@ import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
 import coref.model.codec.ByteReader;
 import coref.model.mentions.Mention;
+import coref.query.changelog.EntityLog;
+import coref.query.changelog.LogMentionsStage;
 import coref.query.names.SearchName;
+import coref.store.snapshot.ChangeLogState;
 import coref.store.snapshot.FormatVersions;
 import java.util.Set;
 
@@ -30,24 +34,37 @@ public final class QueryIndex {
    */
   public static void update(
       FusingWorkers workers, ResolutionState resolution, long epoch, PassPosition pass) {
-    var unused = update(workers, resolution, epoch, pass, Long.MAX_VALUE);
+    var unused = update(workers, resolution, epoch, pass, Long.MAX_VALUE, true, new Counters());
   }
 
   /**
    * The same, with a limit to what mentions that merely move may bring to one shard. Returns {@link
    * #BEHIND}. Unless that is 0, the epoch needs another {@link PassPosition#LAST} pass, which need
    * have no changes of its own.
+   *
+   * @param logged whether the changes go into the {@link coref.query.changelog.MentionLog}
+   * @param totals takes the counters that {@link ChangeLogState} reads
    */
   public static long update(
       FusingWorkers workers,
       ResolutionState resolution,
       long epoch,
       PassPosition pass,
-      long movableBytes) {
-    long behind =
-        workers.run(new EmitIndexDeltasStage(resolution, epoch, pass, movableBytes)).get(BEHIND);
+      long movableBytes,
+      boolean logged,
+      Counters totals) {
+    boolean onlyPass = pass == PassPosition.ONLY;
+    Stage emit = new EmitIndexDeltasStage(resolution, epoch, pass, movableBytes);
+    if (!logged) {
+      totals.add(ChangeLogState.UNLOGGED, 1);
+    } else if (pass != PassPosition.REBUILD) {
+      emit = emit.then(new LogMentionsStage(resolution.generation(), epoch, onlyPass));
+    }
+    long behind = run(workers, emit, totals).get(BEHIND);
     PassPosition position = behind > 0 ? PassPosition.EARLIER : pass;
-    Stage update = new UpdateQueryIndexStage(epoch, position);
+    Stage update =
+        new UpdateQueryIndexStage(epoch, position)
+            .then(new EntityLog.LogEntitiesStage(epoch, onlyPass));
     Stage last = new IndexSharedTermsStage();
     if (position == PassPosition.EARLIER || position == PassPosition.LAST) {
       update = update.then(new MultiPassChanges.RecordOriginsStage());
@@ -59,18 +76,26 @@ public final class QueryIndex {
     if (!ChangeDirectory.isKept(workers.sharding())
         || position == PassPosition.EARLIER
         || position == PassPosition.REBUILD) {
-      workers.run(update);
+      run(workers, update, totals);
       workers.defer(last);
     } else if (position == PassPosition.ONLY) {
-      workers.run(update.then(new ChangeDirectory.ReportListsStage(epoch)));
+      run(workers, update.then(new ChangeDirectory.ReportListsStage(epoch)), totals);
       workers.defer(last.then(new ChangeDirectory.WriteDirectoryStage(epoch)));
     } else {
       // After several passes, only the last stage writes the history.
-      workers.run(update);
-      workers.run(last.then(new ChangeDirectory.ReportListsStage(epoch)));
+      run(workers, update, totals);
+      run(workers, last.then(new ChangeDirectory.ReportListsStage(epoch)), totals);
       workers.defer(new ChangeDirectory.WriteDirectoryStage(epoch));
     }
     return behind;
+  }
+
+  private static Counters run(FusingWorkers workers, Stage stage, Counters totals) {
+    Counters counted = workers.run(stage);
+    counted.sums().keySet().stream()
+        .filter(ChangeLogState::reads)
+        .forEach(name -> totals.add(name, counted.get(name)));
+    return counted;
   }
 
   /**

@@ -11,7 +11,7 @@ import coref.query.index.NamePostingList.NameDelta;
 record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
   @Override
   public void run(Shard shard, Exchange exchange, Counters counters) {
-    updateProfiles(shard, exchange);
+    updateProfiles(shard, exchange, counters);
     TermIndex.EntryWriter terms = new TermIndex.EntryWriter(exchange.budget());
     exchange.forEachKey(
         MessageChannels.POSTING_DELTAS,
@@ -22,7 +22,7 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
     DocumentIndex.receive(shard, exchange);
   }
 
-  private void updateProfiles(Shard shard, Exchange exchange) {
+  private void updateProfiles(Shard shard, Exchange exchange, Counters counters) {
     ChangeHistory history = new ChangeHistory(shard, exchange, epoch);
     exchange.forEachKey(
         MessageChannels.PROFILE_DELTAS,
@@ -37,6 +37,6 @@ record UpdateQueryIndexStage(long epoch, PassPosition pass) implements Stage {
             MultiPassChanges.noteSize(shard, entity, oldSize);
           }
         });
-    history.save();
+    history.save(counters);
   }
 }

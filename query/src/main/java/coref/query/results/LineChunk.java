@@ -1,4 +1,10 @@
 package coref.query.results;
 
 /** Whole lines of UTF-8, perhaps none, and what remains of the slice, or null. */
-public record LineChunk(byte[] lines, HandleRange rest) {}
+public record LineChunk(byte[] lines, HandleRange rest) {
+  /** The lines of the slice's handles up to {@code covered}. */
+  public static LineChunk of(byte[] lines, HandleRange slice, long covered) {
+    return new LineChunk(
+        lines, covered == slice.last() ? null : new HandleRange(covered + 1, slice.last()));
+  }
+}

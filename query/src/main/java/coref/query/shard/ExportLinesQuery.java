@@ -121,9 +121,6 @@ public record ExportLinesQuery(
 
   @Override
   public LineChunk readAnswer(ByteReader in) {
-    byte[] lines = in.bytes();
-    long covered = in.fixed64();
-    return new LineChunk(
-        lines, covered == slice.last() ? null : new HandleRange(covered + 1, slice.last()));
+    return LineChunk.of(in.bytes(), slice, in.fixed64());
   }
 }

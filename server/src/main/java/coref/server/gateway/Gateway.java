@@ -22,8 +22,10 @@ import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.HealthMetrics;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.base.BaseEndpoints;
+import coref.server.gateway.changes.ChangeFeedEndpoint;
+import coref.server.gateway.changes.MentionChangesEndpoint;
+import coref.server.gateway.changes.WatchEndpoint;
 import coref.server.gateway.endpoints.AuditEndpoints;
-import coref.server.gateway.endpoints.ChangeFeedEndpoint;
 import coref.server.gateway.endpoints.DecisionEndpoints;
 import coref.server.gateway.endpoints.ErasureEndpoints;
 import coref.server.gateway.endpoints.ExplanationEndpoint;
@@ -112,6 +114,8 @@ public final class Gateway implements AutoCloseable {
     LinkEndpoints links = new LinkEndpoints(queries, scoringExecutor.executor());
     ProfileEndpoints profiles = new ProfileEndpoints(queries, scoringExecutor.executor());
     MatchEndpoint matches = new MatchEndpoint(epochs, uploads, queries, scoringExecutor);
+    MentionChangesEndpoint changes =
+        new MentionChangesEndpoint(deployment, epochs, snapshots, queries);
     StaticPages pages = new StaticPages();
     routes =
         List.of(
@@ -125,6 +129,9 @@ public final class Gateway implements AutoCloseable {
             Route.get("/v1/conflicts", READ, queries::conflicts),
             Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),
             Route.get("/v1/changes", READ, new ChangeFeedEndpoint(epochs, queries)::list),
+            Route.post("/v1/changes", READ, new WatchEndpoint(epochs, uploads, queries)::post),
+            Route.get("/v1/changes/mentions", READ, changes::list),
+            Route.get("/v1/mentions/{id}/history", READ, changes::history),
             Route.get(ReconciliationEndpoint.PATH, READ, reconciliation::get),
             Route.post(ReconciliationEndpoint.PATH, READ, reconciliation::post),
             Route.post("/v1/mentions", INGEST, ingest::mentions),

@@ -14,6 +14,7 @@ import java.util.List;
  * @param restore the one that filled the service, or null
  * @param salvage the last one, or null
  * @param keyParts as in {@link coref.inference.dataflow.Sharding}, or 0 until a manifest sets it
+ * @param changeLog null until an epoch sets it: see {@link ChangeLogState#of}
  */
 public record Provenance(
     FormatVersions format,
@@ -23,7 +24,8 @@ public record Provenance(
     ErasureState erasures,
     RecentOrders orders,
     int keyParts,
-    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EpochPin> pins) {
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EpochPin> pins,
+    @JsonInclude(JsonInclude.Include.NON_NULL) ChangeLogState changeLog) {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
 
@@ -107,31 +109,41 @@ public record Provenance(
   }
 
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, 0, restore, null, null, null, 0, null);
+    this(format, 0, restore, null, null, null, 0, null, null);
   }
 
   public Provenance after(SalvageInfo last) {
-    return new Provenance(format, founded, restore, last, erasures, orders, keyParts, pins);
+    return new Provenance(
+        format, founded, restore, last, erasures, orders, keyParts, pins, changeLog);
   }
 
   public Provenance with(ErasureState state) {
-    return new Provenance(format, founded, restore, salvage, state, orders, keyParts, pins);
+    return new Provenance(
+        format, founded, restore, salvage, state, orders, keyParts, pins, changeLog);
   }
 
   public Provenance with(RecentOrders newest) {
-    return new Provenance(format, founded, restore, salvage, erasures, newest, keyParts, pins);
+    return new Provenance(
+        format, founded, restore, salvage, erasures, newest, keyParts, pins, changeLog);
+  }
+
+  public Provenance with(ChangeLogState state) {
+    return new Provenance(
+        format, founded, restore, salvage, erasures, orders, keyParts, pins, state);
   }
 
   Provenance withKeyParts(int parts) {
-    return new Provenance(format, founded, restore, salvage, erasures, orders, parts, pins);
+    return new Provenance(
+        format, founded, restore, salvage, erasures, orders, parts, pins, changeLog);
   }
 
   public Provenance withPins(List<EpochPin> others) {
-    return new Provenance(format, founded, restore, salvage, erasures, orders, keyParts, others);
+    return new Provenance(
+        format, founded, restore, salvage, erasures, orders, keyParts, others, changeLog);
   }
 
   public static Provenance foundedAt(long now) {
-    return new Provenance(FormatVersions.CURRENT, now, null, null, null, null, 0, null);
+    return new Provenance(FormatVersions.CURRENT, now, null, null, null, null, 0, null, null);
   }
 
   /**
@@ -185,6 +197,14 @@ public record Provenance(
   /** The same, once this build has written the derived tables. */
   public Provenance upgraded() {
     return new Provenance(
-        FormatVersions.CURRENT, founded, restore, salvage, erasures, orders, keyParts, pins);
+        FormatVersions.CURRENT,
+        founded,
+        restore,
+        salvage,
+        erasures,
+        orders,
+        keyParts,
+        pins,
+        changeLog);
   }
 }

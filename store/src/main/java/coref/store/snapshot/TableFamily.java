@@ -25,11 +25,13 @@ public enum TableFamily {
   DIRECTORY;
 
   private static final int FIRST_OF_DIRECTORY = 32;
+  private static final long OF_THE_PAST =
+      IndexTables.OF_THE_PAST.stream().mapToLong(table -> 1L << table.id()).sum();
   private static final List<TableFamily> ALL = List.of(values());
 
   /** The family of the table with this id. */
   public static TableFamily of(int table) {
-    if (table >= FIRST_OF_DIRECTORY && table != IndexTables.HISTORY.id()) {
+    if (table >= FIRST_OF_DIRECTORY && (OF_THE_PAST >>> table & 1) == 0) {
       return DIRECTORY;
     }
     return isOfGeneration(table, 0)

@@ -23,16 +23,19 @@ final class AnsweredEntities {
 
   /** By route, where its answers have entities' ids. A star stands for each item or field. */
   private static final Map<String, List<String>> PLACES =
-      Map.of(
-          "/v1/search", List.of("entities/*/id"),
-          "/v1/reconcile", List.of("*/result/*/id"),
-          "/v1/matches", List.of("matches/*/entity/id"),
-          "/v1/entities/{id}", List.of("id"),
-          "/v1/entities/{id}/profile", List.of("id"),
-          "/v1/entities/{id}/links", List.of("id", "shared_with/id", "links/*/entity/id"),
-          "/v1/documents/{id}", List.of("mentions/*/entity"),
-          "/v1/mentions/{id}", List.of("entity"),
-          "/v1/mentions/{id}/explanation", List.of("entity", "alternatives/*/entity"));
+      Map.ofEntries(
+          Map.entry("/v1/changes", List.of("entities/*/now")),
+          Map.entry("/v1/mentions/{id}/history", List.of("history/*/entity")),
+          Map.entry("/v1/search", List.of("entities/*/id")),
+          Map.entry("/v1/reconcile", List.of("*/result/*/id")),
+          Map.entry("/v1/matches", List.of("matches/*/entity/id")),
+          Map.entry("/v1/entities/{id}", List.of("id")),
+          Map.entry("/v1/entities/{id}/profile", List.of("id")),
+          Map.entry(
+              "/v1/entities/{id}/links", List.of("id", "shared_with/id", "links/*/entity/id")),
+          Map.entry("/v1/documents/{id}", List.of("mentions/*/entity")),
+          Map.entry("/v1/mentions/{id}", List.of("entity")),
+          Map.entry("/v1/mentions/{id}/explanation", List.of("entity", "alternatives/*/entity")));
 
   private AnsweredEntities() {}
 

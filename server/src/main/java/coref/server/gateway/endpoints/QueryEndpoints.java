@@ -127,7 +127,13 @@ public final class QueryEndpoints {
         : epochs.readWholeAt(cursor.epoch(), reading);
   }
 
-  <T> SnapshotSelector.SnapshotHandler reading(
+  /** Answers a long question that its URL does not name, so that it cannot be cached. */
+  public <T> CompletableFuture<ApiResponse> answerUncached(
+      ApiRequest request, Manifest snapshot, SnapshotQuery<T> query, ResultWriter<T> writer) {
+    return longPages.submit(() -> ask(request, snapshot, query, writer));
+  }
+
+  public <T> SnapshotSelector.SnapshotHandler reading(
       ApiRequest request, int items, SnapshotQuery<T> query, ResultWriter<T> writer) {
     AdmissionQueue admissionQueue = items > DEFAULT_PAGE_SIZE ? longPages : others;
     // No URL has a space.

@@ -29,6 +29,10 @@ public final class ProblemException extends RuntimeException {
     return new ProblemException(503, detail).header("Retry-After", "1");
   }
 
+  public boolean isNotThere() {
+    return status == 404 || status == 410;
+  }
+
   public boolean isUnavailable() {
     return status == 503;
   }

@@ -1,0 +1,92 @@
+package coref.query.changelog;
+
+import coref.inference.dataflow.RowReader;
+import coref.inference.schema.IndexTables;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.snapshot.ChangeLogState;
+import coref.store.snapshot.Manifest;
+import java.io.Serializable;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+
+/**
+ * When an epoch was published, and the running totals of changes by then. It outlives the epoch's
+ * manifest, as a row on the first shard that the next epoch writes.
+ *
+ * @param publishedAt in milliseconds since 1970
+ * @param totals one for each of {@link #TOTALS}
+ */
+public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
+    implements Serializable {
+  /**
+   * The mentions of the snapshot, and then the kinds of the feed of entities. Rows have this order.
+   */
+  public static final List<String> TOTALS =
+      List.of("mentions", "created", "merged", "split", "erased", "mention_erased");
+
+  public static EpochSummary of(Manifest snapshot) {
+    List<Long> totals = new ArrayList<>();
+    TOTALS.forEach(name -> totals.add(ChangeLogState.of(snapshot).totals().getOrDefault(name, 0L)));
+    totals.set(0, snapshot.resolution().mentions());
+    return new EpochSummary(snapshot.epoch(), snapshot.publishedAt(), totals);
+  }
+
+  public Instant time() {
+    return Instant.ofEpochMilli(publishedAt);
+  }
+
+  /** By how much each total has grown since an earlier epoch. */
+  public Map<String, Long> totalsSince(EpochSummary earlier) {
+    Map<String, Long> grown = new LinkedHashMap<>();
+    for (int i = 0; i < TOTALS.size(); i++) {
+      grown.put(TOTALS.get(i), totals.get(i) - earlier.totals.get(i));
+    }
+    return grown;
+  }
+
+  public byte[] toRow() {
+    ByteWriter out = new ByteWriter().varint(publishedAt);
+    totals.forEach(out::varint);
+    return out.toBytes();
+  }
+
+  public static EpochSummary fromRow(long epoch, byte[] row) {
+    ByteReader in = new ByteReader(row);
+    EpochSummary summary = new EpochSummary(epoch, in.varint(), new ArrayList<>());
+    while (in.hasMore()) {
+      summary.totals.add(in.varint());
+    }
+    return summary;
+  }
+
+  /** The first that is stored from this epoch on. */
+  public static Optional<EpochSummary> firstFrom(RowReader rows, long epoch) {
+    List<EpochSummary> found = new ArrayList<>();
+    rows.scan(
+        IndexTables.EPOCH_SUMMARIES,
+        epoch,
+        BucketLog.WITHIN_BUCKET,
+        (key, row) -> !found.add(fromRow(key, row)));
+    return found.stream().findFirst();
+  }
+
+  /** The last that is stored and was published by this time, or else the first that is stored. */
+  public static Optional<EpochSummary> nearest(RowReader rows, long time, long newestEpoch) {
+    Optional<EpochSummary> best = firstFrom(rows, 0);
+    for (long end = newestEpoch; best.isPresent() && best.get().epoch + 1 < end; ) {
+      long middle = (best.get().epoch + end) / 2;
+      Optional<EpochSummary> probe = firstFrom(rows, middle).filter(it -> it.publishedAt <= time);
+      if (probe.isPresent()) {
+        best = probe;
+      } else {
+        end = middle;
+      }
+    }
+    return best;
+  }
+}

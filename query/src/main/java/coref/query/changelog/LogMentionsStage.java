@@ -1,0 +1,41 @@
+package coref.query.changelog;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MentionChange;
+import coref.inference.schema.ShardLookup;
+import coref.store.snapshot.ChangeLogState;
+
+/** Adds a pass's changes to the {@link MentionLog}, and sends them to the {@link EntityLog}. */
+public record LogMentionsStage(int generation, long epoch, boolean onlyPass) implements Stage {
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+    BucketLog.Appender log = new BucketLog.Appender(MentionLog.ROWS, shard, epoch, onlyPass);
+    EntityLog.Sender entities = new EntityLog.Sender(exchange, shard.sharding());
+    shard.scan(
+        InferenceTables.CHANGES,
+        (handle, row) -> {
+          MentionChange change = MentionChange.fromRow(row);
+          long was = Assignment.entityOf(change.before());
+          long now = Assignment.entityOf(lookup.assignment(handle));
+          boolean replaced = change.replaced() != null;
+          if (was != now || replaced) {
+            new MentionLog.Entry(handle, epoch, was, replaced).writeTo(log.entryFor(handle));
+          }
+          if (was != now) {
+            entities.send(was, handle);
+            entities.send(now, handle);
+          }
+          if (replaced) {
+            counters.add(ChangeLogState.REPLACED, 1);
+          }
+          return true;
+        });
+    log.flush();
+  }
+}

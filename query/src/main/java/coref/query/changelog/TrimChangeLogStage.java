@@ -1,0 +1,45 @@
+package coref.query.changelog;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.schema.IndexTables;
+import coref.store.snapshot.ChangeLogState;
+import coref.store.snapshot.Manifest;
+import java.util.List;
+
+/**
+ * Stores the summary of the epoch before, and deletes some of the log's expired rows.
+ *
+ * @param previous null if no such epoch was published, as before a restore
+ * @param expired the first epoch whose rows stay, or 0 if there are none to delete
+ */
+public record TrimChangeLogStage(EpochSummary previous, long expired) implements Stage {
+  /** For each table, shard and pass. The rest waits for the next epoch. */
+  private static final int MAX_DELETED_ROWS = 1 << 15;
+
+  private static final List<BucketLog> LOGS =
+      List.of(MentionLog.ROWS, EntityLog.ROWS, new BucketLog(IndexTables.EPOCH_SUMMARIES));
+
+  /** For a pass of the epoch that is built on this snapshot. It needs no exchange of its own. */
+  public static TrimChangeLogStage after(Manifest base) {
+    ChangeLogState state = ChangeLogState.of(base);
+    boolean published = base.provenance().epochBefore(base.epoch() + 1) == base.epoch();
+    return new TrimChangeLogStage(
+        published ? EpochSummary.of(base) : null,
+        state.deleted() < state.expired() ? state.expired() : 0);
+  }
+
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    if (previous != null && shard.index() == 0) {
+      shard.put(IndexTables.EPOCH_SUMMARIES, previous.epoch(), previous.toRow());
+    }
+    for (BucketLog log : LOGS) {
+      if (!log.deleteBefore(shard, expired, MAX_DELETED_ROWS)) {
+        counters.add(ChangeLogState.EXPIRED_LEFT, 1);
+      }
+    }
+  }
+}

@@ -1,0 +1,63 @@
+package coref.query.changes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.query.changelog.EpochSummary;
+import coref.query.changelog.NetChanges;
+import coref.query.results.HandleRange;
+import coref.query.results.LineChunk;
+import coref.query.shard.ChangeLogQueries;
+import coref.query.shard.ChangeLogQueries.Stay;
+import coref.query.shard.ShardClient;
+import coref.store.snapshot.ChangeLogState;
+import coref.store.snapshot.Manifest;
+import java.time.Instant;
+import java.util.List;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Reads one snapshot's log of changed mentions, and the times of its epochs. */
+public record ChangeLogReader(Manifest snapshot, ShardClient client) {
+  /** The log has every epoch after this one. */
+  public long since() {
+    return ChangeLogState.of(snapshot).since();
+  }
+
+  /** The start of a slice of the net changes between two epochs, as NDJSON. */
+  public CompletableFuture<LineChunk> lines(long from, long to, HandleRange slice) {
+    long shardEnd = client.sharding().lastKey(client.sharding().shardOf(slice.first()));
+    NetChanges.Span span = new NetChanges.Span(from, to, snapshot.epoch());
+    return client.query(new ChangeLogQueries.Lines(slice, shardEnd, span));
+  }
+
+  /** The entities that the mention has been in, oldest first; or none if the id is unknown. */
+  public CompletableFuture<List<Stay>> history(String id) {
+    NetChanges.Span span = new NetChanges.Span(since(), snapshot.epoch(), snapshot.epoch());
+    return client.query(new ChangeLogQueries.Stays(id, span));
+  }
+
+  /** The summaries of those of the epochs that have one. */
+  public CompletableFuture<SortedMap<Long, EpochSummary>> summaries(LongStream epochs) {
+    return client
+        .queryAll(epochs.distinct().mapToObj(ChangeLogQueries.SummaryOfEpoch::new).toList())
+        .thenApply(
+            stored -> {
+              SortedMap<Long, EpochSummary> known = new TreeMap<>();
+              known.put(snapshot.epoch(), EpochSummary.of(snapshot));
+              stored.forEach(found -> found.ifPresent(it -> known.put(it.epoch(), it)));
+              return known;
+            });
+  }
+
+  /** The epoch that was the newest at that time or, if that is not known, the oldest that is. */
+  public CompletableFuture<EpochSummary> nearest(Instant time) {
+    EpochSummary newest = EpochSummary.of(snapshot);
+    return newest.publishedAt() <= time.toEpochMilli()
+        ? completedFuture(newest)
+        : client
+            .query(new ChangeLogQueries.SummaryAtTime(time.toEpochMilli(), snapshot.epoch()))
+            .thenApply(stored -> stored.orElse(newest));
+  }
+}

@@ -1,0 +1,170 @@
+package coref.query.changes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
+import coref.inference.schema.EntityIds;
+import coref.query.CompletableFutures;
+import coref.query.SnapshotReader;
+import coref.query.changelog.EntityLog;
+import coref.query.changelog.NetChanges;
+import coref.query.index.EntityPreview;
+import coref.query.shard.ChangeLogQueries.Activity;
+import coref.query.shard.ChangeLogQueries.Move;
+import coref.query.shard.ChangeLogQueries.Moves;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.IntStream;
+
+/**
+ * Finds what given entities have gained and lost since an epoch. An entity that nothing happened to
+ * costs one read, at its home. For the others, the mentions' own shards say what came of it.
+ */
+public record Watchlist(SnapshotReader reader, long from) {
+  public static final int MAX_ENTITIES = 1000;
+
+  /** The entities of one request share this. One that needs less leaves the rest to the others. */
+  private static final int MAX_MENTIONS = 20_000;
+
+  /**
+   * An entity whose mentions differ.
+   *
+   * @param id as it was asked for
+   * @param now what the id leads to now, or null if all of that was erased
+   * @param truncated whether more mentions came or went than were looked at
+   */
+  public record Change(
+      long id, EntityPreview now, List<Move> gained, List<Move> lost, boolean truncated) {}
+
+  /**
+   * What a watchlist came to, in its order.
+   *
+   * @param unknown the ids that have led to no entity since that epoch
+   */
+  public record Result(List<Change> changed, List<Long> unknown) {}
+
+  public CompletableFuture<Result> read(List<Long> ids) {
+    return reader
+        .shards()
+        .queryAll(ids.stream().map(id -> new Activity(id, span())).toList())
+        .thenCompose(
+            first ->
+                CompletableFutures.all(
+                    first.stream().map(it -> follow(it, new HashSet<>())).toList()))
+        .thenCompose(
+            found -> {
+              List<Long> unknown =
+                  IntStream.range(0, ids.size())
+                      .filter(
+                          i -> isQuiet(found.get(i)) && found.get(i).successor() == EntityIds.NONE)
+                      .mapToObj(ids::get)
+                      .toList();
+              return (from == 0 ? everything(ids) : changes(ids, found))
+                  .thenApply(
+                      all -> new Result(all.stream().flatMap(Optional::stream).toList(), unknown));
+            });
+  }
+
+  private NetChanges.Span span() {
+    return new NetChanges.Span(from, reader.shards().epoch(), reader.shards().epoch());
+  }
+
+  private static boolean isQuiet(Activity.Answer found) {
+    return found.prefixes().values().isEmpty();
+  }
+
+  /** An id that was retired before the first epoch stands for the entity that it leads to. */
+  private CompletableFuture<Activity.Answer> follow(Activity.Answer found, Set<Long> passed) {
+    passed.add(found.entity());
+    return !isQuiet(found)
+            || found.successor() == EntityIds.NONE
+            || passed.contains(found.successor())
+        ? completedFuture(found)
+        : reader
+            .shards()
+            .query(new Activity(found.successor(), span()))
+            .thenCompose(next -> follow(next, passed));
+  }
+
+  private CompletableFuture<List<Optional<Change>>> changes(
+      List<Long> ids, List<Activity.Answer> found) {
+    int share =
+        share(found.stream().mapToInt(it -> it.prefixes().values().size()).sorted().toArray());
+    List<Moves> questions =
+        found.stream()
+            .flatMap(
+                it ->
+                    it.prefixes()
+                        .values()
+                        .intStream()
+                        .limit(share)
+                        .mapToObj(prefix -> new Moves(it.entity(), prefix, span())))
+            .toList();
+    return reader
+        .shards()
+        .queryAll(questions)
+        .thenCompose(
+            answers -> {
+              List<CompletableFuture<Optional<Change>>> changes = new ArrayList<>();
+              int first = 0;
+              for (Activity.Answer entity : found) {
+                int logged = entity.prefixes().values().size();
+                int end = first + Math.min(logged, share);
+                List<Move> moves =
+                    answers.subList(first, end).stream().flatMap(List::stream).toList();
+                boolean truncated = logged > share || entity.prefixes().truncated();
+                changes.add(change(ids.get(changes.size()), entity.entity(), moves, truncated));
+                first = end;
+              }
+              return CompletableFutures.all(changes);
+            });
+  }
+
+  /** How many mentions one entity may have, if all need so many, in ascending order. */
+  private static int share(int[] needs) {
+    int left = MAX_MENTIONS;
+    for (int i = 0; i < needs.length; i++) {
+      if (needs[i] > left / (needs.length - i)) {
+        return left / (needs.length - i);
+      }
+      left -= needs[i];
+    }
+    return EntityLog.MAX_MENTIONS;
+  }
+
+  private CompletableFuture<Optional<Change>> change(
+      long id, long entity, List<Move> moves, boolean truncated) {
+    if (moves.isEmpty() && !truncated) {
+      return completedFuture(Optional.empty());
+    }
+    List<Move> gained = moves.stream().filter(move -> move.entity() == entity).toList();
+    List<Move> lost = moves.stream().filter(move -> move.was() == entity).toList();
+    return reader
+        .entity(EntityIds.format(entity), 1, null)
+        .thenApply(now -> now.map(SnapshotReader.EntityListing::entity).orElse(null))
+        .thenApply(now -> Optional.of(new Change(id, now, gained, lost, truncated)));
+  }
+
+  /** Since the empty epoch, each entity has gained all that it has. */
+  private CompletableFuture<List<Optional<Change>>> everything(List<Long> ids) {
+    int share = Math.min(EntityLog.MAX_MENTIONS, MAX_MENTIONS / Math.max(1, ids.size()));
+    return CompletableFutures.all(
+        ids.stream()
+            .map(
+                id ->
+                    reader
+                        .sample(EntityIds.format(id), share)
+                        .thenApply(found -> found.map(sample -> allGained(id, sample))))
+            .toList());
+  }
+
+  private static Change allGained(long id, SnapshotReader.EntitySample sample) {
+    long entity = EntityIds.parse(sample.entity().id());
+    List<Move> gained =
+        sample.mentions().stream().map(it -> new Move(it.id(), EntityIds.NONE, entity)).toList();
+    return new Change(id, sample.entity(), gained, List.of(), sample.isPartial());
+  }
+}

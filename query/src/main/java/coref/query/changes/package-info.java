@@ -1,0 +1,4 @@
+/**
+ * Reads the log of changed mentions across the shards: net changes, watched entities, and the past.
+ */
+package coref.query.changes;

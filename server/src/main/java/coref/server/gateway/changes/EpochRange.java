@@ -1,0 +1,83 @@
+package coref.server.gateway.changes;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.failedFuture;
+
+import coref.model.mentions.BadInputException;
+import coref.query.changes.ChangeLogReader;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.http.ProblemException;
+import coref.store.snapshot.ChangeLogState;
+import coref.store.snapshot.Manifest;
+import java.util.concurrent.CompletableFuture;
+
+/** The epochs after {@code from}, up to {@code to}. All of them are published, in this history. */
+record EpochRange(long from, long to) {
+  /**
+   * Fails with a {@link ProblemException} if the snapshot does not know these epochs.
+   *
+   * @param history the one that the client has read from before, or null
+   */
+  static CompletableFuture<EpochRange> of(
+      EpochOrTime from, EpochOrTime to, String history, ChangeLogReader log) {
+    requireHistory(log.snapshot(), history);
+    return from.epochIn(log)
+        .thenCombine(to.epochIn(log), EpochRange::new)
+        .thenApply(range -> range.checked(log.snapshot()));
+  }
+
+  static void requireHistory(Manifest newest, String history) {
+    if (history != null && !history.equals(newest.provenance().historyId())) {
+      throw otherHistory(newest);
+    }
+  }
+
+  static ProblemException otherHistory(Manifest newest) {
+    return forked(
+        newest,
+        "This service has been restored or founded anew since you last read from it, so its epochs are not those that you know.");
+  }
+
+  static ProblemException forked(Manifest newest, String reason) {
+    return new ProblemException(410, reason + " History has forked; begin again from a snapshot.")
+        .member("forked", true)
+        .member("history", newest.provenance().historyId());
+  }
+
+  EpochRange checked(Manifest newest) {
+    long last = Math.max(from, to);
+    if (last > newest.epoch()) {
+      throw SnapshotSelector.unpublished(last, newest);
+    }
+    if (to < from) {
+      throw new BadInputException("\"to\" is " + to + "; expected " + from + " or later");
+    }
+    return this;
+  }
+
+  /** Fails with a 410 unless the snapshot's log of changed mentions leads on from {@code from}. */
+  void requireLoggedIn(Manifest snapshot) {
+    long since = ChangeLogState.of(snapshot).since();
+    if (from > 0 && from < since) {
+      throw new ProblemException(
+              410,
+              ("The changes of mentions are known from epoch %d on, and not from %d. They are kept for %d days,"
+                      + " and begin anew after a first load, a restore or a salvage. Begin again from a snapshot.")
+                  .formatted(since, from, ChangeLogState.KEPT_DAYS))
+          .member("earliest", since);
+    }
+  }
+
+  /** A refusal that depends on the snapshot is an answer from it, and so has to name its epoch. */
+  static SnapshotSelector.SnapshotHandler answeringRefusals(
+      SnapshotSelector.SnapshotHandler reading) {
+    return snapshot ->
+        completedFuture(snapshot)
+            .thenCompose(reading)
+            .exceptionallyCompose(
+                failure ->
+                    failure.getCause() instanceof ProblemException problem && problem.isNotThere()
+                        ? completedFuture(problem.toReply())
+                        : failedFuture(failure));
+  }
+}

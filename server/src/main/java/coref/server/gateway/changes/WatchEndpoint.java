@@ -1,0 +1,135 @@
+package coref.server.gateway.changes;
+
+import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.databind.JsonNode;
+import com.fasterxml.jackson.databind.node.ObjectNode;
+import com.google.common.collect.Multiset;
+import com.google.common.collect.Multisets;
+import com.google.common.collect.TreeMultiset;
+import coref.inference.schema.EntityIds;
+import coref.model.mentions.BadInputException;
+import coref.query.changes.ChangeLogReader;
+import coref.query.changes.Watchlist;
+import coref.query.index.EntityPreview;
+import coref.query.shard.ChangeLogQueries.Move;
+import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.endpoints.QueryEndpoints;
+import coref.server.gateway.http.ApiJson;
+import coref.server.gateway.http.ApiRequest;
+import coref.server.gateway.http.ApiResponse;
+import coref.server.gateway.http.RequestBodyReceiver;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.Stream;
+
+/** What the entities of a client's list have gained and lost. The list is not stored. */
+public record WatchEndpoint(
+    SnapshotSelector epochs, RequestBodyReceiver uploads, QueryEndpoints queries) {
+  private static final int MAX_BYTES = 64 << 10;
+  private static final Set<String> FIELDS = Set.of("from", "entities", "history");
+
+  private record Asked(EpochOrTime from, String history, List<Long> entities) {}
+
+  public CompletableFuture<ApiResponse> post(ApiRequest request) {
+    return uploads
+        .receiveSmall(request, MAX_BYTES)
+        .thenApply(body -> parse(ApiJson.parseObject(body)))
+        .thenCompose(
+            asked ->
+                epochs.readLatest(EpochRange.answeringRefusals(it -> answer(request, asked, it))));
+  }
+
+  private static Asked parse(ObjectNode body) {
+    body.forEachEntry(
+        (name, value) -> {
+          if (!FIELDS.contains(name)) {
+            throw new BadInputException(
+                "There is no field \"%s\"; expected \"from\", \"entities\" and perhaps \"history\""
+                    .formatted(name));
+          }
+        });
+    JsonNode entities = body.path("entities");
+    if (!entities.isArray() || entities.size() > Watchlist.MAX_ENTITIES) {
+      throw new BadInputException(
+          "\"entities\" has to be a list of up to %d ids; send a longer one in several requests"
+              .formatted(Watchlist.MAX_ENTITIES));
+    }
+    if (body.has("history") && !body.get("history").isTextual()) {
+      throw new BadInputException("\"history\" has to be the text that an earlier answer gave");
+    }
+    return new Asked(
+        EpochOrTime.parse("from", body.path("from").asText(null)),
+        body.path("history").textValue(),
+        entities.valueStream().map(WatchEndpoint::entity).distinct().toList());
+  }
+
+  private static long entity(JsonNode id) {
+    long entity = EntityIds.parse(id.asText());
+    if (entity == EntityIds.NONE) {
+      throw new BadInputException(
+          "\"entities\" has %s; expected ids such as \"e3f09a1c44\"".formatted(id));
+    }
+    return entity;
+  }
+
+  private CompletableFuture<ApiResponse> answer(
+      ApiRequest request, Asked asked, Manifest snapshot) {
+    ChangeLogReader log = new ChangeLogReader(snapshot, queries.reader(snapshot).shards());
+    return EpochRange.of(asked.from, new EpochOrTime(snapshot.epoch(), null), asked.history, log)
+        .thenCompose(
+            range -> {
+              range.requireLoggedIn(snapshot);
+              return queries.answerUncached(
+                  request,
+                  snapshot,
+                  reader ->
+                      new Watchlist(reader, range.from())
+                          .read(asked.entities)
+                          .thenApply(Optional::of),
+                  (result, json) -> {
+                    json.writeStringField("history", snapshot.provenance().historyId());
+                    json.writeNumberField("from", range.from());
+                    write(result, json);
+                  });
+            });
+  }
+
+  private static void write(Watchlist.Result result, JsonGenerator json) throws IOException {
+    json.writeArrayFieldStart("entities");
+    for (Watchlist.Change change : result.changed()) {
+      EntityPreview now = change.now();
+      json.writeStartObject();
+      json.writeStringField("id", EntityIds.format(change.id()));
+      json.writeStringField("now", now == null ? null : now.id());
+      json.writeStringField("name", now == null ? null : now.name());
+      json.writeNumberField("size", now == null ? 0 : now.size());
+      json.writeObjectField(
+          "gained", change.gained().stream().map(Move::mention).sorted().toList());
+      writeShares("gained_from", change.gained().stream().map(Move::was), json);
+      json.writeObjectField("lost", change.lost().stream().map(Move::mention).sorted().toList());
+      writeShares("lost_to", change.lost().stream().map(Move::entity), json);
+      json.writeBooleanField("truncated", change.truncated());
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+    json.writeObjectField("unknown", result.unknown().stream().map(EntityIds::format).toList());
+  }
+
+  /** The largest first. New and erased mentions are in none. */
+  private static void writeShares(String field, Stream<Long> entities, JsonGenerator json)
+      throws IOException {
+    Multiset<Long> shares =
+        TreeMultiset.create(entities.filter(it -> it != EntityIds.NONE).toList());
+    json.writeArrayFieldStart(field);
+    for (Multiset.Entry<Long> share : Multisets.copyHighestCountFirst(shares).entrySet()) {
+      json.writeStartObject();
+      ChangeFeedEndpoint.writeShare(share.getElement(), share.getCount(), json);
+      json.writeEndObject();
+    }
+    json.writeEndArray();
+  }
+}
