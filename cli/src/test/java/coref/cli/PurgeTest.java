@@ -237,7 +237,7 @@ final class PurgeTest {
     }
     LocalService.Settings settings =
         new LocalService.Settings(
-            2, 2, Duration.ofMinutes(10), GatewayLimits.DEFAULT, null, deadline);
+            2, 2, Duration.ofMinutes(10), GatewayLimits.DEFAULT, null, deadline, Long.MAX_VALUE);
     service = new LocalService(folder.resolve(name), ListenAddress.loopback(), TOKEN, settings);
     client = new CorefClient(List.of(service.url()), TOKEN, Duration.ofSeconds(30));
   }

@@ -27,14 +27,14 @@ class ResidentClusterTest {
   private RunningCluster cluster;
 
   @Test
-  void daysAreResolvedWhileWorkersDieAndHang() throws Throwable {
+  void daysAreResolvedWhileWorkersDieAndHangAndShardsAreSplit() throws Throwable {
     cluster = new RunningCluster(dir.resolve("cluster"));
     cluster.coref(
         "generate",
         "--mentions",
         4000,
         "--days",
-        2,
+        3,
         "--day-mentions",
         1000,
         "--out",
@@ -48,15 +48,18 @@ class ResidentClusterTest {
 
       client().ingest(PurgeTest.BODIES.getBytes(UTF_8));
       ProcessHandle paused = signalDuring("day1", "STOP", cluster.nodes().get(1));
+      assertThat(cluster.coref("cluster", "split")).contains("12 shards");
       signalDuring("day2", "KILL", cluster.nodes().get(2));
 
+      assertThat(cluster.coref("cluster", "split")).contains("24 shards");
       cluster.coref("erase", PurgeTest.ID);
       cluster.coref("purge", "--wait");
       for (NodeEntry node : cluster.nodes()) {
         assertThat(DecodedFiles.search(Path.of(node.data()), PurgeTest.WORD)).isEmpty();
       }
+      ingest("day3");
       cluster.coref("export", "--out", dir.resolve("export"));
-      assertThat(cluster.coref("verify", dir.resolve("export"))).contains("6000 mentions");
+      assertThat(cluster.coref("verify", dir.resolve("export"))).contains("7000 mentions");
 
       // Its supervisor replaces the worker that hangs.
       paused.onExit().get();

@@ -11,11 +11,12 @@ import coref.store.snapshot.EpochPointer;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.IdleSearchProgress;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.Segment;
+import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.io.InterruptedIOException;
 import java.time.Duration;
 import java.util.Optional;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -186,6 +187,14 @@ final class IdleSearchScheduler {
     }
   }
 
+  /** For a new number of shards, since a slice is a share of each shard's keys. */
+  void restartPass() throws IOException, DeposedException {
+    IdleSearchProgress last = progress == null ? pointer.progress().idleProgress() : progress;
+    if (last.hasSlicesLeft()) {
+      record(last.restarted());
+    }
+  }
+
   private static boolean isBurst(Manifest base, Cut cut) {
     return cut.mentionsSince(base.cut()) > BURST_SHARE * base.resolution().mentions();
   }
@@ -236,9 +245,9 @@ final class IdleSearchScheduler {
 
   private static int slicesFor(Manifest base, long sliceBytes) {
     long bytes =
-        base.segments().stream()
-            .flatMap(stack -> stack.stream().filter(segment -> segment.family().isGeneration()))
-            .mapToLong(Segment::bytes)
+        Stream.of(TableFamily.values())
+            .filter(TableFamily::isGeneration)
+            .mapToLong(base.stacks()::bytes)
             .sum();
     return (int)
         Math.min(MAX_SLICES, 1 + EXPANSION * bytes / base.sharding().shards() / sliceBytes);

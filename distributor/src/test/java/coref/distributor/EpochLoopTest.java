@@ -463,7 +463,8 @@ final class EpochLoopTest {
             SETTINGS.burstWindow(),
             SETTINGS.search().withFullMentions(1),
             null,
-            Duration.ofDays(1)));
+            Duration.ofDays(1),
+            Long.MAX_VALUE));
     await(() -> pointer().latest().epoch() == 1);
     assertThat(whileBuilding).isNotEmpty().doesNotContainAnyElementsOf(blobsOf(lost));
   }

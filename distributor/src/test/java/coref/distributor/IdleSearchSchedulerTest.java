@@ -261,7 +261,8 @@ final class IdleSearchSchedulerTest {
                 Duration.ZERO,
                 BY_NAME,
                 idleDelay,
-                Duration.ofDays(1)));
+                Duration.ofDays(1),
+                Long.MAX_VALUE));
     loop = started;
     Callable<Void> run =
         () -> {

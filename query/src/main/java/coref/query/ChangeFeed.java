@@ -3,6 +3,7 @@ package coref.query;
 import static coref.query.index.EntityChange.KINDS;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import coref.inference.dataflow.Sharding;
 import coref.model.codec.ByteReader;
 import coref.query.index.ChangeDirectory;
 import coref.query.index.ChangeHistory;
@@ -12,6 +13,7 @@ import coref.query.results.PageCursor;
 import coref.query.results.ResultPage;
 import coref.query.shard.ChangeHistoryQuery;
 import coref.query.shard.ShardClient;
+import coref.store.snapshot.Manifest;
 import java.util.ArrayList;
 import java.util.Collection;
 import java.util.List;
@@ -22,6 +24,10 @@ import java.util.concurrent.CompletableFuture;
  * Reads the {@link ChangeHistory} epoch by epoch, in each kind by kind, and in each shard by shard.
  * Any later snapshot has the same history, so a cursor outlives its epoch. It passes over the lists
  * that the {@link ChangeDirectory} shows to be empty.
+ *
+ * <p>Lists are numbered by the shards on which the feed's last epoch ran, so a cursor outlives a
+ * split too. An epoch that ran on fewer has its lists at the first of the shards that each has
+ * become.
  */
 public final class ChangeFeed {
   /** How many lists a page looks at before it ends short. */
@@ -103,16 +109,19 @@ public final class ChangeFeed {
     return history == ((int) otherHistory & HISTORY_MASK);
   }
 
-  /** The epochs before {@code firstEpoch} are passed over, since a restore has skipped them. */
-  CompletableFuture<ResultPage<EntityChange>> read(ShardClient client, long firstEpoch, int limit) {
-    return new PageReader(client, Math.max(firstEpoch, from + 1), limit).from(start, 1);
+  /** The epochs that a restore has skipped are passed over. */
+  CompletableFuture<ResultPage<EntityChange>> read(
+      ShardClient client, Manifest snapshot, int limit) {
+    return new PageReader(client, snapshot, limit).from(start, 1);
   }
 
   /** One page. */
   private final class PageReader {
     private final ShardClient client;
+    private final Manifest snapshot;
     private final long firstEpoch;
     private final int limit;
+    private final Sharding sharding;
     private final int shards;
     private final List<Kind> wanted =
         KINDS.stream().filter(k -> (kinds >> k.code() & 1) == 1).toList();
@@ -120,13 +129,16 @@ public final class ChangeFeed {
     private int shares;
     private int listsRead;
     private long directoryEpoch = -1;
+    private Sharding directorySharding;
     private Optional<ChangeDirectory> directory = Optional.empty();
 
-    PageReader(ShardClient client, long firstEpoch, int limit) {
-      this.firstEpoch = firstEpoch;
+    PageReader(ShardClient client, Manifest snapshot, int limit) {
+      this.snapshot = snapshot;
+      this.firstEpoch = Math.max(snapshot.provenance().firstEpoch(), from + 1);
       this.client = client;
       this.limit = limit;
-      this.shards = client.sharding().shards();
+      this.sharding = snapshot.shardingOf(to);
+      this.shards = sharding.shards();
     }
 
     /**
@@ -143,7 +155,7 @@ public final class ChangeFeed {
       if (isFull() || listsRead >= MAX_LISTS) {
         return completedFuture(new ResultPage<>(found, cursorAt(position)));
       }
-      boolean hasDirectories = ChangeDirectory.isKept(client.sharding());
+      boolean hasDirectories = ChangeDirectory.isKept(sharding);
       if (hasDirectories && directoryEpoch != epochOf(position.list)) {
         return readDirectory(epochOf(position.list)).thenCompose(read -> from(position, lists));
       }
@@ -156,18 +168,19 @@ public final class ChangeFeed {
         int row = list == position.list ? position.row : 0;
         rows.add(
             new ChangeHistoryQuery(
-                ChangeHistory.keyOf(
-                    client.sharding(), shardOf(list), epochOf(list), kindOf(list), row)));
+                ChangeHistory.keyOf(sharding, shardOf(list), epochOf(list), kindOf(list), row)));
       }
       return client.queryAll(rows).thenCompose(answers -> take(position, answers));
     }
 
     private CompletableFuture<Void> readDirectory(long epoch) {
+      Sharding then = snapshot.shardingOf(epoch);
       return client
-          .query(new ChangeHistoryQuery(ChangeDirectory.keyOf(client.sharding(), epoch)))
+          .query(new ChangeHistoryQuery(ChangeDirectory.keyOf(then, epoch)))
           .thenAccept(
               answer -> {
-                directory = ChangeDirectory.fromRow(client.sharding(), answer.row());
+                directory = ChangeDirectory.fromRow(then, answer.row());
+                directorySharding = then;
                 directoryEpoch = epoch;
                 listsRead += LISTS_PER_DIRECTORY;
               });
@@ -175,12 +188,17 @@ public final class ChangeFeed {
 
     /** The first list from this one on that is not known to be empty. */
     private long skipEmpty(long list) {
-      while (directory.isPresent()
-          && epochOf(list) == directoryEpoch
-          && !directory.get().has(client.sharding(), kindOf(list), shardOf(list))) {
+      while (epochOf(list) == directoryEpoch && isKnownEmpty(list)) {
         list++;
       }
       return list;
+    }
+
+    private boolean isKnownEmpty(long list) {
+      int factor = shards / directorySharding.shards();
+      return shardOf(list) % factor != 0
+          || (directory.isPresent()
+              && !directory.get().has(directorySharding, kindOf(list), shardOf(list) / factor));
     }
 
     private CompletableFuture<ResultPage<EntityChange>> take(

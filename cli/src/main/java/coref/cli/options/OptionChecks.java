@@ -11,8 +11,8 @@ public final class OptionChecks {
   public static void requireSameShards(int given, int existing, Path dir) {
     if (given != existing) {
       throw new BadInputException(
-          ("--shards is %d, but %s has %d, and keeps that number. Leave the option out, or export"
-                  + " the data and restore it into a new folder.")
+          ("--shards is %d, but %s has %d, and keeps that number. Leave the option out. For more"
+                  + " shards, run `coref cluster split`.")
               .formatted(given, dir, existing));
     }
   }

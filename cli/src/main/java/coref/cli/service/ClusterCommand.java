@@ -11,6 +11,7 @@ import picocli.CommandLine.Command;
       ClusterFoundCommand.class,
       ClusterDeclareLostCommand.class,
       ClusterDrainCommand.class,
+      ClusterSplitCommand.class,
       ClusterTokenCommand.class
     })
 public final class ClusterCommand {}

@@ -7,6 +7,7 @@ import coref.cli.options.OptionChecks;
 import coref.cluster.config.ClusterSecret;
 import coref.cluster.config.NodeAddress;
 import coref.distributor.EpochLoop;
+import coref.distributor.maintenance.SplitTask;
 import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.server.gateway.http.GatewayLimits;
@@ -14,6 +15,7 @@ import coref.server.gateway.http.ListenAddress;
 import coref.server.local.LocalService;
 import coref.server.local.LocalService.Settings;
 import coref.store.local.LocalStorage;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.io.UncheckedIOException;
@@ -93,6 +95,13 @@ public final class ServeCommand implements Callable<Integer> {
       description = "How long the bytes of an erased mention may stay on the disk.")
   long erasureDeadline = Settings.DEFAULT.erasureDeadline().toSeconds();
 
+  @Option(
+      names = "--auto-split",
+      paramLabel = "MENTIONS|off",
+      description =
+          "Shards of this size are doubled unasked while there are under two for each thread.")
+  String autoSplit = String.valueOf(SplitTask.DEFAULT_MIN_MENTIONS);
+
   @Override
   public Integer call() throws IOException, InterruptedException {
     ListenAddress listener = new ListenAddress(host, port, certificate, key);
@@ -105,7 +114,10 @@ public final class ServeCommand implements Callable<Integer> {
     Settings settings = settings();
     if (spec.commandLine().getParseResult().hasMatchedOption("--shards")) {
       try (LocalStorage storage = LocalStorage.open(dir, shards)) {
-        OptionChecks.requireSameShards(shards, storage.pointer().latest().sharding().shards(), dir);
+        Manifest newest = storage.pointer().latest();
+        if (!newest.hasOrHadShards(shards)) {
+          OptionChecks.requireSameShards(shards, newest.sharding().shards(), dir);
+        }
       }
     }
     Optional<String> given = ClientOptions.tokenIfSet();
@@ -154,7 +166,8 @@ public final class ServeCommand implements Callable<Integer> {
         Duration.ofSeconds(retention),
         GatewayLimits.DEFAULT.withBacklogPerShard(backlog),
         EpochLoop.Settings.parseIdleDelay(idleSearch),
-        Duration.ofSeconds(erasureDeadline));
+        Duration.ofSeconds(erasureDeadline),
+        SplitTask.parseMinMentions(autoSplit));
   }
 
   private static String tokenIn(Path file) throws IOException {

@@ -7,6 +7,7 @@ import static coref.distributor.EpochLoop.Settings.parseIdleDelay;
 
 import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.distributor.maintenance.SplitTask;
 import coref.model.mentions.BadInputException;
 import coref.store.DurableFiles;
 import java.io.FileNotFoundException;
@@ -69,6 +70,7 @@ public record NodeConfig(
     }
     parseIdleDelay(settings.getOrDefault("idle-search", DEFAULT_IDLE_DELAY));
     erasureDeadlineIn(settings);
+    autoSplitMentionsIn(settings);
     segmentStoreIn(settings);
     keepsRebuildReserveIn(settings);
     if (settings.containsKey(ZONE) && !settings.get(ZONE).matches("[A-Za-z0-9][A-Za-z0-9._-]*")) {
@@ -217,6 +219,16 @@ public record NodeConfig(
           "erasure-deadline is \"%s\"; expected a number of seconds.".formatted(seconds));
     }
     return seconds == null ? DEFAULT_ERASURE_DEADLINE : Duration.ofSeconds(Long.parseLong(seconds));
+  }
+
+  /** How many mentions a shard must have to be split unasked. */
+  public long autoSplitMentions() {
+    return autoSplitMentionsIn(settings);
+  }
+
+  private static long autoSplitMentionsIn(Map<String, String> settings) {
+    String value = settings.get("auto-split");
+    return value == null ? SplitTask.DEFAULT_MIN_MENTIONS : SplitTask.parseMinMentions(value);
   }
 
   /** The same node without these settings. */

@@ -32,7 +32,8 @@ import org.slf4j.LoggerFactory;
  * Keeps the placement in step with the members. Only the leading distributor has one.
  *
  * <p>A shard moves in two steps. The plan changes first, and the new node loads the shard while the
- * old holders go on answering. Only then does it take the place of one of them.
+ * old holders go on answering. Only then does it take the place of one of them. Both halves of a
+ * split shard start on its nodes, and move from there in the same way.
  */
 public final class PlacementController {
   private static final Logger LOG = LoggerFactory.getLogger(PlacementController.class);
@@ -62,6 +63,9 @@ public final class PlacementController {
   private volatile ShardPlacement current;
   private volatile PlannedServers planned;
 
+  /** The number of shards of the last snapshot that was built, which may not be published yet. */
+  private volatile int builtShards;
+
   /**
    * Goes on from the stored placement. It can store another while the leader's znode exists.
    *
@@ -86,10 +90,8 @@ public final class PlacementController {
     byte[] whole = ZooKeeperClients.call(() -> curator.getData().forPath(PlacementCache.PATH));
     byte[] changes = ZooKeeperClients.call(() -> curator.getData().forPath(PlacementCache.CHANGES));
     stored = PlacementChanges.apply(changes, whole).orElseGet(() -> PlacementCache.decode(whole));
-    current =
-        stored.shards() > 0
-            ? stored
-            : ShardPlacement.unplaced(pointer.latest().sharding().shards());
+    builtShards = pointer.latest().sharding().shards();
+    current = stored.forShards(builtShards);
     notePlanned();
   }
 
@@ -113,7 +115,8 @@ public final class PlacementController {
 
   /** Returns once a serving copy of each shard has loaded the segments, or none can. */
   public void loadBeforePublish(Manifest next) throws InterruptedException {
-    PrePublishLoader.await(servers, current, next, LOAD_TIMEOUT);
+    builtShards = next.sharding().shards();
+    PrePublishLoader.await(servers, current.forShards(builtShards), next, LOAD_TIMEOUT);
   }
 
   /** Takes the next steps, without waiting for any node. Call it every second or so. */
@@ -125,7 +128,8 @@ public final class PlacementController {
     now.all().stream()
         .filter(member -> ids.contains(member.id()))
         .forEach(member -> nodes.put(member.id(), member.zone()));
-    if (!nodes.isEmpty() && !nodes.equals(plannedFor)) {
+    boolean split = followSplit();
+    if (!nodes.isEmpty() && (split || !nodes.equals(plannedFor))) {
       LOG.info("Placing {} shards on {}", current.shards(), ids);
       current = PlacementPlanner.plan(current, nodes);
       plannedFor = nodes;
@@ -134,6 +138,19 @@ public final class PlacementController {
     finishMoves(live);
     store();
     beginMoves(live);
+  }
+
+  /** Takes on the newest snapshot's number of shards. Returns whether that has changed. */
+  private boolean followSplit() throws IOException {
+    int shards =
+        builtShards == current.shards() ? current.shards() : pointer.latest().sharding().shards();
+    if (shards == current.shards()) {
+      return false;
+    }
+    current = current.forShards(shards);
+    moves.clear();
+    notePlanned();
+    return true;
   }
 
   private Set<String> nodesToPlanFor(ClusterMembers now) {
@@ -173,6 +190,10 @@ public final class PlacementController {
     joining.keySet().removeIf(node -> moves.containsKey(node) || !live.test(node));
     if (!joining.isEmpty()) {
       Manifest latest = pointer.latest();
+      if (latest.sharding().shards() != current.shards()) {
+        builtShards = latest.sharding().shards();
+        return; // The next call follows that split.
+      }
       joining.forEach(
           (node, shards) -> {
             CompletableFuture<Void> loaded = servers.load(node, shards, latest).copy();

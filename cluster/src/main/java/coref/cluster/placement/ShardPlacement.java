@@ -10,6 +10,7 @@ import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.function.Function;
 import java.util.function.Predicate;
+import java.util.stream.IntStream;
 import java.util.stream.Stream;
 
 /**
@@ -72,6 +73,28 @@ public record ShardPlacement(List<Replicas> copies) {
   /** The ids of the nodes to ask about a shard, best first. They may be down. */
   public List<String> servingNodes(int shard) {
     return shard < shards() ? copies.get(shard).holders() : List.of();
+  }
+
+  /** The same for a shard of a snapshot that has so many: see {@link #forShards}. */
+  public List<String> servingNodes(int shard, int ofShards) {
+    return replicasOf(shard, ofShards).holders();
+  }
+
+  /**
+   * The placement for a snapshot with so many shards, which may be from before or after a split.
+   * Each shard is on the nodes that have its first key.
+   */
+  public ShardPlacement forShards(int count) {
+    return count == shards()
+        ? this
+        : new ShardPlacement(
+            IntStream.range(0, count).mapToObj(shard -> replicasOf(shard, count)).toList());
+  }
+
+  private Replicas replicasOf(int shard, int ofShards) {
+    return copies.isEmpty()
+        ? Replicas.NONE
+        : copies.get((int) ((long) shard * shards() / ofShards));
   }
 
   /** The shards whose files a node keeps: those it holds, and those on their way to it. */

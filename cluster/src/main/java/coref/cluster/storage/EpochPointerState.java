@@ -24,6 +24,7 @@ record EpochPointerState(long epoch, long oldest, Set<Long> held, long staged, l
   static final String DAMAGE = "/coref/damage";
   static final String CONSENT = "/coref/consent";
   static final String REFITS = "/coref/refits";
+  static final String REQUESTED_SHARDS = "/coref/requested-shards";
 
   /** Its version is the last ticket that was given out. */
   static final String TICKETS = "/coref/tickets";

@@ -1,5 +1,6 @@
 package coref.cluster.storage;
 
+import com.google.common.primitives.Ints;
 import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.OperatorRequests;
@@ -51,5 +52,15 @@ record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest
         ZooKeeperClients.call(
             () -> znodes.curator().checkExists().forPath(EpochPointerState.RETRIES));
     return retries == null ? 0 : retries.getVersion() + 1;
+  }
+
+  @Override
+  public void requestShards(int shards) throws IOException {
+    znodes.writeDurably(EpochPointerState.REQUESTED_SHARDS, Ints.toByteArray(shards));
+  }
+
+  @Override
+  public int requestedShards() throws IOException {
+    return znodes.read(EpochPointerState.REQUESTED_SHARDS).map(Ints::fromByteArray).orElse(0);
   }
 }

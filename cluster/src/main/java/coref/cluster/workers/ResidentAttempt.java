@@ -17,6 +17,7 @@ import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Stage;
 import coref.model.codec.ByteWriter;
 import coref.store.snapshot.EpochReport.StageReport;
+import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.worker.EpochWorkers;
 import java.util.ArrayList;
@@ -48,7 +49,7 @@ final class ResidentAttempt implements EpochWorkers {
   private final WorkerRegistry registry;
   private final Scheduler scheduler;
   private final ShardRunners runners;
-  private final List<List<Segment>> segments;
+  private final Manifest base;
   private final ExchangeSettings settings;
   private final StragglerPolicy stragglers;
   private final List<PastStage> past = new ArrayList<>();
@@ -58,14 +59,11 @@ final class ResidentAttempt implements EpochWorkers {
   private boolean viewChanged = true;
 
   ResidentAttempt(
-      WorkerRegistry registry,
-      ShardRunners runners,
-      List<List<Segment>> segments,
-      ExchangeSettings settings) {
+      WorkerRegistry registry, ShardRunners runners, Manifest base, ExchangeSettings settings) {
     this.registry = registry;
     this.scheduler = registry.scheduler;
     this.runners = runners;
-    this.segments = segments;
+    this.base = base;
     this.settings = settings;
     stragglers = new StragglerPolicy(registry.drops);
     id = registry.open(runners.nodes());
@@ -73,7 +71,7 @@ final class ResidentAttempt implements EpochWorkers {
 
   @Override
   public Sharding sharding() {
-    return new Sharding(runners.shards());
+    return base.sharding();
   }
 
   @Override
@@ -178,13 +176,19 @@ final class ResidentAttempt implements EpochWorkers {
     Arrays.setAll(secondHolders, shard -> places.get(runners.secondHolder(shard)));
     int version = view == null ? 1 : view.id.version() + 1;
     view =
-        new View(new View.Id(registry.term, id, version), nodes, byShard, secondHolders, settings);
+        new View(
+            new View.Id(registry.term, id, version),
+            nodes,
+            byShard,
+            secondHolders,
+            sharding().keyParts(),
+            settings);
     byte[] encoded = view.toBytes();
     ByteWriter[] orders = new ByteWriter[view.rows()];
     Arrays.setAll(orders, row -> new ByteWriter().string(registry.version).bytes(encoded));
     for (int shard : runners.moved.stream().toArray()) {
       ByteWriter stack = new ByteWriter();
-      Segment.write(segments.get(shard), stack);
+      Segment.write(base.segments().get(shard), stack);
       orders[view.rowOf(view.runner(shard))].varint(shard).bytes(stack);
     }
     return ask(IntStream.range(0, view.rows()), RpcMethod.ROW_VIEW, row -> orders[row].toBytes());

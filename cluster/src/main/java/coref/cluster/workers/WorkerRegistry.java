@@ -111,6 +111,11 @@ final class WorkerRegistry {
     return usable;
   }
 
+  /** The cores of those. */
+  synchronized int usableCores() {
+    return usable().keySet().stream().mapToInt(node -> entry(node).reply.cores()).sum();
+  }
+
   private Entry entry(PeerAddress node) {
     return workers.computeIfAbsent(node, any -> new Entry());
   }

@@ -46,6 +46,19 @@ class PlacementPlannerTest {
   }
 
   @Test
+  void bothHalvesOfASplitShardAreServedAtOnceAndOlderSnapshotsFindTheirShards() {
+    ShardPlacement before = settledOn(nodes(7));
+    ShardPlacement after = plan(before.forShards(2 * SHARDS), nodes(7));
+    for (int half = 0; half < 2 * SHARDS; half++) {
+      assertThat(after.servingNodes(half))
+          .hasSize(2)
+          .hasSameElementsAs(before.servingNodes(half / 2))
+          .hasSameElementsAs(before.servingNodes(half, 2 * SHARDS))
+          .hasSameElementsAs(after.servingNodes(half / 2, SHARDS));
+    }
+  }
+
+  @Test
   void aNewNodeTakesItsShareAndNothingElseMoves() {
     ShardPlacement before = settledOn(nodes(7));
     ShardPlacement after = plan(before, nodes(8));

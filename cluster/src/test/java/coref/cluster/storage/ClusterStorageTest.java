@@ -21,6 +21,7 @@ import coref.cluster.patches.bookkeeper.ShardAwareEnsemblePolicy;
 import coref.cluster.patches.bookkeeper.TakeoverRegistrationManager;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.inference.dataflow.Sharding;
 import coref.model.mentions.Mention;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
@@ -146,6 +147,42 @@ class ClusterStorageTest extends StorageContract {
 
       storage.pointer().retireBefore(published.get(3).epoch());
       assertThat(storage.pointer().manifestBlobs()).isEmpty();
+    }
+  }
+
+  @Test
+  void theEpochsOnBothSidesOfASplitAreReadFromTheirPages() throws Exception {
+    Random random = new Random(3);
+    try (Storage storage = open()) {
+      EpochPointer pointer = storage.pointer();
+      Manifest before = pointer.latest();
+      Manifest next = before.withSegments(Collections.nCopies(100, List.of()));
+      List<Manifest> published = new ArrayList<>();
+      for (int i = 0; i < 5; i++) {
+        List<List<Segment>> stacks = new ArrayList<>();
+        for (int shard = 0; shard < next.sharding().shards(); shard++) {
+          Sharding sharding = next.sharding();
+          stacks.add(new ArrayList<>(next.segments().get(shard)));
+          stacks
+              .get(shard)
+              .add(
+                  randomSegment(random).forKeys(sharding.firstKey(shard), sharding.lastKey(shard)));
+        }
+        next = after(next).withSegments(stacks);
+        next = i == 2 ? next.split() : next;
+        pointer.publish(next);
+        published.add(next);
+      }
+
+      EpochPointer reader = fixture.storage(1).pointer();
+      for (Manifest manifest : published) {
+        Manifest read = reader.at(manifest.epoch()).orElseThrow();
+        int last = manifest.sharding().shards() - 1;
+        assertThat(read.stacks().stack(last)).isEqualTo(manifest.segments().get(last));
+        assertThat(read.segments()).isEqualTo(manifest.segments());
+        assertThat(read.provenance()).isEqualTo(manifest.provenance());
+      }
+      pointer.publish(after(next).withSegments(before.segments()));
     }
   }
 

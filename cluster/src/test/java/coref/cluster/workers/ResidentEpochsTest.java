@@ -3,6 +3,11 @@ package coref.cluster.workers;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.distributor.EpochLoop;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Sharding;
+import coref.inference.dataflow.Stage;
 import coref.inference.dataflow.Table;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
@@ -82,6 +87,25 @@ class ResidentEpochsTest {
     assertThat(cluster.nodes.stream().mapToInt(node -> node.exits).sum()).isGreaterThan(3);
   }
 
+  /** A new service of so many shards would spread each name over two keys. */
+  @Test
+  void tasksKeepTheKeyPartsFromBeforeASplit() {
+    Manifest split = Manifest.empty(Sharding.SHARDS_PER_KEY_PART, 0).split();
+    SimulatedCluster cluster = new SimulatedCluster(1, 3, Sharding.SHARDS_PER_KEY_PART, folder);
+    try (EpochWorkers workers = cluster.elect().begin(split, 0)) {
+      assertThat(workers.sharding().keyParts()).isEqualTo(1);
+      assertThat(workers.run(new CountKeyParts()).get("parts"))
+          .isEqualTo(split.sharding().shards());
+    }
+  }
+
+  private record CountKeyParts() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      counters.add("parts", shard.sharding().keyParts());
+    }
+  }
+
   /** A load, days, single mentions, and decisions. */
   private static List<List<LogEntry>> cuts(Random random) {
     List<List<LogEntry>> cuts = new ArrayList<>();
@@ -156,6 +180,9 @@ class ResidentEpochsTest {
               snapshot -> {
                 assertThat(loop.get().status().failuresInARow()).isZero();
                 digests.add(digestOf(snapshot, segments));
+                if (digests.size() == cuts.size() / 2) {
+                  storage.pointer().requests().requestShards(2 * SHARDS);
+                }
                 next.run();
               },
               EpochLoop.Settings.DEFAULT));

@@ -12,6 +12,7 @@ import coref.cluster.workers.protocol.ExchangeSettings;
 import coref.cluster.workers.protocol.Transport;
 import coref.cluster.workers.protocol.WorkerExit;
 import coref.inference.dataflow.Packet;
+import coref.store.snapshot.Manifest;
 import coref.store.worker.EpochWorkers;
 import coref.store.worker.ShardTask;
 import coref.store.worker.StageWrites;
@@ -21,7 +22,6 @@ import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
-import java.util.Collections;
 import java.util.LinkedHashMap;
 import java.util.List;
 import java.util.Map;
@@ -83,7 +83,7 @@ final class SimulatedCluster {
   }
 
   EpochWorkers begin(ResidentEngine engine) {
-    return engine.begin(Collections.nCopies(shards, List.of()));
+    return engine.begin(Manifest.empty(shards, 0), 0);
   }
 
   /** Cuts a node off from all others and from the distributor, both ways; or heals that. */

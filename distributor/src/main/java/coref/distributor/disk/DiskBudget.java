@@ -7,14 +7,14 @@ import coref.inference.schema.ResolutionState.RefitProgress;
 import coref.store.DiskReserve;
 import coref.store.compaction.Compactor;
 import coref.store.snapshot.Manifest;
-import coref.store.snapshot.Segment;
+import coref.store.snapshot.SegmentStacks;
 import coref.store.snapshot.TableFamily;
 import java.io.IOException;
 import java.time.Duration;
-import java.util.List;
 import java.util.Objects;
 import java.util.function.LongSupplier;
 import java.util.function.Predicate;
+import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
 
@@ -168,12 +168,12 @@ public final class DiskBudget {
     }
   }
 
-  /** Estimated from all replicas of the first shard, which is like any other. */
+  /** What all replicas of an average shard take. A file that several shards share counts once. */
   private static double onDisk(
       Manifest snapshot, Predicate<TableFamily> families, int replicationFactor) {
-    List<Segment> stack = snapshot.segments().get(0);
-    return (double) replicationFactor
-        * Segment.bytesOf(stack.stream().filter(one -> families.test(one.family())).toList());
+    SegmentStacks stacks = snapshot.stacks();
+    long bytes = Stream.of(TableFamily.values()).filter(families).mapToLong(stacks::bytes).sum();
+    return (double) replicationFactor * bytes / stacks.shards();
   }
 
   /**

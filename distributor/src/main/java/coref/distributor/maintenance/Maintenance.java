@@ -28,14 +28,16 @@ public final class Maintenance implements AutoCloseable {
       Supplier<Purger> purger,
       GarbageCollector collector,
       SegmentCache segments,
-      Duration erasureDeadline) {
+      Duration erasureDeadline,
+      SplitTask split) {
     monitor = new DataLossMonitor(storage);
     tasks =
         List.of(
             new SalvageTask(storage, monitor, salvager),
             new RebuildTask(rebuilder),
             new PurgeTask(
-                purger, PurgeSchedule.onThisMachine(erasureDeadline), collector, segments));
+                purger, PurgeSchedule.onThisMachine(erasureDeadline), collector, segments),
+            split);
     monitor.start();
   }
 

@@ -1,9 +1,11 @@
 package coref.distributor.rebuild;
 
+import static java.util.stream.Collectors.toMap;
 import static java.util.stream.Collectors.toSet;
 
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Sharding;
 import coref.inference.schema.LossList;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.RefitPhase;
@@ -290,7 +292,7 @@ public final class Salvager {
     listParts.add(
         passes.run(
             pipeline -> {
-              pipeline.run(QueryIndex.recoverRedirects(repair.damaged()));
+              QueryIndex.recoverRedirects(pipeline, repair.damaged());
               return repair.run(pipeline, erasures, decisions, asked);
             }));
     return passes.result(published.resolution(), published.provenance());
@@ -310,6 +312,11 @@ public final class Salvager {
         new ArrayList<>(dataLoss.only(Kind.RECORD::equals).ledgers());
     Map<Long, LostSegment> lost = new TreeMap<>();
     sought.forEach(it -> lost.put(it.id(), new LostSegment(it.downNodes(), List.of())));
+    Map<Long, Long> firstKeys =
+        published.segments().stream()
+            .flatMap(List::stream)
+            .filter(segment -> lost.containsKey(segment.blob()))
+            .collect(toMap(Segment::blob, Segment::firstKey, Math::min));
     for (long epoch = published.epoch() - 1; epoch >= earliest && !sought.isEmpty(); epoch--) {
       Optional<List<List<Segment>>> older;
       try {
@@ -324,7 +331,10 @@ public final class Salvager {
         break;
       }
       for (DataLoss.LostLedger ledger : List.copyOf(sought)) {
-        List<Segment> record = Segment.recordOf(older.get().get(ledger.shard()));
+        // The shards may have been split since.
+        int shard =
+            new Sharding(older.get().size()).shardOf(firstKeys.getOrDefault(ledger.id(), 0L));
+        List<Segment> record = Segment.recordOf(older.get().get(shard));
         if (record.stream().noneMatch(segment -> segment.blob() == ledger.id())) {
           lost.put(ledger.id(), new LostSegment(ledger.downNodes(), record));
           sought.remove(ledger);

@@ -32,6 +32,16 @@ public record Sharding(int shards, int keyParts) implements Serializable {
     this(shards, (shards - 1) / SHARDS_PER_KEY_PART + 1);
   }
 
+  /** Twice as many shards. Shard i becomes 2i, which has its first key, and 2i + 1. */
+  public Sharding doubled() {
+    return new Sharding(2 * shards, keyParts);
+  }
+
+  /** Whether each shard has at least two buckets. */
+  public boolean canDouble() {
+    return 2 * shards <= BUCKETS;
+  }
+
   /** The key for a hash. */
   public static long key(long hash) {
     return hash & Long.MAX_VALUE;

@@ -26,6 +26,7 @@ import java.util.List;
 import java.util.Map;
 import java.util.Set;
 import java.util.TreeMap;
+import java.util.function.Consumer;
 
 /**
  * Records the entities that an epoch created, merged, split and erased, at their home shard. It is
@@ -34,7 +35,7 @@ import java.util.TreeMap;
  *
  * <p>A row is a run of {@link EntityChange}s of one kind. Its key is the shard's first, plus the
  * epoch, the kind and the row's number. The rows of {@link MentionErasures} lie above those of
- * entities.
+ * entities. So a split leaves all of a shard's rows in its lower half.
  */
 public final class ChangeHistory {
 
@@ -68,42 +69,74 @@ public final class ChangeHistory {
     }
   }
 
-  /** Makes each redirect that these shards lack, and that their feed still tells of. */
-  record RecoverRedirectsStage(Set<Integer> shards) implements Stage {
+  /** The changes of a shard's entities from before a split may lie on another shard. */
+  record SendOlderChangesStage(Set<Integer> damaged) implements Stage {
     @Override
     public void run(Shard shard, Exchange exchange, Counters counters) {
-      if (!shards.contains(shard.index())) {
+      forEachChange(
+          shard,
+          change -> {
+            int home = shard.sharding().shardOf(change.entity());
+            if (home != shard.index() && damaged.contains(home)) {
+              ByteWriter out = exchange.send(MessageChannels.REPAIR_CHANGES, change.entity());
+              change.writeTo(out.varint(change.epoch()).varint(change.kind().code()));
+            }
+          });
+    }
+  }
+
+  /** Makes each redirect that these shards lack, from those changes and then their own. */
+  record RecoverRedirectsStage(Set<Integer> damaged) implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      if (!damaged.contains(shard.index())) {
         return;
       }
+      List<EntityChange> older = new ArrayList<>();
+      exchange.forEach(
+          MessageChannels.REPAIR_CHANGES,
+          (entity, in) ->
+              older.add(
+                  EntityChange.readFrom(in.varint(), EntityChange.KINDS.get(in.count()), in)));
+      older.sort(Comparator.comparingLong(EntityChange::epoch));
       Map<Long, EntityChange> retired = new TreeMap<>();
-      shard.scan(
-          IndexTables.HISTORY,
-          (key, row) -> {
-            long offset = key - shard.sharding().firstKey(shard.index());
-            if (offset >= MENTION_ROWS) {
-              return false;
-            }
-            long epochAndKind = offset >> ROW_BITS;
-            Kind kind = EntityChange.KINDS.get((int) (epochAndKind & 3));
-            for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
-              EntityChange change = EntityChange.readFrom(epochAndKind >> 2, kind, in);
-              if (kind == Kind.CREATED || kind == Kind.SPLIT) {
-                retired.remove(change.entity());
-              } else if (shard.get(InferenceTables.REDIRECTS, change.entity()) == null) {
-                // Of one epoch's changes, the first has the largest share.
-                retired.merge(
-                    change.entity(),
-                    change,
-                    (one, next) -> one.epoch() < next.epoch() ? next : one);
-              }
-            }
-            return true;
-          });
+      older.forEach(change -> replay(change, shard, retired));
+      forEachChange(shard, change -> replay(change, shard, retired));
       retired.forEach(
           (id, change) ->
               ShardLookup.redirect(
                   id, change.into().isEmpty() ? id : change.into().get(0).entity(), shard));
     }
+
+    private static void replay(EntityChange change, Shard shard, Map<Long, EntityChange> retired) {
+      if (shard.sharding().shardOf(change.entity()) != shard.index()) {
+        return;
+      }
+      if (change.kind() == Kind.CREATED || change.kind() == Kind.SPLIT) {
+        retired.remove(change.entity());
+      } else if (shard.get(InferenceTables.REDIRECTS, change.entity()) == null) {
+        // Of one epoch's changes, the first has the largest share.
+        retired.merge(
+            change.entity(), change, (one, next) -> one.epoch() < next.epoch() ? next : one);
+      }
+    }
+  }
+
+  /** Shows the visitor all changes of entities that lie on the shard, the oldest first. */
+  private static void forEachChange(Shard shard, Consumer<EntityChange> visitor) {
+    long first = shard.sharding().firstKey(shard.index());
+    shard.scan(
+        IndexTables.HISTORY,
+        first,
+        first + MENTION_ROWS - 1,
+        (key, row) -> {
+          long epochAndKind = (key - first) >> ROW_BITS;
+          Kind kind = EntityChange.KINDS.get((int) (epochAndKind & 3));
+          for (ByteReader in = new ByteReader(row); in.hasMore(); ) {
+            visitor.accept(EntityChange.readFrom(epochAndKind >> 2, kind, in));
+          }
+          return true;
+        });
   }
 
   /** How many mentions went from which entity to which. */

@@ -4,6 +4,7 @@ import coref.inference.dataflow.Counters;
 import coref.inference.dataflow.FusingWorkers;
 import coref.inference.dataflow.RowReader;
 import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
 import coref.inference.schema.IndexTables;
 import coref.inference.schema.ResolutionState;
 import coref.model.codec.ByteReader;
@@ -122,7 +123,8 @@ public final class QueryIndex {
   /**
    * Makes lost redirects again from the {@link ChangeHistory}. A repair of the record must follow.
    */
-  public static Stage recoverRedirects(Set<Integer> damaged) {
-    return new ChangeHistory.RecoverRedirectsStage(damaged);
+  public static void recoverRedirects(Workers workers, Set<Integer> damaged) {
+    workers.run(new ChangeHistory.SendOlderChangesStage(damaged));
+    workers.run(new ChangeHistory.RecoverRedirectsStage(damaged));
   }
 }

@@ -41,6 +41,7 @@ import coref.server.gateway.endpoints.SnapshotEndpoints;
 import coref.server.gateway.endpoints.StaticPages;
 import coref.server.gateway.endpoints.Tickets;
 import coref.server.gateway.endpoints.UserEndpoints;
+import coref.server.gateway.growth.SplitEndpoint;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.ConnectionLimiter;
 import coref.server.gateway.http.GatewayLimits;
@@ -169,6 +170,10 @@ public final class Gateway implements AutoCloseable {
                 ADMIN,
                 audited("retry_quarantine", operations::retryQuarantine)),
             Route.post("/v1/refit", ADMIN, audited("refit", operations::refit)),
+            Route.post(
+                "/v1/split",
+                ADMIN,
+                audited("split", new SplitEndpoint(deployment, epochs, blocking)::split)),
             Route.get("/v1/base", ADMIN, base::state),
             Route.post("/v1/base/chunks", ADMIN, base::addChunk),
             Route.post("/v1/base/surveys", ADMIN, base::addSurvey),

@@ -25,7 +25,7 @@ record LocalDeployment(
     LocalStorage storage,
     SegmentCache segments,
     ShardServer server,
-    EpochLoop epochs)
+    LocalEpochs epochs)
     implements Deployment {
   @Override
   public AccessStore access() {
@@ -49,8 +49,14 @@ record LocalDeployment(
   }
 
   @Override
+  public long backlogThatFits(long bearable) {
+    return Deployment.super.backlogThatFits(
+        Math.min(bearable, LocalEpochs.mentionsThatFitTheHeap()));
+  }
+
+  @Override
   public long mentionsResolving() {
-    return epochs.status().backlog();
+    return epochs.loop().status().backlog();
   }
 
   @Override
@@ -61,12 +67,12 @@ record LocalDeployment(
 
   @Override
   public boolean isStalled(Duration oldestWaiting) {
-    return epochs.sinceProgress().compareTo(EpochLoop.STALL_WARNING) >= 0;
+    return epochs.loop().sinceProgress().compareTo(EpochLoop.STALL_WARNING) >= 0;
   }
 
   @Override
   public void wake() {
-    epochs.wake();
+    epochs.loop().wake();
   }
 
   @Override

@@ -1,10 +1,9 @@
 package coref.server.local;
 
-import static coref.inference.context.InferenceSettings.STANDARD;
-
 import com.google.common.io.Closer;
 import coref.cluster.rpc.EventLoop;
 import coref.distributor.EpochLoop;
+import coref.distributor.maintenance.SplitTask;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.Gateway;
 import coref.server.gateway.http.AccessTokens;
@@ -24,25 +23,18 @@ import java.io.IOException;
 import java.net.URI;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.ExecutionException;
-import java.util.stream.IntStream;
 
 /** A cluster's gateway, shard server and epochs in one process. It keeps one fsynced copy. */
 public final class LocalService implements AutoCloseable {
-  /** What an epoch needs of the heap for each new mention, with room to spare. */
-  private static final long HEAP_BYTES_PER_MENTION = 8 << 10;
-
-  /** What the gateway, the models and the open segments take of it. */
-  private static final long IDLE_HEAP_BYTES = 56 << 20;
-
   /**
    * @param shards how many a new folder gets
    * @param threads how many sample at once
    * @param retention how long a snapshot is kept after the next
    * @param idleDelay how long the service is idle before the idle search runs; null for never
    * @param erasureDeadline how long the bytes of an erased mention may stay on the disk
+   * @param autoSplitMentions how many mentions a shard must have to be split unasked
    */
   public record Settings(
       int shards,
@@ -50,7 +42,8 @@ public final class LocalService implements AutoCloseable {
       Duration retention,
       GatewayLimits limits,
       Duration idleDelay,
-      Duration erasureDeadline) {
+      Duration erasureDeadline,
+      long autoSplitMentions) {
     public static final Settings DEFAULT =
         new Settings(
             8,
@@ -58,11 +51,9 @@ public final class LocalService implements AutoCloseable {
             EpochLoop.Settings.DEFAULT.retention(),
             GatewayLimits.DEFAULT,
             null,
-            EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE);
+            EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE,
+            SplitTask.DEFAULT_MIN_MENTIONS);
   }
-
-  /** Of the next snapshot, of the newest, and of two that streams may be reading. */
-  private static final int VIEWS_PER_SHARD = 4;
 
   private final Closer parts = Closer.create();
   private final CompletableFuture<Void> stopped = new CompletableFuture<>();
@@ -103,35 +94,14 @@ public final class LocalService implements AutoCloseable {
     ThreadPoolWorkers workers = new ThreadPoolWorkers(environment, settings.threads);
     parts.register(workers::close);
 
-    List<Integer> shards =
-        IntStream.range(0, storage.pointer().latest().sharding().shards()).boxed().toList();
-    // Here all shards share one heap. It bounds an epoch's new mentions, and those of a refit too.
-    long fits =
-        Math.max(1, Runtime.getRuntime().maxMemory() / HEAP_BYTES_PER_MENTION / shards.size());
-    GatewayLimits limits =
-        settings.limits.withBacklogPerShard(Math.min(fits, settings.limits.backlogPerShard()));
-    EpochLoop epochs =
-        new EpochLoop(
-            environment,
-            workers,
-            candidate -> load(server, candidate, shards),
-            new EpochLoop.Settings(
-                settings.retention,
-                Duration.ofSeconds(1),
-                Duration.ZERO,
-                STANDARD
-                    .withSliceMentions(fits)
-                    .withTaskBytes(taskBytes(shards.size()))
-                    .withFitBytes(spareHeapBytes() / 2)
-                    .withWorkerHeapBytes(spareHeapBytes()),
-                settings.idleDelay,
-                settings.erasureDeadline));
+    LocalEpochs epochs = new LocalEpochs(storage, environment, workers, server, settings);
     parts.register(epochs::close);
 
     Gateway gateway =
-        new Gateway(new LocalDeployment(folder, storage, segments, server, epochs), limits);
+        new Gateway(
+            new LocalDeployment(folder, storage, segments, server, epochs), settings.limits);
     parts.register(gateway::close);
-    parts.register(new ShardPreloader(server, gateway::lastSeen, () -> shards)::close);
+    parts.register(new ShardPreloader(server, gateway::lastSeen, LocalEpochs::allOf)::close);
     EventLoop loop = new EventLoop();
     parts.register(loop::close);
     URI listening = gateway.listen(loop, listener, tokens);
@@ -139,29 +109,7 @@ public final class LocalService implements AutoCloseable {
     return listening;
   }
 
-  /**
-   * All shards' tasks share a third of the heap. With many shards, few are at their limit at once.
-   */
-  private static long taskBytes(int shards) {
-    return Runtime.getRuntime().maxMemory() / 3 / Math.min(shards, 6);
-  }
-
-  private static long spareHeapBytes() {
-    long heap = Runtime.getRuntime().maxMemory();
-    return Math.max(heap / 4, heap - IDLE_HEAP_BYTES);
-  }
-
-  private static void load(ShardServer server, Manifest candidate, List<Integer> shards)
-      throws IOException, InterruptedException {
-    try {
-      server.load(candidate, shards).get();
-      server.keepAtMost(VIEWS_PER_SHARD * shards.size());
-    } catch (ExecutionException e) {
-      throw new IOException("could not open the segments of epoch " + candidate.epoch(), e);
-    }
-  }
-
-  private void publish(EpochLoop epochs) {
+  private void publish(LocalEpochs epochs) {
     try {
       epochs.run();
       stopped.complete(null);

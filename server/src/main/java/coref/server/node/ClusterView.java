@@ -80,22 +80,22 @@ final class ClusterView {
     return members().all().stream().filter(ClusterMember::live).map(ClusterMember::id).toList();
   }
 
-  /** Whom to ask about a shard. */
-  List<String> servingNodes(int shard) {
-    return placements.current().servingNodes(shard);
+  /** Whom to ask about a shard of a snapshot that has so many. */
+  List<String> servingNodes(int shard, int shards) {
+    return placements.current().servingNodes(shard, shards);
   }
 
   /** Who fetches a shard whose holders are both down. All gateways choose the same node. */
-  List<String> fallbackNode(int shard) {
+  List<String> fallbackNode(int shard, int shards) {
     List<String> others = new ArrayList<>(gateways());
-    others.removeAll(servingNodes(shard));
+    others.removeAll(servingNodes(shard, shards));
     return others.isEmpty() ? others : List.of(others.get(shard % others.size()));
   }
 
-  /** The shards whose files this node keeps, or null while no placement is known. */
-  Set<Integer> storedShards() {
+  /** Those of so many shards whose files this node keeps, or null while no placement is known. */
+  Set<Integer> storedShards(int shards) {
     ShardPlacement placement = placements.current();
-    return placement.shards() == 0 ? null : placement.shardsStoredOn(self);
+    return placement.shards() == 0 ? null : placement.forShards(shards).shardsStoredOn(self);
   }
 
   boolean isEveryShardServed() {

@@ -8,6 +8,7 @@ import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executors;
 import java.util.concurrent.ScheduledExecutorService;
+import java.util.function.IntFunction;
 import java.util.function.Supplier;
 import org.apache.curator.utils.ThreadUtils;
 import org.slf4j.Logger;
@@ -22,17 +23,17 @@ public final class ShardPreloader implements AutoCloseable {
 
   private final ShardServer server;
   private final Supplier<Optional<Manifest>> newest;
-  private final Supplier<Collection<Integer>> shards;
+  private final IntFunction<Collection<Integer>> shards;
   private final ScheduledExecutorService timer =
       Executors.newSingleThreadScheduledExecutor(
           ThreadUtils.newGenericThreadFactory("shard-preloader"));
   private volatile boolean caughtUp;
 
-  /** The supplier of shards gives null for as long as they are not known. */
+  /** The last argument says which of so many shards to keep, or null while that is not known. */
   public ShardPreloader(
       ShardServer server,
       Supplier<Optional<Manifest>> newest,
-      Supplier<Collection<Integer>> shards) {
+      IntFunction<Collection<Integer>> shards) {
     this.server = server;
     this.newest = newest;
     this.shards = shards;
@@ -40,9 +41,10 @@ public final class ShardPreloader implements AutoCloseable {
   }
 
   private void preload() {
-    Collection<Integer> kept = shards.get();
     Optional<Manifest> snapshot = newest.get();
-    if (kept != null && snapshot.isPresent()) {
+    Collection<Integer> kept =
+        snapshot.map(it -> shards.apply(it.sharding().shards())).orElse(null);
+    if (kept != null) {
       CompletableFuture<Void> loading = server.load(snapshot.get(), kept);
       var unused = loading.whenComplete((loaded, failure) -> ended(failure));
     }

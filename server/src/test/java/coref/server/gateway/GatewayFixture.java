@@ -257,6 +257,13 @@ final class GatewayFixture implements Deployment, AutoCloseable {
     return files.pointer().latest().epoch();
   }
 
+  /** Returns once a snapshot has twice as many shards. */
+  void split() throws Exception {
+    int wanted = 2 * files.pointer().latest().sharding().shards();
+    client().request("/v1/split?shards=" + wanted);
+    await(() -> files.pointer().latest().sharding().shards() == wanted);
+  }
+
   /** How many mentions are in the log and in no snapshot. */
   long waiting() throws IOException {
     Cut published = files.pointer().latest().cut();

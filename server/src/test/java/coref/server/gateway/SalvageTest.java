@@ -59,6 +59,8 @@ import org.junit.jupiter.api.Tag;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.api.Timeout;
 import org.junit.jupiter.api.io.TempDir;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.ValueSource;
 
 /** A service that starts with some of its blobs gone. */
 @Timeout(240)
@@ -745,9 +747,13 @@ class SalvageTest {
         .doesNotContain(List.of("redirects", "1"));
   }
 
-  @Test
-  void redirectsInALostBlockAreMadeAgainFromTheFeed() throws Exception {
+  @ParameterizedTest
+  @ValueSource(ints = {0, 3})
+  void redirectsInALostBlockAreMadeAgainFromTheFeed(int splits) throws Exception {
     startAndRetireSomeIds();
+    for (int i = 0; i < splits; i++) {
+      fixture.split();
+    }
     ExportContents export = ExportContents.from(fixture.client(), folder);
     assertThat(export.lines(ExportFile.REDIRECTS)).isNotEmpty();
     fixture.close();

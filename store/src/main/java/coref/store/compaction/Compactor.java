@@ -240,7 +240,8 @@ public final class Compactor {
       files.add(() -> merge(merge, segments, layers, joining));
     }
     List<Layer> beneath = layers.subList(0, kept);
-    for (KeySlice slice : files(delta, slicesWithout(large ? merges : List.of()))) {
+    List<KeySlice> slices = whole.splitAlong(segments.subList(0, old), SLICES);
+    for (KeySlice slice : files(delta, without(slices, large ? merges : List.of()))) {
       // Only the last file trains a dictionary, since later files reuse that of the newest.
       boolean trains = seededRandom < NEW_DICTIONARY && slice.last() == whole.last();
       List<Layer> lenders = trains ? List.of() : layers;
@@ -345,7 +346,7 @@ public final class Compactor {
 
   private List<MergePlan> plan(
       List<Segment> segments, List<Layer> layers, List<Layer> joining, long budget) {
-    List<KeySlice> slices = whole.split(SLICES);
+    List<KeySlice> slices = whole.splitAlong(segments, SLICES);
     List<MergePlan> full = MergePlan.due(layers, joining, slices, true, ratio, limits.fileBytes);
     List<MergePlan> merges =
         new ArrayList<>(
@@ -361,7 +362,7 @@ public final class Compactor {
       merges.subList(count, merges.size()).clear();
     }
     List<MergePlan> due =
-        MergePlan.due(layers, joining, slicesWithout(merges), false, ratio, limits.fileBytes);
+        MergePlan.due(layers, joining, without(slices, merges), false, ratio, limits.fileBytes);
     long room = limits.freeBytes - merges.stream().mapToLong(MergePlan::bytes).sum();
     List<MergePlan> deepestFirst = new MergeQueue(segments).deepestFirst(due);
     if (!due.isEmpty()) {
@@ -381,8 +382,8 @@ public final class Compactor {
         : Math.max(limits.minBudget, (long) (lateness * budget));
   }
 
-  private List<KeySlice> slicesWithout(List<MergePlan> merges) {
-    return whole.split(SLICES).stream()
+  private static List<KeySlice> without(List<KeySlice> slices, List<MergePlan> merges) {
+    return slices.stream()
         .filter(slice -> merges.stream().noneMatch(merge -> merge.slice().contains(slice)))
         .toList();
   }

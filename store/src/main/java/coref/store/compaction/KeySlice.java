@@ -3,8 +3,11 @@ package coref.store.compaction;
 import coref.inference.dataflow.Sharding;
 import coref.inference.dataflow.Table;
 import coref.store.segment.Layer;
+import coref.store.snapshot.Segment;
 import java.util.ArrayList;
 import java.util.List;
+import java.util.NavigableSet;
+import java.util.TreeSet;
 
 /** A range of a shard's keys, both ends included. */
 record KeySlice(long first, long last) {
@@ -20,6 +23,28 @@ record KeySlice(long first, long last) {
       slices.add(new KeySlice(first + i * width, first + (i + 1) * width - 1));
     }
     return slices;
+  }
+
+  /**
+   * About as many parts, each of which every segment covers wholly or not at all. They are the
+   * equal parts, unless the segments date from before a split into halves of unequal size. Then a
+   * bound of a segment takes the place of the nearest regular one.
+   */
+  List<KeySlice> splitAlong(List<Segment> segments, int parts) {
+    NavigableSet<Long> ends = new TreeSet<>(List.of(first - 1, last));
+    for (Segment segment : segments) {
+      ends.add(segment.firstKey() - 1);
+      ends.add(segment.lastKey());
+    }
+    for (KeySlice regular : split(parts).subList(0, parts - 1)) {
+      long tolerance = (regular.last - regular.first) / 2;
+      if (ends.subSet(regular.last - tolerance, regular.last + tolerance).isEmpty()) {
+        ends.add(regular.last);
+      }
+    }
+    return ends.subSet(first, true, last, true).stream()
+        .map(end -> new KeySlice(ends.lower(end) + 1, end))
+        .toList();
   }
 
   boolean contains(KeySlice other) {

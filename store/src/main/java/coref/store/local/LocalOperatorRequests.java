@@ -13,6 +13,7 @@ final class LocalOperatorRequests implements OperatorRequests {
   private final Supplier<Manifest> latest;
   private volatile long refitRequests;
   private volatile long retryRequests;
+  private volatile int requestedShards;
   private volatile DataLoss.SalvageConsent consent = DataLoss.SalvageConsent.NONE;
 
   LocalOperatorRequests(Path folder, Supplier<Manifest> latest) throws IOException {
@@ -20,6 +21,7 @@ final class LocalOperatorRequests implements OperatorRequests {
     this.latest = latest;
     refitRequests = MirroredFile.readCounter(refitFile());
     retryRequests = MirroredFile.readCounter(retryFile());
+    requestedShards = (int) MirroredFile.readCounter(shardsFile());
   }
 
   @Override
@@ -55,6 +57,21 @@ final class LocalOperatorRequests implements OperatorRequests {
   @Override
   public long retryRequests() {
     return retryRequests;
+  }
+
+  @Override
+  public synchronized void requestShards(int shards) throws IOException {
+    MirroredFile.writeCounter(shardsFile(), shards);
+    requestedShards = shards;
+  }
+
+  @Override
+  public int requestedShards() {
+    return requestedShards;
+  }
+
+  private Path shardsFile() {
+    return folder.resolve("requested-shards");
   }
 
   private Path refitFile() {

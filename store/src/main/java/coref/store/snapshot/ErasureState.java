@@ -105,6 +105,13 @@ public record ErasureState(
         failures);
   }
 
+  /** The same once the shards are doubled. A purge goes on at the same key. */
+  ErasureState afterSplit() {
+    return purge == null
+        ? this
+        : with(purge.at(purge.phase, 2 * purge.shard, purge.since), purgeFailures);
+  }
+
   /** The state once a purge has written its last shard, in this epoch. */
   public ErasureState afterPurge(PurgeProgress done, long epoch) {
     return new ErasureState(

@@ -78,6 +78,11 @@ public record IdleSearchProgress(
         pass, slice + 1, slices, mentions, model, passGain + gained, gain + gained, published);
   }
 
+  /** The same pass, from its first slice. */
+  public IdleSearchProgress restarted() {
+    return new IdleSearchProgress(pass, 0, slices, mentions, model, passGain, gain, epochs);
+  }
+
   /** The same place in the pass, with slices of half the size. */
   public IdleSearchProgress halved() {
     return new IdleSearchProgress(

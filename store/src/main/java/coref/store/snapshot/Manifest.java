@@ -6,6 +6,7 @@ import coref.store.log.Cut;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
 /**
@@ -60,6 +61,39 @@ public record Manifest(
 
   public Sharding sharding() {
     return new Sharding(stacks.shards(), provenance.keyParts());
+  }
+
+  /**
+   * The shards on which that epoch ran, or will run unless they are split first. Rows that are
+   * filed under a shard's first key lie where this sharding puts them. The epoch that ends in a
+   * split still ran on the old shards.
+   */
+  public Sharding shardingOf(long otherEpoch) {
+    long splitsSince = provenance.splits().stream().filter(split -> split >= otherEpoch).count();
+    return new Sharding(stacks.shards() >> splitsSince, provenance.keyParts());
+  }
+
+  /** Whether it has so many shards, or had before a split. */
+  public boolean hasOrHadShards(int shards) {
+    return IntStream.rangeClosed(0, provenance.splits().size())
+        .anyMatch(splits -> stacks.shards() >> splits == shards);
+  }
+
+  /**
+   * The same rows in twice as many shards. No file is written: each half names the files of the
+   * whole, for its own keys. Call it on a snapshot that is built, and not yet published.
+   */
+  public Manifest split() {
+    Sharding doubled = sharding().doubled();
+    List<List<Segment>> halves =
+        IntStream.range(0, doubled.shards())
+            .mapToObj(
+                half ->
+                    Segment.clip(
+                        segments().get(half / 2), doubled.firstKey(half), doubled.lastKey(half)))
+            .toList();
+    return withSegments(halves)
+        .with(provenance.withSplitAfter(epoch).with(erasures().afterSplit()));
   }
 
   /** Whether the service has never held anything, so that it can take a restore. */

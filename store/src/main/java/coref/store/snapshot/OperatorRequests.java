@@ -21,4 +21,10 @@ public interface OperatorRequests {
 
   /** How many such retries were ever asked for. A resolution says how many it has processed. */
   long retryRequests() throws IOException;
+
+  /** Asks, durably, that the shards are split until there are so many. Any node may. */
+  void requestShards(int shards) throws IOException;
+
+  /** How many shards were last asked for, or 0. It may lag. */
+  int requestedShards() throws IOException;
 }

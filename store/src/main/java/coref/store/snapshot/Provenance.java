@@ -4,6 +4,7 @@ import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.model.codec.Hashes;
 import java.security.SecureRandom;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * Where a snapshot's data comes from, what was taken out of it, and what else each epoch hands on
@@ -15,6 +16,7 @@ import java.util.List;
  * @param salvage the last one, or null
  * @param keyParts as in {@link coref.inference.dataflow.Sharding}, or 0 until a manifest sets it
  * @param changeLog null until an epoch sets it: see {@link ChangeLogState#of}
+ * @param splits the epochs at whose end the shards were doubled, in order
  */
 public record Provenance(
     FormatVersions format,
@@ -25,7 +27,8 @@ public record Provenance(
     RecentOrders orders,
     int keyParts,
     @JsonInclude(JsonInclude.Include.NON_EMPTY) List<EpochPin> pins,
-    @JsonInclude(JsonInclude.Include.NON_NULL) ChangeLogState changeLog) {
+    @JsonInclude(JsonInclude.Include.NON_NULL) ChangeLogState changeLog,
+    @JsonInclude(JsonInclude.Include.NON_EMPTY) List<Long> splits) {
   /** Of a service that this build has founded. */
   public static final Provenance NEW = new Provenance(FormatVersions.CURRENT, null);
 
@@ -106,44 +109,51 @@ public record Provenance(
     erasures = erasures == null ? ErasureState.NONE : erasures;
     orders = orders == null ? RecentOrders.NONE : orders;
     pins = pins == null ? List.of() : List.copyOf(pins);
+    splits = splits == null ? List.of() : List.copyOf(splits);
   }
 
   public Provenance(FormatVersions format, RestoreInfo restore) {
-    this(format, 0, restore, null, null, null, 0, null, null);
+    this(format, 0, restore, null, null, null, 0, null, null, null);
   }
 
   public Provenance after(SalvageInfo last) {
     return new Provenance(
-        format, founded, restore, last, erasures, orders, keyParts, pins, changeLog);
+        format, founded, restore, last, erasures, orders, keyParts, pins, changeLog, splits);
   }
 
   public Provenance with(ErasureState state) {
     return new Provenance(
-        format, founded, restore, salvage, state, orders, keyParts, pins, changeLog);
+        format, founded, restore, salvage, state, orders, keyParts, pins, changeLog, splits);
   }
 
   public Provenance with(RecentOrders newest) {
     return new Provenance(
-        format, founded, restore, salvage, erasures, newest, keyParts, pins, changeLog);
+        format, founded, restore, salvage, erasures, newest, keyParts, pins, changeLog, splits);
   }
 
   public Provenance with(ChangeLogState state) {
     return new Provenance(
-        format, founded, restore, salvage, erasures, orders, keyParts, pins, state);
+        format, founded, restore, salvage, erasures, orders, keyParts, pins, state, splits);
   }
 
   Provenance withKeyParts(int parts) {
     return new Provenance(
-        format, founded, restore, salvage, erasures, orders, parts, pins, changeLog);
+        format, founded, restore, salvage, erasures, orders, parts, pins, changeLog, splits);
+  }
+
+  Provenance withSplitAfter(long epoch) {
+    List<Long> all = Stream.concat(splits.stream(), Stream.of(epoch)).toList();
+    return new Provenance(
+        format, founded, restore, salvage, erasures, orders, keyParts, pins, changeLog, all);
   }
 
   public Provenance withPins(List<EpochPin> others) {
     return new Provenance(
-        format, founded, restore, salvage, erasures, orders, keyParts, others, changeLog);
+        format, founded, restore, salvage, erasures, orders, keyParts, others, changeLog, splits);
   }
 
   public static Provenance foundedAt(long now) {
-    return new Provenance(FormatVersions.CURRENT, now, null, null, null, null, 0, null, null);
+    return new Provenance(FormatVersions.CURRENT, now, null, null, null, null, 0, null, null, null);
   }
 
   /**
@@ -205,6 +215,7 @@ public record Provenance(
         orders,
         keyParts,
         pins,
-        changeLog);
+        changeLog,
+        splits);
   }
 }

@@ -57,6 +57,14 @@ public record Segment(
     return new Segment(family, blob, bytes, checksum, salt, first, last, replicas);
   }
 
+  /** What counts of a stack for the keys from first to last. */
+  static List<Segment> clip(List<Segment> stack, long first, long last) {
+    return stack.stream()
+        .filter(one -> one.firstKey <= last && first <= one.lastKey)
+        .map(one -> one.forKeys(Math.max(one.firstKey, first), Math.min(one.lastKey, last)))
+        .toList();
+  }
+
   /** The segments that an export reads. They outlast the others in an old snapshot. */
   public static List<Segment> recordOf(List<Segment> stack) {
     return stack.stream().filter(one -> one.family == TableFamily.RECORD).toList();

@@ -14,6 +14,11 @@ public interface EpochWorkers extends Workers, AutoCloseable {
     /** Workers whose shards start as those of this snapshot, for about so many new mentions. */
     EpochWorkers begin(Manifest base, long mentions) throws IOException;
 
+    /** How many tasks the workers can run at once, or 0 if that is not known. */
+    default int cores() {
+      return 0;
+    }
+
     /**
      * While a caller waits for other processes: a figure that changes whenever those get anywhere.
      * Empty while the work is this process's own.

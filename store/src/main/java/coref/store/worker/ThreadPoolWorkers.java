@@ -32,6 +32,11 @@ public final class ThreadPoolWorkers implements EpochWorkers.Factory, AutoClosea
     return new PoolEpochWorkers(base);
   }
 
+  @Override
+  public int cores() {
+    return threads;
+  }
+
   /**
    * Waits a little for the running tasks, so that none writes to a folder that is being given up.
    */

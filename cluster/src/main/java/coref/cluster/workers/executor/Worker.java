@@ -111,7 +111,11 @@ public final class Worker implements RpcServer.RpcHandler {
           .forEach(open -> attempts.get(open).renewLease());
     }
     return new Heartbeat.Reply(
-        version, term, attempts.isEmpty() ? 0 : machine.progress(), machine.isCold());
+        version,
+        term,
+        attempts.isEmpty() ? 0 : machine.progress(),
+        machine.isCold(),
+        machine.coreCount());
   }
 
   /** Whether to obey a distributor of this term. If it is a new one, the old one's work ends. */
@@ -207,7 +211,7 @@ public final class Worker implements RpcServer.RpcHandler {
 
   private ResidentShard open(View view, int shard, byte[] segments) {
     List<Segment> base = Segment.read(new ByteReader(segments));
-    Sharding sharding = new Sharding(view.shards());
+    Sharding sharding = view.sharding();
     ResidentShard.Rows rows =
         (stage, earlier, mail) ->
             machine.run(new ShardTask(stage, sharding, shard, base), earlier, mail);

@@ -8,8 +8,8 @@ import java.util.List;
 
 /**
  * What the distributor sends each worker every few seconds. It renews the leases of the worker's
- * attempts, and ends those whose end the worker has missed. Its layout and its reply's must never
- * change, since they are how two versions of coref recognize each other.
+ * attempts, and ends those whose end the worker has missed. Its layout and its reply's may only
+ * grow at the end, since they are how two versions of coref recognize each other.
  *
  * @param nextAttempt ids rise, and this one has yet to be used
  * @param open the attempts that this worker still takes part in
@@ -23,20 +23,27 @@ public record Heartbeat(long term, long nextAttempt, List<Long> open) {
    * @param term the greatest that the worker has heard of lately
    * @param progress changes whenever its tasks get anywhere
    * @param cold whether it is still warming up
+   * @param cores how many tasks it runs at once
    */
-  public record Reply(String version, long term, long progress, boolean cold) {
+  public record Reply(String version, long term, long progress, boolean cold, int cores) {
     public byte[] toBytes() {
       return new ByteWriter()
           .string(version)
           .varint(term)
           .fixed64(progress)
           .varint(cold ? 1 : 0)
+          .varint(cores)
           .toBytes();
     }
 
     public static Reply of(byte[] bytes) {
       ByteReader in = new ByteReader(bytes);
-      return new Reply(in.internedString(), in.varint(), in.fixed64(), in.count() == 1);
+      return new Reply(
+          in.internedString(),
+          in.varint(),
+          in.fixed64(),
+          in.count() == 1,
+          in.hasMore() ? in.count() : 0);
     }
   }
 

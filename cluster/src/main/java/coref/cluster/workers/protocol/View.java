@@ -1,6 +1,7 @@
 package coref.cluster.workers.protocol;
 
 import coref.cluster.rpc.RpcClient.PeerAddress;
+import coref.inference.dataflow.Sharding;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
@@ -34,6 +35,7 @@ public final class View {
   public final ExchangeSettings settings;
   private final int[] runners;
   private final int[] secondHolders;
+  private final int keyParts;
   private final int columns;
 
   public View(
@@ -41,7 +43,9 @@ public final class View {
       List<PeerAddress> nodes,
       int[] runners,
       int[] secondHolders,
+      int keyParts,
       ExchangeSettings settings) {
+    this.keyParts = keyParts;
     this.secondHolders = secondHolders;
     this.id = id;
     this.nodes = nodes;
@@ -52,6 +56,10 @@ public final class View {
 
   public int shards() {
     return runners.length;
+  }
+
+  public Sharding sharding() {
+    return new Sharding(shards(), keyParts);
   }
 
   public int runner(int shard) {
@@ -130,7 +138,7 @@ public final class View {
     out.varint(runners.length);
     IntStream.of(runners).forEach(out::varint);
     IntStream.of(secondHolders).forEach(out::varint);
-    return out.toBytes();
+    return out.varint(keyParts).toBytes();
   }
 
   public static View of(byte[] bytes) {
@@ -143,6 +151,6 @@ public final class View {
     }
     int[] runners = IntStream.range(0, in.items()).map(shard -> in.count()).toArray();
     int[] secondHolders = IntStream.of(runners).map(runner -> in.count()).toArray();
-    return new View(id, nodes, runners, secondHolders, settings);
+    return new View(id, nodes, runners, secondHolders, in.count(), settings);
   }
 }
