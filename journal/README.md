@@ -68,6 +68,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [Refitting without stopping](refit-beside-the-epochs.md), and [the model that a load ends with](loading-a-base.md)
 - [Loading a base in one epoch](bulk-load.md), and [sorted by name](a-sorted-base.md)
 - [Where a first load's time goes, and clients that keep in step](clients-in-step.md)
+- [A base of 1,000 parts](a-base-of-1000-parts.md)
 - [A cheaper refit, and dense nodes](a-cheaper-refit.md)
 - [Epochs that cannot succeed](epochs-that-cannot-succeed.md) *(partly overtaken)*
 - [A failed epoch was repeated unchanged for ever: memory budgets and the quarantine](quarantine.md)

@@ -29,6 +29,12 @@ public final class DiskReserve {
   /** What a mention takes until its epoch is old, with its share of the compaction. */
   private static final long BYTES_PER_MENTION = 10 << 10;
 
+  /**
+   * A base's mention takes at most this many times what it leaves in the segments, since little is
+   * replaced or merged. See journal/a-base-of-1000-parts.md.
+   */
+  private static final int BASE_EXPANSION = 3;
+
   /** Replacing or erasing a mention takes at most this many times its bytes, in all copies. */
   private static final int REPLACEMENT_EXPANSION = 10;
 
@@ -55,6 +61,16 @@ public final class DiskReserve {
   /** How many mentions may wait for an epoch, for each node that has this {@link #usableBytes}. */
   public static long mentionsThatFit(long room) {
     return Math.max(0, room - COMPACTION_BYTES) / BYTES_PER_MENTION;
+  }
+
+  /**
+   * The same during a base, whose mentions so far take this many bytes each, in all copies. Those
+   * to come may be longer, so it allows twice the usual number at most.
+   */
+  public static long mentionsOfBaseThatFit(long room, long storedBytesPerMention) {
+    long usual = mentionsThatFit(room);
+    long bytes = Math.max(BYTES_PER_MENTION / 2, BASE_EXPANSION * storedBytesPerMention);
+    return Math.max(usual, usual * BYTES_PER_MENTION / bytes);
   }
 
   /** Fails unless this many bytes can be written to the folder and leave the reserve. */

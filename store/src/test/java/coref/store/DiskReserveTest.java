@@ -11,6 +11,16 @@ import org.junit.jupiter.api.io.TempDir;
 
 class DiskReserveTest {
   @Test
+  void aBaseOfShortMentionsGetsUpToTwiceTheBacklog() {
+    long room = 4L << 30;
+    long usual = DiskReserve.mentionsThatFit(room);
+
+    assertThat(DiskReserve.mentionsOfBaseThatFit(room, 100)).isEqualTo(2 * usual);
+    assertThat(DiskReserve.mentionsOfBaseThatFit(room, 2500)).isStrictlyBetween(usual, 2 * usual);
+    assertThat(DiskReserve.mentionsOfBaseThatFit(room, 50_000)).isEqualTo(usual);
+  }
+
+  @Test
   void aGuardedStreamWritesNothingToADiskWithoutRoom(@TempDir Path folder) throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
     DiskReserve.guard(folder, file).write(new byte[10]);

@@ -11,7 +11,7 @@ import java.util.ArrayList;
 import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
-import java.util.function.LongPredicate;
+import java.util.function.DoublePredicate;
 import java.util.stream.IntStream;
 
 /**
@@ -122,7 +122,7 @@ public final class BaseClient implements Closeable {
     }
     progress.accept("sending the mentions");
     if (parts == 1) {
-      ingest.send(batches -> sendInOrder(lines, position -> true, batches));
+      ingest.send(batches -> sendInOrder(lines, share -> true, batches));
       return;
     }
     PartPacer pacer = new PartPacer(new PacedService());
@@ -166,11 +166,11 @@ public final class BaseClient implements Closeable {
 
   /** Rows that replace those of earlier loads go in requests of their own. */
   private void sendInOrder(
-      LineSorter.Cursor lines, LongPredicate allowed, IngestClient.BatchConsumer batches)
+      LineSorter.Cursor lines, DoublePredicate allowed, IngestClient.BatchConsumer batches)
       throws IOException, InterruptedException {
     Request plain = new Request(files, false, batches);
     Request replacing = new Request(files, true, batches);
-    while (lines.hasNext() && allowed.test(lines.nextPosition())) {
+    while (lines.hasNext() && allowed.test((double) lines.taken() / survey.mentions())) {
       Line line = lines.next();
       (format.isReplacing(files.get(line.file())) ? replacing : plain).add(line);
     }
@@ -190,7 +190,7 @@ public final class BaseClient implements Closeable {
       double base =
           (double)
               Math.max(
-                  1, isEmpty(state) ? survey.estimatedBase() : state.path("fitted_to").asLong());
+                  1, isEmpty(state) ? survey.mentions() * parts : state.path("fitted_to").asLong());
       return new PartPacer.Progress(
           state.path("epoch").asLong(),
           (state.path("mentions").asDouble() + state.path("resolving").asDouble()) / base,

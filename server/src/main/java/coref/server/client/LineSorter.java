@@ -165,16 +165,19 @@ final class LineSorter implements Closeable {
   static final class Cursor {
     private final PriorityQueue<Run> merging =
         new PriorityQueue<>(Comparator.comparingLong(run -> run.current.position));
+    private long taken;
 
     boolean hasNext() {
       return !merging.isEmpty();
     }
 
-    long nextPosition() {
-      return merging.element().current.position;
+    /** How many lines it has given. */
+    long taken() {
+      return taken;
     }
 
     Line next() throws IOException {
+      taken++;
       Run run = merging.remove();
       Line line = run.current;
       advance(run);

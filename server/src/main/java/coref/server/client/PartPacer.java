@@ -43,9 +43,12 @@ final class PartPacer {
     this.service = service;
   }
 
-  /** Whether a line at this position in the order may be sent now. */
-  boolean allows(long position) {
-    return limit >= 1 || position * 0x1p-63 < limit;
+  /**
+   * Whether the line that follows this share of the part's lines may be sent now. A share of the
+   * keys would not do: some keys have so many mentions that epochs would overrun the backlog.
+   */
+  boolean allows(double share) {
+    return share < limit;
   }
 
   /** Waits until the limit moves on. All that was sent has to be acknowledged by now. */

@@ -4,6 +4,7 @@ import coref.model.SourceClassifier;
 import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
 import coref.model.codec.Hashes;
+import coref.model.comparison.IdfKeys;
 import coref.model.features.ParsedName;
 import coref.model.fitting.WordCounts.WordCounter;
 import coref.model.mentions.Mention;
@@ -30,7 +31,13 @@ final class PartSurvey {
   private static final int HOT_MENTIONS = 20_000;
 
   /** A part may have this many of one name although no other part has any. */
-  private static final int MIN_HOT_IN_PART = 64;
+  private static final int MIN_HOT_IN_PART = 100;
+
+  /**
+   * Persons' names that sound alike share only a blocking key. That costs its shard this many times
+   * less for a mention than the list of one name does.
+   */
+  private static final int SOUND_FACTOR = 8;
 
   /** Of all parts together, though each has at least one. */
   private static final int PARALLEL_UPLOADS = 8;
@@ -67,15 +74,14 @@ final class PartSurvey {
         keys[i] = NameOrder.UNREADABLE;
       }
     }
-    long[] positions = new long[keys.length];
+    long[] positions = keys.clone();
     synchronized (this) {
-      long hot = Math.max(HOT_MENTIONS / parts, MIN_HOT_IN_PART) + counted / NAME_COUNTERS;
       counted += keys.length;
       for (int i = 0; i < keys.length; i++) {
-        int counter = (int) (keys[i] % NAME_COUNTERS);
-        names[counter] += names[counter] < Integer.MAX_VALUE ? 1 : 0;
-        positions[i] = names[counter] > hot ? spread(mentions.get(i), keys[i]) : keys[i];
         if (parsed[i] != null) {
+          if (countName(mentions.get(i).type(), parsed[i], keys[i])) {
+            positions[i] = spread(mentions.get(i), keys[i]);
+          }
           words.offer(mentions.get(i), parsed[i]);
           sample.offer(mentions.get(i), parsed[i]);
         }
@@ -84,14 +90,33 @@ final class PartSurvey {
     return new Places(keys, positions);
   }
 
+  /**
+   * Returns whether the name has turned hot. Companies that only begin with the same word burden no
+   * one shard, however many they are.
+   */
+  private boolean countName(Mention.Type type, ParsedName name, long nameKey) {
+    boolean person = type == Mention.Type.PERSON;
+    long hot = Math.max(HOT_MENTIONS / parts, MIN_HOT_IN_PART);
+    long ofName = increment(IdfKeys.wholeName(name.words(), person));
+    long ofSound = person ? increment(nameKey) : 0;
+    return ofName > hot || ofSound > SOUND_FACTOR * hot;
+  }
+
+  /** Returns the key's count, less what the other keys add to a counter on average. */
+  private long increment(long key) {
+    int counter = Math.floorMod(key, NAME_COUNTERS);
+    names[counter] += names[counter] < Integer.MAX_VALUE ? 1 : 0;
+    return names[counter] - 2 * counted / NAME_COUNTERS;
+  }
+
   /** Shards are ranges of the id's hash, and an epoch's mentions must not all fall on a few. */
   private static long spread(Mention mention, long nameKey) {
     return Hashes.of(Hashes.of(mention.id()), nameKey) >>> 1;
   }
 
-  /** How many mentions the whole base has, if the other parts are as large as this one. */
-  synchronized long estimatedBase() {
-    return counted * parts;
+  /** How many mentions the part has. */
+  synchronized long mentions() {
+    return counted;
   }
 
   /** Ends the counting. Returns whether all lines have to be {@linkplain #revisit revisited}. */

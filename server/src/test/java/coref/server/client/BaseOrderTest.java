@@ -45,6 +45,31 @@ final class BaseOrderTest {
   }
 
   @Test
+  void companiesThatOnlyBeginAlikeStayTogetherInABaseOfManyParts() {
+    List<Mention> companies =
+        IntStream.range(0, 3000)
+            .mapToObj(i -> "Northern Works " + i + " Ltd")
+            .map(name -> new Mention(name, null, Mention.Type.COMPANY, name, Map.of(), null))
+            .toList();
+
+    assertThat(sixteenthsOf(companies, new PartSurvey(0, 1000))).isOne();
+  }
+
+  @Test
+  void namesThatOnlySoundAlikeAreSpreadMuchLaterThanOneName() {
+    List<Mention> alike =
+        IntStream.range(1, 40)
+            .mapToObj(
+                vowels -> named("Ann L" + "e".repeat(vowels % 8) + "a".repeat(vowels / 8), 90))
+            .flatMap(List::stream)
+            .toList();
+    PartSurvey survey = new PartSurvey(0, 1000);
+
+    assertThat(sixteenthsOf(alike.subList(0, 700), survey)).isOne();
+    assertThat(sixteenthsOf(alike.subList(700, alike.size()), survey)).isEqualTo(16);
+  }
+
+  @Test
   void theRepeatsInABaseThatIsLargerThanItsSampleAreEstimated() {
     List<Mention> mentions = named("Ann Lee", 100_000);
     TrainingSample sample = new TrainingSample(1);

@@ -83,7 +83,7 @@ final class PartPacerTest {
     void tick() throws Exception {
       for (int sent = 0; sent < speed && next < NAMES; sent++) {
         try {
-          while (!pacer.allows(Long.MAX_VALUE / (2 * NAMES) * (2 * next + 1))) {
+          while (!pacer.allows((next + 0.5) / NAMES)) {
             pacer.advance();
           }
         } catch (InterruptedException paused) {

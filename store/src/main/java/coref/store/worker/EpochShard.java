@@ -21,9 +21,6 @@ import java.util.stream.Stream;
 
 /** A shard during one stage: its published segments, the earlier stages' writes, and its own. */
 final class EpochShard implements Shard {
-  /** What a buffered row takes besides its own bytes. */
-  private static final int ROW_OVERHEAD = 40;
-
   private final MemoryBudget budget;
   private final ShardTask task;
   private final long firstKey;
@@ -139,8 +136,10 @@ final class EpochShard implements Shard {
     if (buffers[table.id()] == null) {
       buffers[table.id()] = new MemTable(table);
     }
-    budget.reserve(ROW_OVERHEAD + row.length);
-    buffers[table.id()].put(key, row);
+    MemTable buffer = buffers[table.id()];
+    long before = buffer.overheadBytes();
+    buffer.put(key, row);
+    budget.reserve(buffer.overheadBytes() - before + row.length);
   }
 
   @Override

@@ -11,7 +11,6 @@ import it.unimi.dsi.fastutil.longs.LongArrays;
 import it.unimi.dsi.fastutil.longs.LongIterator;
 import it.unimi.dsi.fastutil.longs.LongSortedSet;
 import java.util.Arrays;
-import java.util.stream.LongStream;
 
 /**
  * The rows and tombstones that the running stage has written to one table. Most stages go through
@@ -19,6 +18,12 @@ import java.util.stream.LongStream;
  */
 final class MemTable {
   private static final long TOMBSTONE = -1;
+
+  /** What a row takes in the lists, besides its own bytes. */
+  private static final int LIST_BYTES = 24;
+
+  /** What it takes on top of that once the rows are out of order, to be found and sorted. */
+  private static final int INDEX_BYTES = 16;
 
   private final Table table;
   private final LongArrayList keys = new LongArrayList();
@@ -37,6 +42,11 @@ final class MemTable {
 
   Table table() {
     return table;
+  }
+
+  /** The memory that it takes besides the rows' own bytes. */
+  long overheadBytes() {
+    return (long) keys.size() * (LIST_BYTES + (positions == null ? 0 : INDEX_BYTES));
   }
 
   void put(long key, byte[] row) {
@@ -64,15 +74,14 @@ final class MemTable {
 
   byte[] get(long key) {
     int place = positionOf(key);
-    return place < 0 ? null : rowAt(place);
+    return place < 0 ? null : read(rows.getLong(place));
   }
 
   private long store(byte[] row) {
     return Layer.isTombstone(row) ? TOMBSTONE : chunks.append(row);
   }
 
-  private byte[] rowAt(int position) {
-    long location = rows.getLong(position);
+  private byte[] read(long location) {
     return location == TOMBSTONE ? Layer.TOMBSTONE : chunks.read(location);
   }
 
@@ -118,17 +127,18 @@ final class MemTable {
   }
 
   RowCursor all() {
-    long[] sorted = keys.toLongArray();
-    long[] sources = LongStream.range(0, sorted.length).toArray();
+    int size = keys.size();
+    long[] sorted = positions == null ? keys.elements() : keys.toLongArray();
+    long[] locations = positions == null ? rows.elements() : rows.toLongArray();
     if (positions != null) {
-      LongArrays.radixSort(sorted, sources);
+      LongArrays.radixSort(sorted, locations);
     }
     return new RowCursor() {
       private int at = -1;
 
       @Override
       public boolean next() {
-        return ++at < sorted.length;
+        return ++at < size;
       }
 
       @Override
@@ -138,7 +148,7 @@ final class MemTable {
 
       @Override
       public byte[] row() {
-        return rowAt((int) sources[at]);
+        return read(locations[at]);
       }
     };
   }

@@ -27,6 +27,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * The blobs that no shard's stack names: models, uploads and archives. They are few, and restores
@@ -48,8 +49,14 @@ final class BlobRegistry {
   /** A folder as it was when its list of children was last changed by this transaction. */
   private record Listing(long zxid, Map<Long, BlobFile> complete, List<Long> pending) {}
 
+  /** A folder's children, as of this transaction or a later one. */
+  private record Children(long zxid, List<Long> ids) {}
+
   private final Callable<LedgerClient> ledgers;
   private final Map<Integer, Listing> listings = new HashMap<>();
+
+  /** Each request to an empty service asks for these, and each part of a base adds one. */
+  private volatile Children few = new Children(-1, List.of());
 
   BlobRegistry(Callable<LedgerClient> ledgers) {
     this.ledgers = ledgers;
@@ -121,17 +128,23 @@ final class BlobRegistry {
 
   /** It has each blob that was begun before the call. */
   List<Long> list() throws IOException {
-    return listFolders(FOLDERS);
+    LedgerZnodes.awaitQuorum(session());
+    return children(IntStream.range(0, FOLDERS));
   }
 
   /** The same, without the lines of uploads and the archives of the audit trail. */
   List<Long> listFew() throws IOException {
-    return listFolders(FEW + 1);
-  }
-
-  private List<Long> listFolders(int count) throws IOException {
     LedgerZnodes.awaitQuorum(session());
-    return children(IntStream.range(0, count));
+    Stat folder = ZooKeeperClients.call(() -> session().exists(folder(FEW), false));
+    if (folder == null) {
+      return List.of();
+    }
+    Children known = few;
+    if (known.zxid != folder.getPzxid()) {
+      known = new Children(folder.getPzxid(), List.copyOf(children(IntStream.of(FEW))));
+      few = known;
+    }
+    return known.ids;
   }
 
   private List<Long> children(IntStream folders) throws IOException {

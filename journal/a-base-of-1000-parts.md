@@ -1,0 +1,47 @@
+# A base of 1,000 parts
+
+**The problem.** On 32 real nodes [a load took 27 minutes](engines-on-real-machines.md#the-changes-did-not-make-it-faster), and its epochs shrank and grew dearer. The full size can be run only once.
+So we read the load's path for what grows with the number of parts, and measured on samples of a generated corpus of 3 billion. All figures are of **one run each**, on a busy 32-core VM. None is of 1,000 real clients.
+
+## Too many names counted as hot
+
+A client spreads a hot name over the whole load, which divides each of its entities among the epochs. It counted names by their key in the order, which for a company is the sound of its first word.
+The limit was 20,000 mentions in the base, or 64 in a part. Of a million mentions drawn from 3 billion, those limits spread **13% at the share that 96 million allow, and 33% with 1,000 parts**.
+That is one cause of the epochs that grew dearer.
+
+It now counts whole names, with at least 100 in a part. Persons' names that only sound alike may have eight times as many, since they share just a blocking key.
+
+What spreading costs was measured with `coref serve` on 2 million mentions (seed 902), by lowering the old limit to 64, which is about the share that 1,000 parts had.
+
+| | hardly any name spread | as with 1,000 parts before |
+| --- | --- | --- |
+| the service's CPU, s | 211 | 246 |
+| scored pairs; edges, millions | 2.6; 0.20 | 3.9; 0.49 |
+| MB sent; written | 1,978; 922 | 2,281; 1,040 |
+| B-cubed F1 | .9635 | .9627 |
+
+Common first words now make the order uneven. So a client paces itself by the share of its lines, and no longer by the share of the keys. Parts that are very unlike each other are then a little out of step.
+
+## One name on 5 million
+
+A tenth of them come in each epoch, and all go to the one shard that has the name's list. With 512,000 in an epoch, that shard's task was charged 440 MB, and the others 192 to 201.
+At a real node's share of other mentions we calculate 320 to 400 MB, against a limit of 377 to 396. Past that limit, the epoch is thrown away near its end and done in halves.
+Most of the charge was 40 bytes for each empty row of the index of terms. Rows that come in order are now written out with no copy and charged 24, which by calculation takes 75 MB off.
+
+## Smaller changes
+
+| change | gain |
+| --- | --- |
+| A base's waiting mention counts as three times the bytes that a stored one has in all copies, and 5 to 10 KiB. It was always 10 | By calculation, 3 million mentions on a disk of 8 GiB take 11 epochs for 16 |
+| The listing of the few blobs is fetched only when it has changed. Each request to an empty service asks for it twice, and it has an entry for each survey | By calculation, with 1,000 parts the voters would have sent 5 GB of listings during the first epoch |
+
+## Tried, and not kept
+
+Both were patches of a few lines, run outside the repository. The dense cut is `bench/vast/Cut.java FOLDER 300000000 250 0`, loaded in ten sorted epochs.
+
+| | on 2 million, `serve` | on the dense cut, inference alone | why not |
+| --- | --- | --- | --- |
+| Order persons by their two initials first. "J. Smith" then meets "John Smith" in one epoch | CPU 205 s for 211, 1% fewer bytes written, F1 .9638 for .9635 | 51 µs for 56, half as many pairs with an old entity | The order gets so uneven that a spread name's share of an epoch would vary by a sixth |
+| Score no candidate under a quarter of a vote, nor under three eighths for an old entity | | 53 µs for 56, a fifth fewer pairs, recall .9493 for .9499 | Too little for the recall |
+
+We had expected much more of the initials, since they leave a third as many pieces of persons in other epochs. But the pieces are formed and merged either way, and only the epoch differs.
