@@ -135,7 +135,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 
 **Epochs on many nodes**
 
-- [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md)
+- [The distributor runs its own resident workers](resident-workers.md), and [both engines on real machines](engines-on-real-machines.md); [the full size](the-full-size.md)
 - [Preparing for a thousand workers](a-thousand-workers.md)
 - [The distributor runs its own resident workers](resident-workers.md)
 - [Spark leaves the service](spark-leaves-the-service.md)
