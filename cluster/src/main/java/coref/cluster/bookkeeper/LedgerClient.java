@@ -105,6 +105,7 @@ public final class LedgerClient implements AutoCloseable {
   /** With requests to ZooKeeper repeated for this long. */
   public static LedgerClient connect(NodeConfig node, Duration timeout) throws IOException {
     ClientConfiguration settings = settings();
+    lengthenTimeouts(settings, node.timeoutFactor());
     BookieSecurity.configure(settings, node);
     RenewingZooKeeper zooKeeper = new RenewingZooKeeper(node, timeout);
     try {
@@ -135,6 +136,13 @@ public final class LedgerClient implements AutoCloseable {
       closeQuietly(zooKeeper);
       throw e;
     }
+  }
+
+  /** In a large cluster most bookies are asked seldom, and a first packet can be seconds late. */
+  private static void lengthenTimeouts(ClientConfiguration settings, int factor) {
+    settings.setClientConnectTimeoutMillis(settings.getClientConnectTimeoutMillis() * factor);
+    settings.setTcpUserTimeoutMillis(settings.getTcpUserTimeoutMillis() * factor);
+    settings.setReadEntryTimeout(settings.getReadEntryTimeout() * factor);
   }
 
   public static void createIfAbsent(ZooKeeper zooKeeper, String path, byte[] data)

@@ -33,6 +33,9 @@ public final class RegisterReader {
   private static final long FIRST_RETRY_MILLIS = 5;
   private static final long MAX_RETRY_MILLIS = 200;
 
+  /** A large value takes this long when all nodes fetch it. Asking more voters only adds load. */
+  private static final long FETCH_MILLIS = 300;
+
   /** After so many failed rounds in a row the node is cut off, and keeps no request waiting. */
   private static final int CUT_OFF_ROUNDS = 3;
 
@@ -110,7 +113,7 @@ public final class RegisterReader {
     private final Map<NodeAddress, Version> lastAnswers = new LinkedHashMap<>();
     private final SetMultimap<Version, NodeAddress> holders = HashMultimap.create();
 
-    /** Each is fetched from one voter, and from one more at each retry. */
+    /** Each is fetched from one voter, and once that is late, from one more at each retry. */
     private final Set<Version> fetching = new HashSet<>();
 
     private long oldestVoters;
@@ -139,7 +142,9 @@ public final class RegisterReader {
       VoterEnsemble known = knownVoters.get();
       oldestVoters = known.version();
       voters.addAll(known.voters());
-      fetching.clear();
+      if (waitedMillis >= FETCH_MILLIS || fetchingFrom.isEmpty()) {
+        fetching.clear();
+      }
       List.copyOf(voters).forEach(this::ask);
     }
 

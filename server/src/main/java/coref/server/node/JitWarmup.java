@@ -24,6 +24,12 @@ import org.slf4j.LoggerFactory;
 final class JitWarmup implements Runnable {
   private static final Logger LOG = LoggerFactory.getLogger(JitWarmup.class);
 
+  /**
+   * In a larger cluster each server gets few queries, so none queue up. And all servers' warm-ups
+   * together would overload the voters, and connect every node to every other.
+   */
+  static final int MAX_NODES = 128;
+
   /** A smaller corpus is a trial, and has no such load. */
   private static final long MIN_MENTIONS = 100_000;
 
@@ -48,7 +54,7 @@ final class JitWarmup implements Runnable {
   private final Backlog backlog;
 
   /**
-   * @param mentions how many the newest snapshot has; 0 until the node has its shards
+   * @param mentions how many the newest snapshot has; 0 while there is to be no warm-up
    * @param queries how many the gateway has put to shards, whoever asked
    */
   JitWarmup(URI url, String token, LongSupplier mentions, LongSupplier queries, Backlog backlog) {

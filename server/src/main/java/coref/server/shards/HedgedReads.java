@@ -35,6 +35,11 @@ public final class HedgedReads {
         new Timeouts(Duration.ofMillis(40), Duration.ofMillis(2_200));
 
     public static final Timeouts BULK = new Timeouts(Duration.ofSeconds(2), Duration.ofSeconds(60));
+
+    /** The same hedging, for a network that is more often slow. */
+    public Timeouts withLongerDeadline(int factor) {
+      return new Timeouts(hedge, deadline.multipliedBy(factor));
+    }
   }
 
   /** A node is no longer suspected if it answers within this part of the time of the suspicion. */
