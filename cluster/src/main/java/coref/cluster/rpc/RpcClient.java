@@ -53,7 +53,8 @@ public final class RpcClient {
     this.loop = loop;
     this.secret = node.secret();
     maxSilentTicks = maxSilence.dividedBy(TICK);
-    NetClientOptions options = new NetClientOptions().setConnectTimeout(CONNECT_MILLIS * node.timeoutFactor());
+    NetClientOptions options =
+        new NetClientOptions().setConnectTimeout(CONNECT_MILLIS * node.timeoutFactor());
     options.setIdleTimeout((int) maxIdle.toSeconds());
     Optional<NodeTls> tls = NodeTls.of(node);
     if (tls.isPresent()) {

@@ -92,7 +92,8 @@ public final class VoterMain {
   public static ChildSpec child(NodeConfig node, BooleanSupplier isVoter) {
     // In a large cluster every request of every gateway passes through one thread of each voter.
     boolean isBusy = node.timeoutFactor() > 1 && node.cores() > 1;
-    List<String> options = isBusy ? JvmOptions.FRUGAL_COMPILER : List.of(JvmOptions.QUICK_COMPILER_ONLY);
+    List<String> options =
+        isBusy ? JvmOptions.FRUGAL_COMPILER : List.of(JvmOptions.QUICK_COMPILER_ONLY);
     return new ChildSpec(
         "voter",
         VoterMain.class,

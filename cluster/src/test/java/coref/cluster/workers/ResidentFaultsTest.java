@@ -401,6 +401,14 @@ class ResidentFaultsTest {
   }
 
   @Test
+  void aSendersWindowInALargeGridIsItsShareOfARow() {
+    ExchangeSettings settings = ExchangeSettings.STANDARD;
+
+    assertThat(settings.windowBytes(1000)).isEqualTo(settings.inFlightBytes() / 32);
+    assertThat(settings.windowBytes(2000)).isGreaterThanOrEqualTo(8 * settings.batchBytes());
+  }
+
+  @Test
   void progressMovesWhileTasksComputeAndStandsWhileTheyDoNot() {
     start(3);
     EpochWorkers attempt = underWay();

@@ -1,18 +1,26 @@
 package coref.cluster.workers.executor;
 
+import static java.util.concurrent.CompletableFuture.completedFuture;
+
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.workers.protocol.Mail;
 import coref.cluster.workers.protocol.Outcome;
 import coref.cluster.workers.protocol.OutcomeCollector;
 import coref.cluster.workers.protocol.View;
 import coref.model.codec.ByteWriter;
+import java.util.HashMap;
+import java.util.Map;
 import java.util.concurrent.CompletableFuture;
 
-/** Collects a row's light mail for the nodes of one column. Used on the event loop only. */
+/**
+ * Collects a row's mail for the nodes of one column. Each of those is sent one batch at a time,
+ * since the mail of all rows may be for the same node. Used on the event loop only.
+ */
 final class Relay {
   private final View view;
   private final Peers peers;
   private final ByteWriter[] batches;
+  private final Map<Integer, CompletableFuture<Outcome>> lastSent = new HashMap<>();
   private int stage;
 
   Relay(Peers peers) {
@@ -54,6 +62,15 @@ final class Relay {
   private CompletableFuture<Outcome> send(int node) {
     byte[] message = Mail.message(view, stage, batches[node].toBytes());
     batches[node] = null;
-    return peers.call(node, RpcMethod.MAIL, message);
+    CompletableFuture<Outcome> sent =
+        lastSent
+            .getOrDefault(node, completedFuture(new Outcome()))
+            .thenCompose(
+                before ->
+                    before.failed()
+                        ? completedFuture(before)
+                        : peers.call(node, RpcMethod.MAIL, message));
+    lastSent.put(node, sent);
+    return sent;
   }
 }

@@ -11,8 +11,8 @@ import coref.model.codec.ByteWriter;
  *     would cost more
  * @param directBytes between those two sizes, a batch of this size is worth a call of its own
  * @param batchBytes mail is kept and sent in pieces of about this size
- * @param inFlightBytes what all senders together may have unacknowledged. It bounds the memory of a
- *     worker that is sent mail faster than it can spill it
+ * @param inFlightBytes what all senders to one worker may together have unacknowledged. It bounds
+ *     the memory of a worker that is sent mail faster than it can spill it
  */
 public record ExchangeSettings(
     int oneRowNodes, int directNodes, int directBytes, int batchBytes, int inFlightBytes) {
@@ -24,9 +24,13 @@ public record ExchangeSettings(
     return nodes <= oneRowNodes ? nodes : Integer.highestOneBit((int) Math.sqrt(2.5 * nodes));
   }
 
-  /** One sender's share of {@link #inFlightBytes}. It can always send one batch. */
+  /**
+   * One sender's share of {@link #inFlightBytes}. It can always send one batch. Where all mail
+   * takes two hops, only the nodes of one row send to the same relay.
+   */
   public int windowBytes(int nodes) {
-    return Math.max(1, inFlightBytes / Math.max(16, nodes));
+    int senders = nodes > directNodes ? columns(nodes) : nodes;
+    return Math.max(1, inFlightBytes / Math.max(16, senders));
   }
 
   void writeTo(ByteWriter out) {

@@ -25,14 +25,19 @@ public interface Transport {
 
   int MAX_FURTHER_SECONDS = 10;
 
+  /** Among hundreds of workers, some sound one is often silent for a few seconds. */
+  int SECONDS_PER_TIMEOUT_STEP = 2;
+
   /** Completes on the caller's event loop. Thread-safe. */
   CompletableFuture<byte[]> call(PeerAddress peer, RpcMethod method, byte[] payload);
 
   /** The real one. It keeps idle connections, since making many at once takes seconds. */
   static Transport of(EventLoop loop, NodeConfig node) throws IOException {
     Duration silence =
-        MAX_SILENCE.plusSeconds(
-            Math.min(MAX_FURTHER_SECONDS, node.memoryMb() / MEMORY_MB_PER_FURTHER_SECOND));
+        MAX_SILENCE
+            .plusSeconds(
+                Math.min(MAX_FURTHER_SECONDS, node.memoryMb() / MEMORY_MB_PER_FURTHER_SECOND))
+            .plusSeconds(SECONDS_PER_TIMEOUT_STEP * (node.timeoutFactor() - 1L));
     return new RpcClient(loop, node, silence, Duration.ofSeconds(500))::call;
   }
 
