@@ -1,0 +1,49 @@
+package coref.model.tuning;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.mentions.BadInputException;
+import coref.model.mentions.Mention;
+
+/**
+ * The part of a model that its users set. A fit ignores it, and it changes no summary's bytes.
+ *
+ * @param strictness as a score: what an entity pays for each of its mentions but the first
+ */
+public record Tuning(long strictness, Calibration persons, Calibration companies) {
+  public static final Tuning NONE =
+      new Tuning(0, Calibration.WITHOUT_ANSWERS, Calibration.WITHOUT_ANSWERS);
+
+  /** In nats. Below this, unrelated mentions join. Above the most, few entities stay whole. */
+  public static final int MIN_STRICTNESS = -4;
+
+  public static final int MAX_STRICTNESS = 8;
+
+  /** Throws {@link BadInputException} if it is out of range. */
+  public Tuning withStrictness(double nats) {
+    if (!(nats >= MIN_STRICTNESS && nats <= MAX_STRICTNESS)) {
+      throw new BadInputException(
+          "the strictness is %s; expected a number from %d to %d"
+              .formatted(nats, MIN_STRICTNESS, MAX_STRICTNESS));
+    }
+    return new Tuning(Calibration.fixed(nats), persons, companies);
+  }
+
+  public Calibration of(Mention.Type type) {
+    return type == Mention.Type.PERSON ? persons : companies;
+  }
+
+  public Odds odds(Mention.Type type) {
+    return new Odds(strictness, of(type).temperature());
+  }
+
+  public ByteWriter writeTo(ByteWriter out) {
+    persons.writeTo(out.signed(strictness));
+    companies.writeTo(out);
+    return out;
+  }
+
+  public static Tuning read(ByteReader in) {
+    return new Tuning(in.signed(), Calibration.read(in), Calibration.read(in));
+  }
+}
