@@ -136,6 +136,8 @@ print(resolved["entity"].to_csv(sep="\\t", header=False), end="")
 assert list(coref.resolve(officers.head(0), type="person", columns=columns)) == [*officers, "entity"]
 repeated = pd.DataFrame({"id": [7, 7, None], "name": ["Ada King", "Wei Dorsen", ""]})
 assert coref.resolve(repeated.head(2), type="person")["entity"].nunique() == 2
+rated = coref.resolve(officers, type="person", columns=columns, confidence_column="p", strictness=-1)
+assert rated["p"].notna().equals(rated["entity"].duplicated(keep=False))
 try:
     coref.resolve(repeated, type="person")
     raise SystemExit("a row without a name was accepted")

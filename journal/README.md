@@ -116,6 +116,7 @@ Older entries use the names of their time; [the glossary](../docs/glossary.md#fo
 - [A lighter directory, and exact names first](a-lighter-directory.md)
 - [Values, filings and pages on one kind of list](values-filings-and-pages.md)
 - [Screening: finding aliases without a new table](screening-aliases.md)
+- [Confidence, the review queue, strictness and learning from answers](confidence.md)
 
 **The promises**
 

@@ -23,6 +23,7 @@ from .records import (
     Token,
     User,
 )
+from .review import Question, Suggestion, Tuning
 from .screening import Match, Screened
 
 __all__ = [
@@ -49,12 +50,15 @@ __all__ = [
     "Mention",
     "NotFound",
     "Profile",
+    "Question",
     "Reason",
     "Refused",
     "Resolved",
     "Screened",
     "Snapshot",
+    "Suggestion",
     "Token",
+    "Tuning",
     "Unavailable",
     "User",
     "Value",

@@ -25,6 +25,7 @@ from .records import (
     User,
     parse,
 )
+from .review import Review
 from .screening import Screening
 from .transport import Answer, Transport
 
@@ -33,7 +34,7 @@ _MENTIONS_A_STREAM = 250_000
 _MOST_STREAMS = 65536
 
 
-class Client(Analysis, Screening):
+class Client(Analysis, Review, Screening):
     """A running service. Threads may share one.
 
     `url` is one node or several, and defaults to COREF_URL or http://127.0.0.1:7700; `token` to COREF_TOKEN.

@@ -32,8 +32,12 @@ export async function download(id, progress) {
     if (!page.next) break;
     progress((done += page.mentions.length));
   }
+  save(parts, `${page.id}-epoch-${page.epoch}.csv`);
+}
+
+export function save(parts, name) {
   const href = URL.createObjectURL(new Blob(parts, { type: "text/csv" }));
-  h("a", { href, download: `${page.id}-epoch-${page.epoch}.csv` }).click();
+  h("a", { href, download: name }).click();
   setTimeout(() => URL.revokeObjectURL(href), 60_000);
 }
 

@@ -6,6 +6,7 @@ import { address, fill, h, text } from "./dom.js";
 import { filing } from "./filing.js";
 import { count, label, number } from "./format.js";
 import { card, code, heading, inOrder, notice, pager, tabs } from "./parts.js";
+import { suggestionsFor } from "./review.js";
 import { compareButton } from "./selection.js";
 
 const PAGE = 25;
@@ -48,7 +49,7 @@ export async function entity(parameters) {
         h("ol", { class: "rows" }, page.mentions.map(row)),
         pager("entity", parameters, page.mentions.length, page.next, !page.sampled && page.size),
       ),
-      profile && atAGlance(profile, page.epoch),
+      h("div", { class: "stack" }, profile && atAGlance(profile, page.epoch), suggestionsFor(page.id)),
     ),
   ];
   return { title: page.name, epoch: page.epoch, content };

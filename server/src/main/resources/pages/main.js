@@ -14,12 +14,14 @@ import { links } from "./links.js";
 import { mention } from "./mention.js";
 import { operations } from "./operations.js";
 import { notice } from "./parts.js";
+import { review } from "./review.js";
 import { search } from "./search.js";
 import { showSelection } from "./selection.js";
 import { signInView } from "./sign-in.js";
+import { tuning } from "./tuning.js";
 
 const VIEWS = new Map(
-  Object.entries({ search, entity, links, dossier, document: documentView, mention, compare, decisions, changes, operations }),
+  Object.entries({ search, entity, links, dossier, document: documentView, mention, compare, review, tuning, decisions, changes, operations }),
 );
 const RETRY_MILLIS = 5000;
 const TROUBLES = {

@@ -1,13 +1,14 @@
 // Why a mention is in its entity, and the nearest entities that it did not join.
 
 import { get, path } from "./api.js";
+import { confidenceBadge, errorRate } from "./confidence.js";
 import { decisionTable, decisionsOn } from "./decisions.js";
 import { address, h, text } from "./dom.js";
 import { filing } from "./filing.js";
-import { count, signed } from "./format.js";
+import { count, label, signed } from "./format.js";
 import { attributeList, badge, card, entityLink, heading, notice } from "./parts.js";
 import { compareButton } from "./selection.js";
-import { firmness, rivalry, waterfall } from "./waterfall.js";
+import { OFF_THE_SCALE, rivalry, waterfall } from "./waterfall.js";
 
 const ATTEMPTS = 3;
 const TOO_LARGE = 422;
@@ -80,7 +81,7 @@ function exclusion({ gain, alternatives }) {
 }
 
 function reasons(why, entity) {
-  const { gain, terms, alternatives } = why;
+  const { gain, terms, confidence, matched, alternatives } = why;
   const excluded = exclusion(why);
   if (entity.size === 1) {
     const reason = alternatives.some((other) => gainInForce(other) > gain)
@@ -89,8 +90,10 @@ function reasons(why, entity) {
     return card("Why it stands alone", excluded, h("p", { class: "muted" }, reason));
   }
   return card(
-    ["Why it is here", badge(...firmness(gain))],
+    ["Why it is here", confidenceBadge(confidence), gain >= OFF_THE_SCALE && badge("good", "held by a decision")],
+    errorRate(confidence),
     excluded,
+    sharedValues(matched),
     waterfall(terms, gain),
     h(
       "p",
@@ -98,6 +101,14 @@ function reasons(why, entity) {
       "The total is what the score would lose if this mention stood alone. Each 710 doubles the odds that it belongs here.",
     ),
   );
+}
+
+function sharedValues(matched) {
+  const pair = ({ key, value, mentions }) => [
+    h("dt", {}, text(label(key))),
+    h("dd", {}, text(value), h("span", { class: "muted" }, `also in ${count(mentions, "other")}`)),
+  ];
+  return matched.length > 0 && h("dl", { class: "profile", "aria-label": "Shared values" }, matched.map(pair));
 }
 
 function alternatives(id, { gain, alternatives: entities }) {

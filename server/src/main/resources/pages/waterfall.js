@@ -16,7 +16,7 @@ const CAPTIONS = new Map([
 ]);
 
 /** A decision is a million times any other term. To scale it would hide them, so it runs off the edge. */
-const OFF_THE_SCALE = 1e9;
+export const OFF_THE_SCALE = 1e9;
 
 /** Scores are log odds in 1/1024 nat, so this much is a factor of ten. */
 const TENFOLD = 2358;
@@ -60,14 +60,7 @@ export function waterfall(terms, total) {
   );
 }
 
-/** How firmly a gain holds a mention where it is, as a tone and words. */
-export function firmness(gain) {
-  if (gain >= OFF_THE_SCALE) return ["good", "held by a decision"];
-  if (gain < TENFOLD) return ["warning", "a close call"];
-  return ["good", gain < 3 * TENFOLD ? "fair evidence" : "strong evidence"];
-}
-
-/** The same for another entity, by what moving the mention there would do to the score. */
+/** A tone and words for another entity, by what moving the mention there would do to the score. */
 export function rivalry(change) {
   if (change <= -OFF_THE_SCALE) return ["plain", "ruled out by a decision"];
   if (change > -TENFOLD) return ["warning", change > 0 ? "would fit better" : "fits about as well"];

@@ -1,5 +1,6 @@
 package coref.batch;
 
+import coref.batch.labels.QuestionTable;
 import coref.batch.options.ExitCodes;
 import coref.batch.options.LocalPaths;
 import coref.batch.options.ResolveOptions;
@@ -9,13 +10,15 @@ import coref.batch.output.ProgressReporter;
 import coref.batch.output.ResolveReport;
 import coref.batch.spark.SparkSubmit;
 import coref.batch.tables.NamedFile;
+import coref.inference.batch.BatchQuestions;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
-import coref.inference.schema.EntityIds;
 import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
+import coref.model.tuning.Tuning;
+import coref.model.tuning.TuningChange;
 import java.io.IOException;
 import java.io.PrintWriter;
 import java.nio.file.Path;
@@ -73,6 +76,12 @@ public final class ResolveCommand implements Callable<Integer> {
     if (options.model != null) {
       read.add(Path.of(LocalFile.of(localPath(options.model)).path()));
     }
+    for (String labels : options.tuning.labels) {
+      read.add(Path.of(LocalFile.of(localPath(labels)).path()));
+    }
+    if (options.questions != null) {
+      QuestionTable.requireNew(localPath(options.questions));
+    }
     List<Path> outputs = new ArrayList<>();
     for (String output : options.outputs()) {
       outputs.add(localPath(output));
@@ -103,14 +112,16 @@ public final class ResolveCommand implements Callable<Integer> {
 
   private void resolveInThisProcess(List<InputFile> files) throws IOException {
     PrintWriter err = spec.commandLine().getErr();
+    TuningChange change = options.readTuning(name -> LocalFile.of(Path.of(name)), err);
     Model model =
         options.model == null
             ? null
-            : ResolveOptions.readModel(LocalFile.of(Path.of(options.model)));
+            : ResolveOptions.readModel(LocalFile.of(Path.of(options.model)), change);
     try (InMemoryResolver job =
             new InMemoryResolver(options.shards, options.threads, options.settings(), model);
         ProgressReporter progress = new ProgressReporter(err)) {
       options.input.profileRanges(files, err::println);
+      job.tune(change.applyTo(Tuning.NONE));
       job.observe(stage -> progress.setActivity(stage.name()));
       ResolutionState resolution = job.resolve(options.input.asSource(files, err::println));
       progress.setActivity("writing");
@@ -123,10 +134,16 @@ public final class ResolveCommand implements Callable<Integer> {
             Path.of(options.report),
             out -> ResolveReport.write(job, job.conflicts().iterator(), out));
       }
-      AssignmentFormat.AssignmentSupplier rows =
-          row -> job.forEachAssignment((id, entity) -> row.accept(id, EntityIds.format(entity)));
+      if (options.questions != null) {
+        var drawn = new BatchQuestions(job).draw(QuestionTable.USUAL_ROWS, options.seed);
+        AtomicOutputFile.write(Path.of(options.questions), out -> QuestionTable.write(drawn, out));
+      }
+      if (options.confidence) {
+        job.computeConfidences();
+      }
       AtomicOutputFile.write(
-          Path.of(options.out), out -> AssignmentFormat.of(options.out).write(rows, out));
+          Path.of(options.out),
+          out -> AssignmentFormat.of(options.out).write(job::forEachRow, options.confidence, out));
       options.summarize(resolution, err);
     }
   }

@@ -26,6 +26,9 @@ import coref.cli.tools.EvaluateCommand;
 import coref.cli.tools.EvaluateSharesCommand;
 import coref.cli.tools.GenerateCommand;
 import coref.cli.tools.SearchLossCommand;
+import coref.cli.tuning.QuestionsCommand;
+import coref.cli.tuning.SuggestionsCommand;
+import coref.cli.tuning.TuneCommand;
 import coref.server.client.ErrorResponseException;
 import java.util.List;
 import picocli.CommandLine;
@@ -56,6 +59,9 @@ public final class Main {
           IngestCommand.class,
           SearchCommand.class,
           MatchCommand.class,
+          SuggestionsCommand.class,
+          QuestionsCommand.class,
+          TuneCommand.class,
           StatusCommand.class,
           QuarantineCommand.class,
           EraseCommand.class,

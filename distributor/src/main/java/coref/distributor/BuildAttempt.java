@@ -34,6 +34,7 @@ import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.erasure.ErasedBodies;
 import coref.inference.stages.idle.IdleSearch;
 import coref.inference.stages.ids.SettleIds;
+import coref.model.tuning.Tuning;
 import coref.query.changelog.TrimChangeLogStage;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
@@ -94,6 +95,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
   private final Manifest base;
   private final Cut cut;
   private final long refitRequests;
+  private final Tuning tuning;
   private final long expectedCorpus;
   private final long mentions;
   private final Optional<BaseLoad> baseLoad;
@@ -129,6 +131,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     this.base = base;
     this.cut = cut;
     this.refitRequests = refitRequests;
+    this.tuning = environment.storage().pointer().requests().tuning().orElse(null);
     this.expectedCorpus = expectedCorpus;
     this.mentions = cut.mentionsSince(base.cut());
     LogMentionInput log = LogMentionInput.between(base.cut(), cut);
@@ -319,7 +322,8 @@ final class BuildAttempt implements PassPlanner.PassRunner {
               new MemoryBoundedWorkers(
                   workers, taskBytes, peak -> indivisibleBytes = Math.max(indivisibleBytes, peak)));
       PassResult outcome =
-          resolve(pipeline, PassPosition.of(first, last), spec.withRefitRequested(refit));
+          resolve(
+              pipeline, PassPosition.of(first, last), spec.withRefitRequested(refit).with(tuning));
       Optional<RecoveryPass> next = outcome.nextStep();
       if (last && next.isPresent()) {
         return next;

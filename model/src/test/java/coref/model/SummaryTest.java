@@ -10,6 +10,8 @@ import coref.model.codec.ByteWriter;
 import coref.model.comparison.FixedPoint;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
+import coref.model.tuning.Calibration;
+import coref.model.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.Collections;
 import java.util.List;
@@ -112,6 +114,35 @@ class SummaryTest {
       }
       entity = step % 5 == 0 ? copy(entity) : entity;
     }
+  }
+
+  @ParameterizedTest
+  @EnumSource
+  void gainsStayExactUnderATuningWhichTheModelsBytesKeep(Mention.Type type) {
+    Calibration learned = Calibration.of(0.7, 3, kind -> 0.5 + register.random.nextDouble());
+    Tuning tuning = new Tuning(1234, learned, learned);
+    Model tuned = Model.fromBytes(MODEL.with(tuning).toBytes());
+    assertThat(tuned.tuning()).isEqualTo(tuning);
+    assertThat(tuned.with(Tuning.NONE).toBytes()).isEqualTo(MODEL.toBytes());
+    for (int size = 2; size < 40; size++) {
+      List<Mention> mentions = jumble(type, size);
+      int cut = 1 + register.random.nextInt(size - 1);
+      Summary one = TestRegister.sum(tuned, mentions.subList(0, cut));
+      Summary other = TestRegister.sum(tuned, mentions.subList(cut, size));
+      Summary both = tuned.read(new ByteReader(bytes(TestRegister.sum(MODEL, mentions))));
+      assertThat(both.score() - one.score() - other.score())
+          .isEqualTo(one.gain(other))
+          .isEqualTo(one.gainAbove(other, Long.MIN_VALUE))
+          .isEqualTo(both.gainOfSubset(other))
+          .isEqualTo(one.termsOfGain(other).values().stream().mapToLong(term -> term).sum());
+    }
+  }
+
+  @Test
+  void strictnessIsPaidForEachMentionButTheFirst() {
+    List<Mention> mentions = jumble(Mention.Type.PERSON, 5);
+    assertThat(TestRegister.sum(MODEL.with(Tuning.NONE.withStrictness(2.5)), mentions).score())
+        .isEqualTo(TestRegister.sum(MODEL, mentions).score() - 4 * 2560);
   }
 
   @ParameterizedTest

@@ -1,9 +1,11 @@
 package coref.query;
 
-import coref.model.comparison.FixedPoint;
 import coref.model.comparison.SingleValuedField;
+import coref.model.tuning.Odds;
+import coref.model.tuning.Tuning;
 import coref.query.MentionScorer.EntityScore;
 import java.util.List;
+import java.util.stream.DoubleStream;
 
 /**
  * The probability that a row which is not stored is of one entity, and of no other or new one. It
@@ -17,22 +19,25 @@ public final class MatchProbability {
    */
   private static final double LOOKALIKE_ODDS = 0.03;
 
-  private final long top;
-  private final double all;
+  private final List<EntityScore> fits;
+  private final Tuning tuning;
 
-  /**
-   * Takes all of the row's candidates. A gain is the log odds against its being of a new entity.
-   */
-  public MatchProbability(List<EntityScore> fits) {
-    long best = Math.max(0, fits.stream().mapToLong(EntityScore::gain).max().orElse(0));
-    double known = fits.stream().mapToDouble(fit -> odds(fit.gain() - best)).sum();
-    double lookalikes = fits.stream().mapToDouble(fit -> odds(gainOfLookalike(fit) - best)).sum();
-    this.top = best;
-    this.all = odds(-best) + known + LOOKALIKE_ODDS * lookalikes;
+  /** Takes all of the row's candidates. */
+  public MatchProbability(List<EntityScore> fits, Tuning tuning) {
+    this.fits = fits;
+    this.tuning = tuning;
   }
 
-  public double of(EntityScore fit) {
-    return odds(fit.gain() - top) / all;
+  /** The other outcomes are a new entity, whose log odds are 0, each rival, and each lookalike. */
+  public double of(EntityScore wanted) {
+    DoubleStream.Builder others = DoubleStream.builder().add(0);
+    for (EntityScore fit : fits) {
+      others.add(StrictMath.log(LOOKALIKE_ODDS) + odds(fit).log(gainOfLookalike(fit)));
+      if (!fit.entity().id().equals(wanted.entity().id())) {
+        others.add(odds(fit).log(fit.gain()));
+      }
+    }
+    return Odds.among(odds(wanted).log(wanted.gain()), others.build().toArray());
   }
 
   /** A lookalike shares all with the entity but its birth date and its identifier. */
@@ -43,7 +48,7 @@ public final class MatchProbability {
     return fit.gain() - Math.max(0, personal);
   }
 
-  private static double odds(long gain) {
-    return StrictMath.exp((double) gain / FixedPoint.NAT);
+  private Odds odds(EntityScore fit) {
+    return tuning.odds(fit.entity().type());
   }
 }

@@ -1,19 +1,23 @@
 package coref.query;
 
 import coref.inference.blocking.BlockMembers;
+import coref.inference.confidence.EntityCuts;
+import coref.inference.entities.StoredEntity;
 import coref.inference.schema.EntityIds;
 import coref.inference.subentities.MoveUnit;
 import coref.model.Model;
 import coref.model.Summary;
 import coref.model.factors.ConstraintFactor;
 import coref.model.mentions.Mention;
+import coref.model.tuning.Odds;
 import coref.query.index.EntityPreview;
 import coref.query.results.ResolvedMention;
 import coref.query.shard.BlockMembersQuery;
+import coref.query.shard.EntityRowQuery;
+import coref.query.shard.MemberPlaceQuery;
 import coref.query.shard.MentionByIdQuery;
 import coref.query.shard.ShardClient;
 import java.util.ArrayList;
-import java.util.Arrays;
 import java.util.Collections;
 import java.util.Comparator;
 import java.util.LinkedHashMap;
@@ -22,6 +26,8 @@ import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 import java.util.concurrent.Executor;
+import java.util.function.BiFunction;
+import java.util.stream.LongStream;
 import java.util.stream.Stream;
 
 /**
@@ -48,8 +54,17 @@ public final class MentionScorer {
   /** An entity that a mention did not join, and the id of one of that entity's mentions. */
   public record Alternative(EntityScore entityScore, String mention) {}
 
-  /** The nearest alternative comes first. */
-  public record Explanation(EntityScore own, List<Alternative> alternatives) {}
+  /**
+   * Why a mention is in its entity. The nearest alternative comes first.
+   *
+   * @param probability that it belongs there, or null if it stands alone
+   * @param matched its values that other mentions of the entity have
+   */
+  public record Explanation(
+      EntityScore own,
+      Double probability,
+      List<SearchPage.Reason> matched,
+      List<Alternative> alternatives) {}
 
   private final ShardClient client;
   private final Model model;
@@ -67,6 +82,11 @@ public final class MentionScorer {
     return model;
   }
 
+  /** Whether the entity is likelier than a new one. Strictness must not hide it from a query. */
+  public boolean isFavoured(EntityScore fit) {
+    return model.tuning().odds(fit.entity().type()).log(fit.gain()) > 0;
+  }
+
   /** Fails with an {@link EntityTooLargeException} rather than estimate the mention's own gain. */
   public CompletableFuture<Explanation> explain(ResolvedMention resolved) {
     long[] constraints =
@@ -75,9 +95,10 @@ public final class MentionScorer {
             () -> model.summarize(resolved.effectiveMention()).withConstraints(constraints),
             executor)
         .thenCompose(
-            lone -> entityScores(lone, resolved.mention().type(), List.of(), resolved.entity()))
-        .thenCompose(fits -> withOverruled(fits, resolved))
-        .thenCompose(fits -> withMentions(fits, resolved.entity()));
+            lone ->
+                entityScores(lone, resolved.mention().type(), List.of(), resolved.entity())
+                    .thenCompose(fits -> withOverruled(fits, resolved))
+                    .thenComposeAsync(fits -> explanation(resolved, lone, fits), executor));
   }
 
   /**
@@ -122,9 +143,13 @@ public final class MentionScorer {
   /** {@code own} is the entity that holds the mention, or null. */
   private CompletableFuture<List<EntityScore>> entityScores(
       Summary lone, Mention.Type type, List<String> entities, String own) {
-    return nearest(lone)
+    return nearest(LongStream.of(MoveUnit.newMention(0, lone).keys()).limit(MAX_KEYS), CANDIDATES)
         .thenApply(
-            nearest -> Stream.of(Stream.ofNullable(own), entities.stream(), nearest.stream()))
+            nearest ->
+                Stream.of(
+                    Stream.ofNullable(own),
+                    entities.stream(),
+                    nearest.stream().map(EntityIds::format)))
         .thenApply(ids -> ids.flatMap(some -> some).distinct().map(EntityIds::parse).toList())
         .thenCompose(
             ids ->
@@ -149,61 +174,85 @@ public final class MentionScorer {
         .thenApply(named -> new EntityScore(named, entityScore.terms(), entityScore.estimated()));
   }
 
-  /** As in inference, every shared blocking key adds weight, and a rare key more. */
-  private CompletableFuture<List<String>> nearest(Summary lone) {
-    long[] keys = MoveUnit.newMention(0, lone).keys();
+  private CompletableFuture<List<Long>> nearest(LongStream keys, int most) {
     return client
-        .queryAll(Arrays.stream(keys).limit(MAX_KEYS).mapToObj(BlockMembersQuery::new).toList())
-        .thenApply(
-            blocks -> {
-              Map<Long, Double> votes = new LinkedHashMap<>();
-              for (BlockMembers block : blocks) {
-                for (long entity : block.listed()) {
-                  votes.merge(entity, 1 / Math.sqrt((double) block.count()), Double::sum);
-                }
-              }
-              return votes.keySet().stream()
-                  .sorted(Comparator.comparingDouble(entity -> -votes.get(entity)))
-                  .limit(CANDIDATES)
-                  .map(EntityIds::format)
-                  .toList();
-            });
+        .queryAll(keys.mapToObj(BlockMembersQuery::new).toList())
+        .thenApply(blocks -> BlockMembers.nearest(blocks, most));
   }
 
-  /** A lone mention's terms are all 0, so those of the gain are those of the entity's change. */
+  /**
+   * What {@code use} makes of the id and the summary of each entity that shares most of these
+   * blocking keys. It must leave the summary as it was, and not keep it.
+   */
+  public <T> CompletableFuture<List<T>> mapCandidates(
+      long[] keys, int most, BiFunction<Long, Summary, Optional<T>> use) {
+    return nearest(LongStream.of(keys), most)
+        .thenCompose(
+            ids ->
+                summaryCache.map(
+                    ids,
+                    client,
+                    model,
+                    sum -> {
+                      synchronized (sum.summary()) {
+                        return use.apply(EntityIds.parse(sum.entity().id()), sum.summary());
+                      }
+                    }));
+  }
+
   private static EntityScore entityScore(
       Summary lone, EntitySummaryCache.CachedSummary sum, boolean holdsIt) {
     if (holdsIt && sum.sampled()) {
       throw new EntityTooLargeException(sum.entity());
     }
-    Map<String, Long> terms;
-    Map<String, Long> without;
     Summary entity = sum.summary();
     // Summaries are not thread-safe, and a question's entities are scored on several threads.
     synchronized (lone) {
       synchronized (entity) {
-        if (holdsIt) {
-          entity.remove(lone);
-        }
-        without = entity.terms();
-        entity.add(lone);
-        terms = new LinkedHashMap<>(entity.terms());
-        if (!holdsIt) {
-          entity.remove(lone);
-        }
+        Map<String, Long> terms = holdsIt ? entity.termsOfSubset(lone) : entity.termsOfGain(lone);
+        return new EntityScore(sum.entity(), terms, sum.sampled());
       }
     }
-    terms.replaceAll((name, with) -> with - without.get(name));
-    return new EntityScore(sum.entity(), terms, sum.sampled());
   }
 
-  private CompletableFuture<Explanation> withMentions(List<EntityScore> fits, String own) {
-    List<EntityScore> others = new ArrayList<>(fits);
-    EntityScore held =
+  /** Null if it stands alone. Of an entity with a very long row, only the mention's gain counts. */
+  private CompletableFuture<Double> probability(
+      ResolvedMention resolved, Summary lone, EntityScore own) {
+    if (own.entity().size() == 1) {
+      return CompletableFuture.completedFuture(null);
+    }
+    long entity = EntityIds.parse(resolved.entity());
+    Odds odds = model.tuning().odds(own.entity().type());
+    return client
+        .query(new EntityRowQuery(entity))
+        .thenCombineAsync(
+            client.query(new MemberPlaceQuery(resolved.mention().id())),
+            (row, place) ->
+                row.isEmpty()
+                    ? EntityCuts.ofStaying(odds, LongStream.of(own.gain()))
+                    : new EntityCuts(new StoredEntity(entity, row.get(), model, 0), model)
+                        .probability(place.handle(), place.page(), lone),
+            executor);
+  }
+
+  private CompletableFuture<Explanation> explanation(
+      ResolvedMention resolved, Summary lone, List<EntityScore> fits) {
+    EntityScore own =
         fits.stream()
-            .filter(entityScore -> entityScore.entity().id().equals(own))
+            .filter(fit -> fit.entity().id().equals(resolved.entity()))
             .findAny()
             .orElseThrow();
+    var probability = probability(resolved, lone, own);
+    var matched = SharedValues.of(resolved, client);
+    var alternatives = alternatives(fits, own);
+    return CompletableFuture.allOf(probability, matched, alternatives)
+        .thenApply(
+            all -> new Explanation(own, probability.join(), matched.join(), alternatives.join()));
+  }
+
+  private CompletableFuture<List<Alternative>> alternatives(
+      List<EntityScore> fits, EntityScore held) {
+    List<EntityScore> others = new ArrayList<>(fits);
     others.remove(held);
     // An entity that only a decision keeps the mention out of has the lowest gain, yet is the
     // answer.
@@ -213,8 +262,7 @@ public final class MentionScorer {
             .limit(ALTERNATIVES)
             .toList();
     others.retainAll(nearest);
-    return CompletableFutures.all(others.stream().map(this::withMention).toList())
-        .thenApply(alternatives -> new Explanation(held, alternatives));
+    return CompletableFutures.all(others.stream().map(this::withMention).toList());
   }
 
   private static long gainIfAllowed(EntityScore fit) {

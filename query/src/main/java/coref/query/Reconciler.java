@@ -99,7 +99,7 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
     return scored.thenApply(
         all ->
             best.values().stream()
-                .filter(fit -> fit.gain() > 0 || named.contains(fit.entity().id()))
+                .filter(fit -> scorer.isFavoured(fit) || named.contains(fit.entity().id()))
                 .toList());
   }
 
@@ -141,8 +141,8 @@ public record Reconciler(SnapshotReader reader, MentionScorer scorer) {
     return copy;
   }
 
-  private static List<RankedMatch> weigh(List<EntityScore> fits, int limit) {
-    MatchProbability probability = new MatchProbability(fits);
+  private List<RankedMatch> weigh(List<EntityScore> fits, int limit) {
+    MatchProbability probability = new MatchProbability(fits, scorer.model().tuning());
     return fits.stream()
         .sorted(Comparator.comparingLong(EntityScore::gain).reversed())
         .limit(limit)

@@ -6,6 +6,8 @@ import coref.inference.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
+import coref.model.tuning.LearningEffect;
+import coref.model.tuning.TuningChange;
 import java.io.IOException;
 import java.io.InputStream;
 import java.io.PrintWriter;
@@ -21,6 +23,7 @@ import picocli.CommandLine.Parameters;
 /** The options of {@code coref resolve}, which the jar for {@code spark-submit} takes too. */
 public final class ResolveOptions {
   @Mixin public InputOptions input;
+  @Mixin public TuningOptions tuning;
 
   @Parameters(
       arity = "1..*",
@@ -51,7 +54,7 @@ public final class ResolveOptions {
   public int shards = 64;
 
   @Option(names = "--seed", paramLabel = "S", description = "Default: ${DEFAULT-VALUE}.")
-  long seed;
+  public long seed;
 
   @Option(
       names = "--model",
@@ -61,6 +64,21 @@ public final class ResolveOptions {
 
   @Option(names = "--save-model", paramLabel = "M", description = "Saves the model that was used.")
   public String savedModel;
+
+  // Says which rows to check. Off, since programs read two columns, and it adds about a tenth to
+  // the CPU time. Turn it on when people review the result. See journal/confidence.md.
+  @Option(
+      names = "--confidence",
+      description =
+          "Adds a column: how likely the mention belongs to its entity. Empty if it stands alone.")
+  public boolean confidence;
+
+  @Option(
+      names = "--questions",
+      paramLabel = "Q.csv",
+      description =
+          "Draws close calls at random, for analysts to answer and --labels to read. Not on Spark.")
+  public String questions;
 
   @Option(
       names = "--report",
@@ -93,16 +111,28 @@ public final class ResolveOptions {
 
   /** The names of the files that are to be written. */
   public List<String> outputs() {
-    return Stream.of(out, savedModel, report).filter(Objects::nonNull).toList();
+    return Stream.of(out, savedModel, report, questions).filter(Objects::nonNull).toList();
   }
 
   public InferenceSettings settings() {
     return InferenceSettings.STANDARD.withSeed(seed);
   }
 
-  public static Model readModel(InputFile file) throws IOException {
+  /** Reads any answers, and tells the user what they teach. */
+  public TuningChange readTuning(TuningOptions.FileFinder files, PrintWriter err)
+      throws IOException {
+    TuningChange change = tuning.read(files);
+    if (change.answers() != null) {
+      err.println(LearningEffect.of(change.answers()).describe());
+    }
+    return change;
+  }
+
+  /** A saved model keeps its tuning, but for what the options change. */
+  public static Model readModel(InputFile file, TuningChange change) throws IOException {
     try (InputStream in = file.open(0)) {
-      return Model.fromBytes(in.readAllBytes());
+      Model saved = Model.fromBytes(in.readAllBytes());
+      return saved.with(change.applyTo(saved.tuning()));
     } catch (BadInputException e) {
       throw new BadInputException(file + ": " + e.getMessage());
     }

@@ -2,6 +2,7 @@ package coref.batch.output;
 
 import com.fasterxml.jackson.core.io.JsonStringEncoder;
 import coref.batch.tables.ParquetOutput;
+import coref.inference.batch.BatchJob.RowConsumer;
 import java.io.BufferedWriter;
 import java.io.IOException;
 import java.io.OutputStream;
@@ -10,10 +11,13 @@ import java.io.UncheckedIOException;
 import java.io.Writer;
 import java.nio.charset.StandardCharsets;
 import java.util.Locale;
-import java.util.function.BiConsumer;
+import java.util.Objects;
 import java.util.stream.Stream;
 
-/** How an assignment is written: a mention's id and its entity's id in each row. */
+/**
+ * How an assignment is written: a mention's id and its entity's id in each row, and if wanted its
+ * confidence.
+ */
 public enum AssignmentFormat {
   /** The contract's format, with no header. Ids have no control characters, so none is quoted. */
   TSV,
@@ -21,9 +25,9 @@ public enum AssignmentFormat {
   NDJSON,
   PARQUET;
 
-  /** Gives each mention's id and its entity's id. */
+  /** Gives each mention's row. */
   public interface AssignmentSupplier {
-    void forEach(BiConsumer<String, String> consumer) throws IOException;
+    void forEach(RowConsumer consumer) throws IOException;
   }
 
   /** What the name ends in, and otherwise TSV. */
@@ -37,19 +41,22 @@ public enum AssignmentFormat {
   }
 
   /** Leaves the stream open. */
-  public void write(AssignmentSupplier rows, OutputStream out) throws IOException {
+  public void write(AssignmentSupplier rows, boolean withConfidence, OutputStream out)
+      throws IOException {
     if (this == PARQUET) {
-      try (ParquetOutput table = ParquetOutput.ofAssignments(out)) {
+      try (ParquetOutput table = ParquetOutput.ofAssignments(out, withConfidence)) {
         rows.forEach(table::add);
       }
       return;
     }
     Writer lines = new BufferedWriter(new OutputStreamWriter(out, StandardCharsets.UTF_8));
-    lines.write(this == CSV ? "id,entity\n" : "");
+    if (this == CSV) {
+      lines.write(withConfidence ? "id,entity,confidence\n" : "id,entity\n");
+    }
     rows.forEach(
-        (id, entity) -> {
+        (id, entity, confidence) -> {
           try {
-            lines.write(line(id, entity));
+            lines.write(line(id, entity, withConfidence ? lastCell(confidence) : ""));
           } catch (IOException e) {
             throw new UncheckedIOException("could not write the assignment: " + e.getMessage(), e);
           }
@@ -57,13 +64,21 @@ public enum AssignmentFormat {
     lines.flush();
   }
 
-  private String line(String id, String entity) {
+  private String lastCell(Double confidence) {
     return switch (this) {
-      case CSV -> quoted(id) + ',' + entity + '\n';
+      case NDJSON -> ",\"confidence\":" + confidence;
+      default -> (this == CSV ? "," : "\t") + Objects.toString(confidence, "");
+    };
+  }
+
+  private String line(String id, String entity, String rest) {
+    return switch (this) {
+      case CSV -> quoted(id) + ',' + entity + rest + '\n';
       case NDJSON ->
-          "{\"id\":\"%s\",\"entity\":\"%s\"}\n"
-              .formatted(new String(JsonStringEncoder.getInstance().quoteAsString(id)), entity);
-      default -> id + '\t' + entity + '\n';
+          "{\"id\":\"%s\",\"entity\":\"%s\"%s}\n"
+              .formatted(
+                  new String(JsonStringEncoder.getInstance().quoteAsString(id)), entity, rest);
+      default -> id + '\t' + entity + rest + '\n';
     };
   }
 

@@ -3,7 +3,7 @@ package coref.batch.spark;
 import coref.batch.output.AssignmentFormat;
 import coref.batch.spark.HadoopFiles.HadoopFile;
 import coref.inference.batch.BatchJob;
-import coref.inference.schema.EntityIds;
+import coref.inference.batch.BatchJob.RowConsumer;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ShardLookup;
@@ -18,7 +18,6 @@ import java.util.Collections;
 import java.util.Iterator;
 import java.util.List;
 import java.util.Spliterators;
-import java.util.function.BiConsumer;
 import java.util.stream.StreamSupport;
 import org.apache.spark.api.java.JavaRDD;
 import org.apache.spark.api.java.JavaSparkContext;
@@ -32,20 +31,21 @@ final class SparkOutputs {
       JavaRDD<ShardState> shards,
       ResolutionState resolution,
       AssignmentFormat format,
+      boolean withConfidence,
       StagedOutput output) {
     int generation = resolution.generation();
     return shards
-        .map(shard -> output.write(out -> format.write(row -> read(shard, generation, row), out)))
+        .map(
+            shard ->
+                output.write(
+                    out -> format.write(row -> read(shard, generation, row), withConfidence, out)))
         .collect();
   }
 
-  private static void read(ShardState state, int generation, BiConsumer<String, String> row)
-      throws IOException {
+  private static void read(ShardState state, int generation, RowConsumer row) throws IOException {
     state.run(
         (shard, exchange, counters) ->
-            BatchJob.forEachAssignment(
-                new ShardLookup(shard, InferenceTables.of(generation)),
-                (id, entity) -> row.accept(id, EntityIds.format(entity))));
+            BatchJob.forEachRow(new ShardLookup(shard, InferenceTables.of(generation)), row));
   }
 
   /** Has one task stream the parts, which are TSV, into a single file. */
@@ -53,22 +53,22 @@ final class SparkOutputs {
       JavaSparkContext spark,
       List<HadoopFile> parts,
       AssignmentFormat format,
+      boolean withConfidence,
       StagedOutput output) {
     List<HadoopFile> all = new ArrayList<>(parts);
     return spark
         .parallelize(List.of(0), 1)
-        .map(any -> output.write(out -> format.write(row -> read(all, row), out)))
+        .map(any -> output.write(out -> format.write(row -> read(all, row), withConfidence, out)))
         .first();
   }
 
-  private static void read(List<HadoopFile> parts, BiConsumer<String, String> row)
-      throws IOException {
+  private static void read(List<HadoopFile> parts, RowConsumer row) throws IOException {
     for (HadoopFile part : parts) {
       try (BufferedReader lines =
           new BufferedReader(new InputStreamReader(part.open(0), StandardCharsets.UTF_8))) {
         for (String line; (line = lines.readLine()) != null; ) {
-          int tab = line.indexOf('\t');
-          row.accept(line.substring(0, tab), line.substring(tab + 1));
+          String[] cells = line.split("\t", 0);
+          row.accept(cells[0], cells[1], cells.length > 2 ? Double.valueOf(cells[2]) : null);
         }
       }
     }

@@ -12,6 +12,8 @@ import coref.inference.batch.InputFile;
 import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
+import coref.model.tuning.Tuning;
+import coref.model.tuning.TuningChange;
 import coref.spark.StageFailedException;
 import java.io.IOException;
 import java.io.PrintWriter;
@@ -59,6 +61,10 @@ public final class SparkResolve implements Callable<Integer> {
   @Override
   public Integer call() throws Exception {
     options.check();
+    if (options.questions != null) {
+      throw new BadInputException(
+          "--questions needs all entities in one process; draw them from a part of the corpus, with --model and without --spark");
+    }
     try (JavaSparkContext spark = SparkConnection.open(options.master, options.sparkSettings)) {
       try {
         run(spark, HadoopFiles.of(spark));
@@ -83,10 +89,15 @@ public final class SparkResolve implements Callable<Integer> {
     }
     options.input.check(inputs);
     List<InputFile> read = new ArrayList<>(inputs);
+    TuningChange change = options.readTuning(name -> files.list(name).get(0), err);
+    Tuning tuning = change.applyTo(Tuning.NONE);
     Model model = null;
     if (options.model != null) {
       read.add(files.list(options.model).get(0));
-      model = ResolveOptions.readModel(read.get(inputs.size()));
+      model = ResolveOptions.readModel(read.get(inputs.size()), change);
+    }
+    for (String labels : options.tuning.labels) {
+      read.addAll(files.list(labels));
     }
     StagedOutput.requireDistinct(files, options.outputs(), read);
     try (StagedOutput out = StagedOutput.create(files, options.out);
@@ -104,6 +115,7 @@ public final class SparkResolve implements Callable<Integer> {
 
       SparkBatchWorkers workers = new SparkBatchWorkers(spark, options.shards);
       BatchJob job = new BatchJob(workers, new BroadcastModels(spark), options.settings(), model);
+      job.tune(tuning);
       job.observe(stage -> progress.setActivity(stage.name()));
       ResolutionState resolution = job.resolve(new FileMentionInput(ndjson));
 
@@ -117,6 +129,9 @@ public final class SparkResolve implements Callable<Integer> {
                 stream ->
                     ResolveReport.write(
                         job, SparkOutputs.conflicts(workers.shards(), resolution), stream)));
+      }
+      if (options.confidence) {
+        job.computeConfidences();
       }
       writeAssignment(spark, workers, resolution, out);
       options.summarize(resolution, err);
@@ -142,11 +157,13 @@ public final class SparkResolve implements Callable<Integer> {
     AssignmentFormat format = AssignmentFormat.of(options.out.replaceFirst("/+$", ""));
     if (StagedOutput.isFolder(options.out)) {
       out.commitAsFolder(
-          SparkOutputs.writeParts(workers.shards(), resolution, format, out), format.extension());
+          SparkOutputs.writeParts(workers.shards(), resolution, format, options.confidence, out),
+          format.extension());
     } else {
       List<HadoopFile> parts =
-          SparkOutputs.writeParts(workers.shards(), resolution, AssignmentFormat.TSV, out);
-      out.commit(SparkOutputs.merge(spark, parts, format, out));
+          SparkOutputs.writeParts(
+              workers.shards(), resolution, AssignmentFormat.TSV, options.confidence, out);
+      out.commit(SparkOutputs.merge(spark, parts, format, options.confidence, out));
     }
   }
 

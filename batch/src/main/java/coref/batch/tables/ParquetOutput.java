@@ -57,9 +57,11 @@ public final class ParquetOutput implements Closeable {
     return TableFormat.of(file.toString()).orElse(null) == TableFormat.PARQUET;
   }
 
-  /** A table of id and entity. */
-  public static ParquetOutput ofAssignments(OutputStream out) throws IOException {
-    return new ParquetOutput(out, ASSIGNMENT, Map.of());
+  /** A table of id and entity, and if wanted of confidence. */
+  public static ParquetOutput ofAssignments(OutputStream out, boolean withConfidence)
+      throws IOException {
+    return new ParquetOutput(
+        out, ASSIGNMENT + (withConfidence ? "optional double confidence;" : ""), Map.of());
   }
 
   /** A table of whole mentions and their entities. Its metadata names the epoch. */
@@ -67,8 +69,9 @@ public final class ParquetOutput implements Closeable {
     return new ParquetOutput(out, ASSIGNMENT + BODY, Map.of("coref.epoch", Long.toString(epoch)));
   }
 
-  public void add(String id, String entity) {
-    write(assignment(id, entity));
+  public void add(String id, String entity, Double confidence) {
+    Group row = assignment(id, entity);
+    write(confidence == null ? row : row.append("confidence", confidence));
   }
 
   public void add(Mention mention, String entity) {

@@ -15,9 +15,28 @@ final class AssignmentFormatTest {
     assertThat(written("out.ndjson")).isEqualTo("{\"id\":\"a,\\\"é\\\"\",\"entity\":\"e1\"}\n");
   }
 
+  @Test
+  void aMentionThatStandsAloneHasAnEmptyConfidence() throws IOException {
+    assertThat(withConfidence("out")).isEqualTo("a\te1\t0.57\nb\te2\t\n");
+    assertThat(withConfidence("out.csv")).isEqualTo("id,entity,confidence\na,e1,0.57\nb,e2,\n");
+    assertThat(withConfidence("out.ndjson"))
+        .contains("\"confidence\":0.57}", "\"confidence\":null}");
+  }
+
+  private static String withConfidence(String name) throws IOException {
+    ByteArrayOutputStream out = new ByteArrayOutputStream();
+    AssignmentFormat.AssignmentSupplier rows =
+        row -> {
+          row.accept("a", "e1", 0.57);
+          row.accept("b", "e2", null);
+        };
+    AssignmentFormat.of(name).write(rows, true, out);
+    return out.toString(UTF_8);
+  }
+
   private static String written(String name) throws IOException {
     ByteArrayOutputStream out = new ByteArrayOutputStream();
-    AssignmentFormat.of(name).write(row -> row.accept("a,\"é\"", "e1"), out);
+    AssignmentFormat.of(name).write(row -> row.accept("a,\"é\"", "e1", null), false, out);
     return out.toString(UTF_8);
   }
 }

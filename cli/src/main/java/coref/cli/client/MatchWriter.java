@@ -3,22 +3,17 @@ package coref.cli.client;
 import static java.util.stream.Collectors.joining;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.batch.output.SpreadsheetCells;
 import coref.model.mentions.Mention;
 import coref.server.client.MatchClient;
 import java.io.IOException;
 import java.io.Writer;
 import java.util.List;
 import java.util.Locale;
-import java.util.regex.Pattern;
 import java.util.stream.Stream;
 
 /** Writes the matches of a screening: the API's lines, or a table that is safe in a spreadsheet. */
 final class MatchWriter implements MatchClient.AnswerConsumer {
-  /**
-   * A spreadsheet runs a cell that starts so, and one that splits at other marks finds such cells.
-   */
-  private static final Pattern FORMULA_START = Pattern.compile("(?<=^|;)(?=[ \"]*[-=+@－＝＋＠])");
-
   private static final List<String> COLUMNS =
       List.of("id", "name", "rank", "entity", "entity_name", "size", "confidence", "name_score");
 
@@ -57,18 +52,11 @@ final class MatchWriter implements MatchClient.AnswerConsumer {
               Stream.of(row.id(), row.name(), matches.isEmpty() ? "" : Integer.toString(i + 1)),
               Stream.of("/entity/id", "/entity/name", "/entity/size", "/confidence", "/name_score")
                   .map(field -> match.at(field).asText()));
-      out.write(cells.map(MatchWriter::cell).collect(joining(separator, "", "\n")));
+      out.write(cells.map(SpreadsheetCells::inert).collect(joining(separator, "", "\n")));
     }
   }
 
   String summary() {
     return "Screened %d rows; %d have a candidate.".formatted(rows, matched);
-  }
-
-  private static String cell(String text) {
-    String inert = FORMULA_START.matcher(text.replaceAll("\\p{Cc}", " ")).replaceAll("'");
-    return inert.contains(",") || inert.contains("\"")
-        ? '"' + inert.replace("\"", "\"\"") + '"'
-        : inert;
   }
 }

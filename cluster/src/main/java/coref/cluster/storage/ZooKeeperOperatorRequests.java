@@ -2,6 +2,9 @@ package coref.cluster.storage;
 
 import com.google.common.primitives.Ints;
 import coref.cluster.zookeeper.ZooKeeperClients;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.tuning.Tuning;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
@@ -37,6 +40,17 @@ record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest
         ZooKeeperClients.call(
             () -> znodes.curator().checkExists().forPath(EpochPointerState.REFITS));
     return refits == null ? 0 : refits.getVersion();
+  }
+
+  @Override
+  public void requestTuning(Tuning tuning) throws IOException {
+    latest.read();
+    znodes.writeDurably(EpochPointerState.TUNING, tuning.writeTo(new ByteWriter()).toBytes());
+  }
+
+  @Override
+  public Optional<Tuning> tuning() throws IOException {
+    return znodes.read(EpochPointerState.TUNING).map(bytes -> Tuning.read(new ByteReader(bytes)));
   }
 
   @Override

@@ -13,6 +13,7 @@ import coref.inference.dataflow.Workers;
 import coref.inference.pass.PassResult;
 import coref.inference.pass.PassSpec;
 import coref.inference.pass.RefitAllowance;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ResolutionState;
 import coref.inference.schema.ResolutionState.Slice;
@@ -22,11 +23,11 @@ import coref.inference.stages.decisions.DecisionStages;
 import coref.inference.stages.idle.IdleSearch;
 import coref.inference.stages.ids.SettleIds;
 import coref.model.Model;
+import coref.model.tuning.Tuning;
 import java.util.ArrayList;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.function.Function;
-import java.util.function.ObjLongConsumer;
 import java.util.function.UnaryOperator;
 
 /**
@@ -43,7 +44,14 @@ public class BatchJob {
   private EpochResolver resolver;
   private UnaryOperator<Stage> interceptor = stage -> stage;
   private RefitAllowance refitAllowance = RefitAllowance.UNLIMITED;
+  private Tuning tuning;
   private ResolutionState resolution = ResolutionState.EMPTY;
+
+  /** Takes one mention's row of the result. */
+  public interface RowConsumer {
+    /** The confidence is null if the mention stands alone, or if none was computed. */
+    void accept(String id, String entity, Double confidence);
+  }
 
   /** With a null model, one is fitted. */
   public BatchJob(
@@ -80,6 +88,11 @@ public class BatchJob {
     refitAllowance = allowance;
   }
 
+  /** Gives this tuning to each model that is fitted from now on. */
+  public void tune(Tuning wanted) {
+    tuning = wanted;
+  }
+
   /** Adds the mentions, and runs epochs until the search has settled. */
   public ResolutionState resolve(MentionInput input) {
     return resolve(PassSpec.of(input));
@@ -114,7 +127,7 @@ public class BatchJob {
   public ResolutionState advance(PassSpec first) {
     ResolutionState base = resolution;
     long steps = totals.get(DecisionStages.UNFINISHED);
-    epoch(pipeline -> resolver.runEpoch(pipeline, base, first.with(refitAllowance)));
+    epoch(pipeline -> resolver.runEpoch(pipeline, base, first.with(refitAllowance).with(tuning)));
     for (; steps < totals.get(DecisionStages.UNFINISHED); steps++) {
       PassSpec step = PassSpec.of(MentionInput.NOTHING, RecoveryPass.STEP).with(refitAllowance);
       epoch(pipeline -> resolver.runEpoch(pipeline, resolution.atSameEpoch(base), step));
@@ -176,14 +189,24 @@ public class BatchJob {
     return FalseMergeDetector.run(workers, models, resolution, limit);
   }
 
-  /** Gives the id and the entity of each mention on one shard. */
-  public static void forEachAssignment(ShardLookup shard, ObjLongConsumer<String> consumer) {
+  /** Gives each mention a confidence, for {@link #forEachRow}. They last until the next epoch. */
+  public void computeConfidences() {
+    if (resolution.mentions() > 0) {
+      ConfidenceStages.run(workers, models, resolution);
+    }
+  }
+
+  /** Gives the result's row for each mention on one shard. */
+  public static void forEachRow(ShardLookup shard, RowConsumer consumer) {
     shard
         .rows()
         .scan(
             InferenceTables.MENTIONS,
             (handle, row) -> {
-              consumer.accept(ShardLookup.idOf(row), shard.assignment(handle).entity());
+              consumer.accept(
+                  ShardLookup.idOf(row),
+                  EntityIds.format(shard.assignment(handle).entity()),
+                  ConfidenceStages.confidenceOf(handle, shard.rows()));
               return true;
             });
   }

@@ -4,6 +4,7 @@ import coref.inference.context.InMemoryModelStore;
 import coref.inference.context.InferenceSettings;
 import coref.inference.context.ModelStore;
 import coref.inference.dataflow.InMemoryWorkers;
+import coref.inference.schema.EntityIds;
 import coref.inference.schema.EntityMembers;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
@@ -33,8 +34,13 @@ public final class InMemoryResolver extends BatchJob implements AutoCloseable {
 
   /** Gives each mention's id and its entity. */
   public void forEachAssignment(ObjLongConsumer<String> consumer) {
+    forEachRow((id, entity, confidence) -> consumer.accept(id, EntityIds.parse(entity)));
+  }
+
+  /** Gives each mention's row of the result. */
+  public void forEachRow(RowConsumer consumer) {
     for (int shard = 0; shard < workers.sharding().shards(); shard++) {
-      forEachAssignment(new ShardLookup(workers.rows(shard), resolution()), consumer);
+      forEachRow(new ShardLookup(workers.rows(shard), resolution()), consumer);
     }
   }
 

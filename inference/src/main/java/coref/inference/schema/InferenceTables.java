@@ -97,6 +97,9 @@ public record InferenceTables(
   /** The handles of the mentions whose sub-entities the next epoch takes apart. */
   public static final Table MENTIONS_TO_EXPAND = new Table(15, "unsealing", Kind.PACKED);
 
+  /** After a batch job: handle to a mention's confidence, in hundredths. No file ever has it. */
+  public static final Table CONFIDENCES = new Table(57, "confidences", Kind.SCRATCH);
+
   /** The two generations have the ids 16 to 23, 29 and 30. */
   public static InferenceTables of(int generation) {
     int first = 16 + 4 * generation;

@@ -73,6 +73,18 @@ public final class ChunkReader {
     }
   }
 
+  /** All that is left, or null if that is more than so many bytes. */
+  public byte[] restUpTo(int most) {
+    ByteWriter out = new ByteWriter();
+    while (hasMore()) {
+      if (chunk.length - position > most - out.size()) {
+        return null;
+      }
+      copy(chunk.length - position, out);
+    }
+    return out.toBytes();
+  }
+
   private byte next() {
     requireMore();
     return chunk[position++];

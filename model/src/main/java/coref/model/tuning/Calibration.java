@@ -60,6 +60,15 @@ public final class Calibration {
     return score * weights[kind.ordinal()] / FixedPoint.NAT;
   }
 
+  /** That the answer is "same". */
+  public double probability(Question question) {
+    long gain = question.prior() - offset;
+    for (Evidence kind : Evidence.ALL) {
+      gain += weigh(kind, question.evidence().get(kind.ordinal()));
+    }
+    return new Odds(0, temperature).probability(gain);
+  }
+
   void writeTo(ByteWriter out) {
     out.signed(offset).varint(temperature);
     Arrays.stream(weights).forEach(out::varint);

@@ -4,6 +4,8 @@ import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.mentions.BadInputException;
 import coref.model.mentions.Mention;
+import java.util.Comparator;
+import java.util.List;
 
 /**
  * The part of a model that its users set. A fit ignores it, and it changes no summary's bytes.
@@ -19,6 +21,9 @@ public record Tuning(long strictness, Calibration persons, Calibration companies
 
   public static final int MAX_STRICTNESS = 8;
 
+  /** A few hundred are enough for so few weights. */
+  public static final int MAX_ANSWERS = 5000;
+
   /** Throws {@link BadInputException} if it is out of range. */
   public Tuning withStrictness(double nats) {
     if (!(nats >= MIN_STRICTNESS && nats <= MAX_STRICTNESS)) {
@@ -27,6 +32,34 @@ public record Tuning(long strictness, Calibration persons, Calibration companies
               .formatted(nats, MIN_STRICTNESS, MAX_STRICTNESS));
     }
     return new Tuning(Calibration.fixed(nats), persons, companies);
+  }
+
+  /** The same with what these answers teach, in place of what earlier ones did. */
+  public Tuning learnedFrom(List<Answer> given) {
+    List<Answer> answers = usable(given);
+    return new Tuning(
+        strictness, fit(answers, Mention.Type.PERSON), fit(answers, Mention.Type.COMPANY));
+  }
+
+  /** Without repeats, and in an order that does not depend on the given one. */
+  static List<Answer> usable(List<Answer> answers) {
+    if (answers.size() > MAX_ANSWERS) {
+      throw new BadInputException(
+          "there are %d answers; give at most %d".formatted(answers.size(), MAX_ANSWERS));
+    }
+    return answers.stream()
+        .distinct()
+        .sorted(Comparator.comparingInt(answer -> answer.question().subject()))
+        .toList();
+  }
+
+  private static Calibration fit(List<Answer> answers, Mention.Type type) {
+    return CalibrationFit.of(
+        answers.stream().filter(answer -> answer.question().type() == type).toList());
+  }
+
+  public boolean hasLearned() {
+    return !persons.equals(NONE.persons) || !companies.equals(NONE.companies);
   }
 
   public Calibration of(Mention.Type type) {

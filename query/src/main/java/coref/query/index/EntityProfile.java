@@ -73,6 +73,11 @@ public final class EntityProfile {
     names.sendAll(list, entity, terms, exchange);
   }
 
+  /** The size of the entity whose profile this row is. */
+  public static long sizeIn(byte[] row) {
+    return new ByteReader(row).varint() >>> FLAGS;
+  }
+
   public long size() {
     return size;
   }

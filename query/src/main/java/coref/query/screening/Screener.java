@@ -3,6 +3,7 @@ package coref.query.screening;
 import coref.model.features.AttributeKeys;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.Mention;
+import coref.model.tuning.Odds;
 import coref.query.CompletableFutures;
 import coref.query.MatchProbability;
 import coref.query.MentionScorer;
@@ -43,8 +44,6 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
 
   /** Names that are so alike differ by a typo or a minor word at most. */
   private static final int NEAR_SCORE = 80;
-
-  private static final double MAX_CONFIDENCE = 0.99;
 
   /**
    * One entity that a row may be about.
@@ -131,17 +130,17 @@ public record Screener(SnapshotReader reader, MentionScorer scorer, Executor exe
   }
 
   /** An entity whose name has no score yet gets that of its usual name. */
-  private static List<Match> rank(
+  private List<Match> rank(
       List<EntityScore> fits, Map<String, Integer> named, ToIntFunction<String> nameScore) {
     List<EntityScore> kept =
         fits.stream()
-            .filter(fit -> fit.gain() > 0 || named.containsKey(fit.entity().id()))
+            .filter(fit -> scorer.isFavoured(fit) || named.containsKey(fit.entity().id()))
             .toList();
-    MatchProbability probability = new MatchProbability(kept);
+    MatchProbability probability = new MatchProbability(kept, scorer.model().tuning());
     List<Match> matches = new ArrayList<>();
     for (EntityScore fit : kept) {
       int known = named.getOrDefault(fit.entity().id(), 0);
-      double confidence = Math.min(MAX_CONFIDENCE, Math.floor(100 * probability.of(fit)) / 100);
+      double confidence = Odds.confidence(probability.of(fit));
       matches.add(
           new Match(
               fit, confidence, known > 0 ? known : nameScore.applyAsInt(fit.entity().name())));

@@ -17,6 +17,8 @@ import coref.server.gateway.access.UserCache;
 import coref.server.gateway.analysis.LinkEndpoints;
 import coref.server.gateway.analysis.MatchEndpoint;
 import coref.server.gateway.analysis.ProfileEndpoints;
+import coref.server.gateway.analysis.SuggestionEndpoint;
+import coref.server.gateway.analysis.TuningEndpoints;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.HealthMetrics;
@@ -117,6 +119,10 @@ public final class Gateway implements AutoCloseable {
     MatchEndpoint matches = new MatchEndpoint(epochs, uploads, queries, scoringExecutor);
     MentionChangesEndpoint changes =
         new MentionChangesEndpoint(deployment, epochs, snapshots, queries);
+    SuggestionEndpoint suggestions = new SuggestionEndpoint(epochs, queries, scoringExecutor);
+    TuningEndpoints tuning =
+        new TuningEndpoints(
+            deployment, epochs, uploads, audit, blocking, scoringExecutor.executor());
     StaticPages pages = new StaticPages();
     routes =
         List.of(
@@ -129,6 +135,10 @@ public final class Gateway implements AutoCloseable {
             Route.post(MatchEndpoint.PATH, READ, matches::post),
             Route.get("/v1/conflicts", READ, queries::conflicts),
             Route.get("/v1/mentions/{id}/explanation", READ, explanations::explain),
+            Route.get("/v1/suggestions", READ, suggestions::list),
+            Route.get("/v1/questions", READ, suggestions::questions),
+            Route.get("/v1/tuning", ANY, tuning::get),
+            Route.post("/v1/tuning", ADMIN, tuning::change),
             Route.get("/v1/changes", READ, new ChangeFeedEndpoint(epochs, queries)::list),
             Route.post("/v1/changes", READ, new WatchEndpoint(epochs, uploads, queries)::post),
             Route.get("/v1/changes/mentions", READ, changes::list),

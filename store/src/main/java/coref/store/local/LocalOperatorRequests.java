@@ -1,10 +1,15 @@
 package coref.store.local;
 
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.model.tuning.Tuning;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.HexFormat;
+import java.util.Optional;
 import java.util.function.Supplier;
 
 /** The counts of requests are files. A consent is not stored, so a restart asks for it again. */
@@ -14,6 +19,7 @@ final class LocalOperatorRequests implements OperatorRequests {
   private volatile long refitRequests;
   private volatile long retryRequests;
   private volatile int requestedShards;
+  private volatile Tuning tuning;
   private volatile DataLoss.SalvageConsent consent = DataLoss.SalvageConsent.NONE;
 
   LocalOperatorRequests(Path folder, Supplier<Manifest> latest) throws IOException {
@@ -22,6 +28,29 @@ final class LocalOperatorRequests implements OperatorRequests {
     refitRequests = MirroredFile.readCounter(refitFile());
     retryRequests = MirroredFile.readCounter(retryFile());
     requestedShards = (int) MirroredFile.readCounter(shardsFile());
+    tuning = readTuning(tuningFile());
+  }
+
+  private static Tuning readTuning(Path file) throws IOException {
+    try {
+      return MirroredFile.read(file)
+          .map(text -> Tuning.read(new ByteReader(HexFormat.of().parseHex(text.strip()))))
+          .orElse(null);
+    } catch (IllegalArgumentException | IndexOutOfBoundsException e) {
+      throw new IOException(file + " is damaged. Restore the folder from a backup", e);
+    }
+  }
+
+  @Override
+  public synchronized void requestTuning(Tuning wanted) throws IOException {
+    byte[] bytes = wanted.writeTo(new ByteWriter()).toBytes();
+    MirroredFile.write(tuningFile(), HexFormat.of().formatHex(bytes) + "\n");
+    tuning = wanted;
+  }
+
+  @Override
+  public Optional<Tuning> tuning() {
+    return Optional.ofNullable(tuning);
   }
 
   @Override
@@ -76,6 +105,10 @@ final class LocalOperatorRequests implements OperatorRequests {
 
   private Path refitFile() {
     return folder.resolve("refit-requests");
+  }
+
+  private Path tuningFile() {
+    return folder.resolve("tuning");
   }
 
   private Path retryFile() {

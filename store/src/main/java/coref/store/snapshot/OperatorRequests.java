@@ -1,6 +1,8 @@
 package coref.store.snapshot;
 
+import coref.model.tuning.Tuning;
 import java.io.IOException;
+import java.util.Optional;
 
 /** What operators have asked of the distributor, or have allowed it. */
 public interface OperatorRequests {
@@ -15,6 +17,12 @@ public interface OperatorRequests {
 
   /** How many refits were ever asked for. A manifest says how many of them it has processed. */
   long refitRequests() throws IOException;
+
+  /** Says, durably, which tuning the model is to have. Any node may. */
+  void requestTuning(Tuning tuning) throws IOException;
+
+  /** The tuning that was last asked for, if any was. It may lag. */
+  Optional<Tuning> tuning() throws IOException;
 
   /** Asks, durably, that all quarantined mentions are tried again. Any node may. */
   void requestRetry() throws IOException;

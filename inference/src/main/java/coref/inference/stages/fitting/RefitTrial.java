@@ -5,6 +5,7 @@ import coref.model.Summary;
 import coref.model.TrainingSampleBySource;
 import coref.model.comparison.FixedPoint;
 import coref.model.mentions.Mention;
+import coref.model.tuning.Tuning;
 import java.util.Arrays;
 import java.util.HashMap;
 import java.util.List;
@@ -30,7 +31,7 @@ public record RefitTrial(Model model, double regret) {
         model,
         sample.samples().stream()
             .flatMap(own -> Arrays.stream(Mention.Type.values()).map(own::surnameBlocks))
-            .mapToDouble(mentions -> regret(old, model, mentions))
+            .mapToDouble(mentions -> regret(old.with(Tuning.NONE), model, mentions))
             .max()
             .orElseThrow());
   }

@@ -26,6 +26,7 @@ import coref.model.Model;
 import coref.model.TrainingSample;
 import coref.model.TrainingSampleBySource;
 import coref.model.mentions.Mention;
+import coref.model.tuning.Tuning;
 import java.util.Set;
 import java.util.function.UnaryOperator;
 
@@ -88,7 +89,7 @@ public final class RefitRunner {
   /** Fits the first model, or makes a whole refit at once if one is due and that is cheap. */
   public ModelState beforeSearch(ModelState state, CorpusSize size) {
     if (state.model() == null) {
-      return new ModelState(fitNow(size, CommonValues.NONE, 0), 0, 0, null);
+      return new ModelState(fitNow(size, CommonValues.NONE, tuningAfter(state), 0), 0, 0, null);
     }
     // A model that is made for a larger corpus waits for the end of its load.
     boolean outgrown =
@@ -105,7 +106,7 @@ public final class RefitRunner {
     }
     abandon(state);
     CommonValues common = models.load(state.model().address()).commonValues();
-    ModelRef model = fitNow(size, common, state.generation());
+    ModelRef model = fitNow(size, common, tuningAfter(state), state.generation());
     RefitProgress refit = new RefitProgress(RefitPhase.RESCORING, model, new Slice(0, 1), 0);
     return rescore(state.withRefit(refit), /* dispatched= */ false, /* advancing= */ true);
   }
@@ -258,7 +259,7 @@ public final class RefitRunner {
             fit.result().model().with(DetectCommonValuesStage.underrated(workers)),
             state.generation());
     fit.markUsedIn(epoch);
-    ModelRef saved = fit.sampled().corpus().save(model, models);
+    ModelRef saved = fit.sampled().corpus().save(model.with(tuningAfter(state)), models);
     RefitProgress refit =
         new RefitProgress(RefitPhase.RESCORING, saved, first, 0, state.isForPurge());
     return rescoreAfterSearch(state.withRefit(refit), size, /* advancing= */ true);
@@ -372,7 +373,7 @@ public final class RefitRunner {
   /**
    * Fits to the survey of a base, or else to the stored mentions, for the corpus that is expected.
    */
-  private ModelRef fitNow(CorpusSize stored, CommonValues common, int generation) {
+  private ModelRef fitNow(CorpusSize stored, CommonValues common, Tuning tuning, int generation) {
     TrainingSampleBySource sample;
     CorpusSize seen = stored;
     if (spec.survey() != null) {
@@ -389,6 +390,15 @@ public final class RefitRunner {
       sample.samples().forEach(own -> own.extrapolate(ahead));
     }
     return seen.save(
-        amender.withProlific(ModelFitter.fit(sample).with(common), generation), models);
+        amender.withProlific(ModelFitter.fit(sample).with(common), generation).with(tuning),
+        models);
+  }
+
+  /** That of the next model. A purge's refit reviews nothing, so it must change no weight. */
+  private Tuning tuningAfter(ModelState state) {
+    if (spec.tuning() != null && !state.isForPurge()) {
+      return spec.tuning();
+    }
+    return state.model() == null ? Tuning.NONE : models.load(state.model().address()).tuning();
   }
 }

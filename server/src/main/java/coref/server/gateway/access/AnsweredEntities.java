@@ -33,6 +33,8 @@ final class AnsweredEntities {
           Map.entry("/v1/entities/{id}/profile", List.of("id")),
           Map.entry(
               "/v1/entities/{id}/links", List.of("id", "shared_with/id", "links/*/entity/id")),
+          Map.entry("/v1/suggestions", List.of("suggestions/*/entities/*/id")),
+          Map.entry("/v1/questions", List.of("questions/*/entities/*")),
           Map.entry("/v1/documents/{id}", List.of("mentions/*/entity")),
           Map.entry("/v1/mentions/{id}", List.of("entity")),
           Map.entry("/v1/mentions/{id}/explanation", List.of("entity", "alternatives/*/entity")));

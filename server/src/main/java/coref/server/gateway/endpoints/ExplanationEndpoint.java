@@ -4,6 +4,7 @@ import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
 import com.google.common.base.Throwables;
+import coref.model.tuning.Odds;
 import coref.query.EntityTooLargeException;
 import coref.query.MentionScorer.Alternative;
 import coref.query.MentionScorer.EntityScore;
@@ -16,6 +17,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
+import java.util.Map;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
 
@@ -55,6 +57,9 @@ public record ExplanationEndpoint(
 
   private static void write(Explanation explanation, JsonGenerator json) throws IOException {
     write(explanation.own(), json);
+    Double probability = explanation.probability();
+    json.writeObjectField("confidence", probability == null ? null : Odds.confidence(probability));
+    json.writeObjectField("matched", explanation.matched());
     json.writeArrayFieldStart("alternatives");
     for (Alternative alternative : explanation.alternatives()) {
       EntityPreview entity = alternative.entityScore().entity();
@@ -74,9 +79,13 @@ public record ExplanationEndpoint(
   private static void write(EntityScore entityScore, JsonGenerator json) throws IOException {
     json.writeStringField("entity", entityScore.entity().id());
     json.writeNumberField("gain", entityScore.gain());
+    writeTerms(entityScore.terms(), json);
+  }
+
+  public static void writeTerms(Map<String, Long> terms, JsonGenerator json) throws IOException {
     json.writeObjectField(
         "terms",
-        entityScore.terms().entrySet().stream()
+        terms.entrySet().stream()
             .map(term -> new FactorScore(term.getKey(), term.getValue()))
             .toList());
   }

@@ -1,0 +1,173 @@
+"""Confidence, suggestions, strictness and learning from answers, through each interface."""
+
+import csv
+import json
+import re
+from collections.abc import Iterator
+from pathlib import Path
+
+import pandas as pd
+import pytest
+from coref import BadInput, Client, Mention, NotFound, Reason
+from playwright.sync_api import Browser, Page, expect
+from running import TIMEOUT_MILLIS, Service, coref, eventually, started
+
+MARKUP = "<img src=x onerror=alert(1)>"
+HOME = {"address": "17 Quarrendon Lane", "email": "ysolde@quarrendon.example", "phone": "+44 113 496 0777"}
+
+
+@pytest.fixture(scope="module")
+def corpus(tmp_path_factory: pytest.TempPathFactory) -> Path:
+    folder = tmp_path_factory.mktemp("confidence") / "corpus"
+    coref("generate", "--mentions", 3000, "--out", folder)
+    return folder
+
+
+@pytest.fixture(scope="module")
+def service(request: pytest.FixtureRequest, corpus: Path) -> Iterator[Service]:
+    """One of its own, since these tests change its model."""
+    with started(corpus.parent / "data", request.config.getoption("--nodes")) as running:
+        running.run("ingest", corpus / "base.ndjson", "--wait")
+        yield running
+
+
+@pytest.fixture(scope="module")
+def client(service: Service) -> Client:
+    client = Client(service.url, service.token, retry_for=300)
+    born = {"y1": "1951-03-04", "y2": "1951-03-04", "y3": "1951-03-04"}
+    ysolde = [
+        Mention(id, "person", "Ysolde Quarrendon", HOME | {"birth_date": born[id], "note": MARKUP}) for id in born
+    ]
+    other = Mention("other", "person", "Ysolde Quarrendon", {"birth_date": "1983-11-27"})
+    client.ingest([*ysolde, other], wait=True)
+    return client
+
+
+@pytest.fixture
+def page(browser: Browser, service: Service) -> Iterator[Page]:
+    troubles: list[str] = []
+    with browser.new_context() as context:
+        context.set_default_timeout(TIMEOUT_MILLIS)
+        page = context.new_page()
+        page.on("pageerror", lambda error: troubles.append(str(error)))
+        page.on("dialog", lambda dialog: dialog.accept())
+        page.goto(service.url)
+        page.get_by_label("Your name").fill("Ana")
+        page.get_by_label("Token").fill(service.token)
+        page.keyboard.press("Enter")
+        expect(page.get_by_role("button", name="Sign out")).to_be_visible()
+        yield page
+    assert not troubles
+
+
+def table(path: Path) -> dict[str, list[str]]:
+    return {id: rest for id, *rest in (line.split("\t") for line in path.read_text().splitlines())}
+
+
+def answer_as_excel_saves(questions: Path, corpus: Path, out: Path) -> None:
+    truth = table(corpus / "truth.tsv")
+    with questions.open(encoding="utf-8-sig") as file:
+        rows = list(csv.DictReader(file))
+    with out.open("w", encoding="cp1252", errors="replace", newline="") as file:
+        writer = csv.DictWriter(file, list(rows[0]), delimiter=";")
+        writer.writeheader()
+        writer.writerow(rows[0])
+        writer.writerows(
+            row | {"same": "Yes" if truth[row["first_id"]] == truth[row["second_id"]] else "no "} for row in rows[1:]
+        )
+
+
+def test_an_explanation_has_a_confidence_and_the_shared_values(client: Client) -> None:
+    why = client.explain("y1")
+    assert why.confidence == 0.99
+    assert Reason("phone", HOME["phone"], 2) in why.matched
+    assert (client.explain("other").confidence, client.explain("other").matched) == (None, [])
+
+
+def test_the_queue_lists_each_suggestion_once_whatever_the_size_of_its_pages(client: Client, service: Service) -> None:
+    queue = list(client.suggestions())
+    pairs = [frozenset(entity.id for entity in one.entities) for one in queue]
+    assert {one.kind for one in queue} == {"same", "different"} and len(set(pairs)) == len(pairs)
+    printed = service.run("suggestions", "--limit", len(queue) - 1).stdout.splitlines()
+    assert [json.loads(line)["mentions"] for line in printed] == [one.mentions for one in queue[:-1]]
+    cut = next(one for one in queue if one.kind == "different")
+    assert cut in client.suggestions(cut.entities[0].id)
+    assert {client.mention(id).entity for id in cut.apart} == {cut.entities[0].id}
+    assert all(client.explain(id).confidence < 0.96 for id in cut.apart)
+    with pytest.raises(NotFound):
+        next(client.suggestions("nobody"))
+
+
+def test_an_analyst_follows_a_suggestion_to_a_decision_that_ends_it(
+    page: Page, client: Client, service: Service
+) -> None:
+    page.goto(f"{service.url}/#/mention?id=y1")
+    expect(page.get_by_text("very likely: 99%")).to_be_visible()
+    expect(page.get_by_label("Shared values")).to_contain_text(MARKUP)
+    page.get_by_role("link", name="Review").click()
+    expect(page.get_by_role("link", name="Decide").first).to_be_visible()
+    entity = client.mention("y1").entity
+    page.goto(f"{service.url}/#/entity?id={entity}")
+    expect(page.get_by_role("heading", name="Possibly the same")).to_be_visible()
+    page.get_by_role("link", name="Decide").click()
+    page.get_by_role("button", name="Different", exact=True).click()
+    eventually(lambda: not list(client.suggestions(entity)))
+
+
+def test_strictness_splits_entities_and_the_export_verifies(client: Client, service: Service, tmp_path: Path) -> None:
+    before = client.snapshot().entities
+    with pytest.raises(BadInput, match="from -4 to 8"):
+        client.tune(strictness=9)
+    assert "After the next refit" in service.run("tune", "--strictness", 6).stdout
+    eventually(lambda: client.tuning().strictness == 6 and client.snapshot().settled)
+    strict = client.snapshot().entities
+    assert strict > before
+    service.run("export", "--out", tmp_path / "export")
+    coref("verify", tmp_path / "export")
+    client.tune(strictness=0)
+    eventually(lambda: client.tuning().strictness == 0 and client.snapshot().settled)
+    assert abs(client.snapshot().entities - before) < (strict - before) / 4
+
+
+def test_answers_in_a_table_teach_the_service_until_that_is_undone(
+    client: Client, service: Service, corpus: Path, tmp_path: Path
+) -> None:
+    service.run("questions", "--out", tmp_path / "q.csv", "--limit", 40)
+    assert "may hold answers" in service.run("questions", "--out", tmp_path / "q.csv", expect=2).stderr
+    assert "no question is answered" in service.run("tune", "--labels", tmp_path / "q.csv", expect=2).stderr
+    answer_as_excel_saves(tmp_path / "q.csv", corpus, tmp_path / "a.csv")
+    assert "Of 39 answers" in service.run("tune", "--labels", tmp_path / "a.csv", "--dry-run").stdout
+    assert "After the next refit" not in service.run("tune").stdout
+    service.run("tune", "--labels", tmp_path / "a.csv")
+    eventually(lambda: client.tuning().learned)
+    service.run("export", "--out", tmp_path / "export")
+    coref("verify", tmp_path / "export")
+    service.run("tune", "--forget-labels")
+    eventually(lambda: not client.tuning().learned)
+    answers = {question.id: True for question in client.questions(5)}
+    assert client.tune(answers=answers, dry_run=True)["effect"]["answers"] == 5
+
+
+def test_an_administrator_answers_on_the_page_sees_the_effect_and_undoes_it(page: Page, client: Client) -> None:
+    page.get_by_role("link", name="Review").click()
+    page.get_by_role("link", name="Teach the model").click()
+    for number in range(3):
+        page.get_by_label("Different").nth(number).check()
+    page.get_by_label("Cannot tell").first.check()
+    page.get_by_role("button", name="See the effect").click()
+    expect(page.get_by_text(re.compile("Of 2 answers"))).to_be_visible()
+    page.get_by_role("button", name="Learn from these").click()
+    eventually(lambda: client.tuning().learned)
+    page.get_by_role("button", name="Undo").click()
+    eventually(lambda: not client.tuning().learned)
+
+
+def test_resolve_gives_confidences_and_questions_and_learns_from_their_answers(corpus: Path, tmp_path: Path) -> None:
+    common = ["resolve", corpus / "base.ndjson", "--shards", 4, "--out", tmp_path / "out.tsv"]
+    coref(*common, "--confidence", "--questions", tmp_path / "q.csv", "--save-model", tmp_path / "model")
+    found = pd.DataFrame(table(tmp_path / "out.tsv").values(), columns=["entity", "confidence"])
+    assert ((found.confidence == "") == ~found.entity.duplicated(keep=False)).all()
+    answer_as_excel_saves(tmp_path / "q.csv", corpus, tmp_path / "a.csv")
+    again = ["--model", tmp_path / "model", "--labels", tmp_path / "a.csv", "--strictness", 8]
+    assert "answers, the model gets" in coref(*common, *again).stderr
+    assert len({entity for [entity] in table(tmp_path / "out.tsv").values()}) > found.entity.nunique()

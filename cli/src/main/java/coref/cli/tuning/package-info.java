@@ -1,0 +1,2 @@
+/** The commands that review a service's doubts, and tune its model. */
+package coref.cli.tuning;

@@ -1,0 +1,119 @@
+package coref.inference.batch;
+
+import coref.inference.confidence.EntityCuts;
+import coref.inference.context.ModelStore;
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.RowReader;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.Assignment;
+import coref.inference.schema.EntityIds;
+import coref.inference.schema.InferenceTables;
+import coref.inference.schema.MessageChannels;
+import coref.inference.schema.ResolutionState;
+import coref.inference.schema.ShardLookup;
+import coref.inference.subentities.MoveUnit;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.codec.ByteReader;
+import coref.model.tuning.Odds;
+
+/** Fills {@link InferenceTables#CONFIDENCES} after a batch job. */
+final class ConfidenceStages {
+  private ConfidenceStages() {}
+
+  static void run(Workers workers, ModelStore models, ResolutionState resolution) {
+    String address = resolution.model().address();
+    workers.run(new SendMembersStage(resolution.generation(), models, address));
+    workers.run(new CutEntitiesStage(resolution.generation(), models, address));
+    workers.run(new StoreConfidencesStage());
+  }
+
+  /** Null if the mention stands alone, or if the stages have not run. */
+  static Double confidenceOf(long handle, RowReader rows) {
+    byte[] row = rows.get(InferenceTables.CONFIDENCES, handle);
+    return row == null ? null : row[0] / 100.0;
+  }
+
+  /** A mention of an entity. It has a summary only if the entity's row has none for it. */
+  private record Member(long handle, long page, byte[] packed) {
+    static Member read(ByteReader in) {
+      return new Member(in.fixed64(), in.fixed64(), in.bytes());
+    }
+
+    Summary summary(StoredEntity entity, Model model) {
+      return page == EntityIds.NONE
+          ? entity.units().stream()
+              .filter(unit -> unit.handle() == handle)
+              .findAny()
+              .orElseThrow()
+              .summary()
+          : model.read(new ByteReader(packed));
+    }
+  }
+
+  /** At a mention's shard: sends it to its entity's home. */
+  private record SendMembersStage(int generation, ModelStore models, String modelAddress)
+      implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      ShardLookup lookup = new ShardLookup(shard, InferenceTables.of(generation));
+      Model model = models.load(modelAddress);
+      shard.scan(
+          lookup.tables().assignments(),
+          (handle, row) -> {
+            Assignment at = Assignment.fromRow(row);
+            byte[] packed =
+                at.page() == EntityIds.NONE
+                    ? new byte[0]
+                    : MoveUnit.pack(model.summarize(lookup.effectiveMention(handle)));
+            exchange
+                .send(MessageChannels.CONFIDENCES, at.entity())
+                .fixed64(handle)
+                .fixed64(at.page())
+                .bytes(packed);
+            return true;
+          });
+    }
+  }
+
+  /** At an entity's home: answers each of its mentions with its confidence, in hundredths. */
+  private record CutEntitiesStage(int generation, ModelStore models, String modelAddress)
+      implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      Model model = models.load(modelAddress);
+      InferenceTables tables = InferenceTables.of(generation);
+      exchange.forEachKey(
+          MessageChannels.CONFIDENCES,
+          Member::read,
+          (id, members) -> {
+            if (members.size() == 1) {
+              return;
+            }
+            StoredEntity entity = new StoredEntity(id, shard.get(tables.entities(), id), model, 0);
+            EntityCuts cuts = new EntityCuts(entity, model);
+            for (Member member : members) {
+              double probability =
+                  cuts.probability(member.handle, member.page, member.summary(entity, model));
+              exchange
+                  .send(MessageChannels.CONFIDENCES, member.handle)
+                  .varint(Math.round(100 * Odds.confidence(probability)));
+            }
+          });
+    }
+  }
+
+  private record StoreConfidencesStage() implements Stage {
+    @Override
+    public void run(Shard shard, Exchange exchange, Counters counters) {
+      exchange.forEachKey(
+          MessageChannels.CONFIDENCES,
+          in -> new byte[] {(byte) in.count()},
+          (handle, rows) -> shard.put(InferenceTables.CONFIDENCES, handle, rows.get(0)));
+    }
+  }
+}

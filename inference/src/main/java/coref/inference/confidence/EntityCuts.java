@@ -1,0 +1,156 @@
+package coref.inference.confidence;
+
+import coref.inference.entities.StoredEntity;
+import coref.inference.schema.EntityIds;
+import coref.inference.subentities.MoveUnit;
+import coref.model.Model;
+import coref.model.Summary;
+import coref.model.tuning.Odds;
+import java.util.ArrayList;
+import java.util.BitSet;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.stream.IntStream;
+import java.util.stream.LongStream;
+
+/**
+ * The likeliest ways in which one entity could be two, and from those how firmly it holds each of
+ * its mentions. Not thread-safe.
+ *
+ * <p>The entity's units are merged again, the best pair first, and each group on the way is cut
+ * from the rest. The two halves of a false merge each hold their own mentions firmly, so only such
+ * a cut shows it. An entity has at most a few dozen units, however many mentions it has.
+ */
+public final class EntityCuts {
+  /** What the score would lose if these units left. They have at most half of the mentions. */
+  private record Cut(BitSet units, long size, long loss) {}
+
+  /** The units that may be of somebody else, and the others. */
+  public record Split(List<MoveUnit> apart, List<MoveUnit> rest, Doubt doubt) {}
+
+  private final Model model;
+  private final List<MoveUnit> units;
+  private final Summary whole;
+  private final Odds odds;
+  private final List<Cut> cuts = new ArrayList<>();
+
+  public EntityCuts(StoredEntity entity, Model model) {
+    this.model = model;
+    this.units = entity.units();
+    this.whole = entity.mutableSummary();
+    this.odds = model.tuning().odds(whole.type());
+    if (units.size() > 1) {
+      mergeAndCut();
+    }
+  }
+
+  private void mergeAndCut() {
+    int count = units.size();
+    Summary[] sums = new Summary[count];
+    BitSet[] groups = new BitSet[count];
+    long[][] gains = new long[count][count];
+    for (int i = 0; i < count; i++) {
+      groups[i] = new BitSet();
+      groups[i].set(i);
+      sums[i] = sumOf(groups[i]);
+      addCut(groups[i], sums[i]);
+      updateGains(gains, sums, i);
+    }
+    for (int left = count; left > 2; left--) {
+      int into = -1;
+      int from = -1;
+      for (int i = 0; i < count; i++) {
+        for (int j = 0; j < i && sums[i] != null; j++) {
+          if (sums[j] != null && (into < 0 || gains[i][j] > gains[into][from])) {
+            into = i;
+            from = j;
+          }
+        }
+      }
+      sums[into].add(sums[from]);
+      sums[from] = null;
+      groups[into].or(groups[from]);
+      addCut(groups[into], sums[into]);
+      updateGains(gains, sums, into);
+    }
+  }
+
+  private static void updateGains(long[][] gains, Summary[] sums, int changed) {
+    for (int other = 0; other < sums.length; other++) {
+      if (other != changed && sums[other] != null) {
+        gains[changed][other] = sums[changed].gain(sums[other]);
+        gains[other][changed] = gains[changed][other];
+      }
+    }
+  }
+
+  private void addCut(BitSet group, Summary sum) {
+    BitSet minority = (BitSet) group.clone();
+    long others = whole.size() - sum.size();
+    if (sum.size() > others) {
+      minority.flip(0, units.size());
+    }
+    cuts.add(new Cut(minority, Math.min(sum.size(), others), whole.gainOfSubset(sum)));
+  }
+
+  private Summary sumOf(BitSet group) {
+    Summary sum = model.empty();
+    group.stream().forEach(unit -> sum.add(units.get(unit).summary()));
+    return sum;
+  }
+
+  /**
+   * That a mention is of the same person or company as most of the entity's others.
+   *
+   * @param page the page that lists the mention, or {@link EntityIds#NONE}
+   */
+  public double probability(long handle, long page, Summary mention) {
+    int unit =
+        IntStream.range(0, units.size())
+            .filter(i -> holds(units.get(i), handle, page))
+            .findAny()
+            .orElseThrow();
+    LongStream inGroup =
+        cuts.stream()
+            .filter(cut -> cut.size > 1 && cut.units.get(unit))
+            .mapToLong(Cut::loss)
+            .min()
+            .stream();
+    return ofStaying(odds, LongStream.concat(LongStream.of(whole.gainOfSubset(mention)), inGroup));
+  }
+
+  private static boolean holds(MoveUnit unit, long handle, long page) {
+    return page == EntityIds.NONE
+        ? unit.handle() == handle
+        : unit.pages().stream().anyMatch(listed -> listed.id() == page);
+  }
+
+  /**
+   * That a mention belongs where it is, given what each way of leaving would lose. A split that
+   * would gain, and that the search has not made, is mostly a wrong one, so it counts as even.
+   */
+  public static double ofStaying(Odds odds, LongStream losses) {
+    return Odds.among(0, losses.mapToDouble(loss -> -odds.log(Math.max(0, loss))).toArray());
+  }
+
+  /**
+   * Of the cuts that are {@linkplain Doubt#isClose close}, that whose size times odds is highest.
+   */
+  public Optional<Split> mostDoubtful() {
+    return cuts.stream()
+        .filter(cut -> 1 - odds.probability(cut.loss) >= Doubt.MIN_CONFIDENCE)
+        .max(
+            Comparator.comparingDouble(
+                cut -> StrictMath.log((double) cut.size) - odds.log(cut.loss)))
+        .map(this::split);
+  }
+
+  private Split split(Cut cut) {
+    List<MoveUnit> apart = cut.units.stream().mapToObj(units::get).toList();
+    return new Split(
+        apart,
+        units.stream().filter(unit -> !apart.contains(unit)).toList(),
+        Doubt.ofCut(whole, sumOf(cut.units), model.tuning()));
+  }
+}

@@ -1,0 +1,68 @@
+package coref.query;
+
+import coref.inference.schema.EntityIds;
+import coref.model.features.AttributeKeys;
+import coref.model.features.MentionAttributes;
+import coref.query.SearchPage.Reason;
+import coref.query.index.AttributeTerms;
+import coref.query.names.NameSpelling;
+import coref.query.results.ResolvedMention;
+import coref.query.shard.EntityPreviewQuery;
+import coref.query.shard.ShardClient;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.stream.LongStream;
+
+/** Finds the values of a mention that other mentions of its entity have too. */
+final class SharedValues {
+  private static final int MAX_VALUES = 32;
+
+  private SharedValues() {}
+
+  /** Each with the number of those other mentions. */
+  static CompletableFuture<List<Reason>> of(ResolvedMention resolved, ShardClient client) {
+    long entity = EntityIds.parse(resolved.entity());
+    List<Map.Entry<String, String>> values =
+        MentionAttributes.of(resolved.effectiveMention()).entrySet().stream()
+            .flatMap(
+                attr ->
+                    AttributeTerms.partsOf(attr.getValue()).stream()
+                        .map(part -> Map.entry(attr.getKey(), part)))
+            .distinct()
+            .limit(MAX_VALUES)
+            .toList();
+    long[] own = AttributeTerms.indexed(MentionAttributes.of(resolved.effectiveMention()));
+    List<EntityPreviewQuery> queries =
+        values.stream()
+            .map(
+                value ->
+                    new EntityPreviewQuery(entity, AttributeTerms.required(Map.ofEntries(value))))
+            .toList();
+    return client
+        .queryAll(queries)
+        .thenApply(
+            answers -> {
+              List<Reason> shared = new ArrayList<>();
+              for (int i = 0; i < values.size(); i++) {
+                long[] terms = queries.get(i).terms();
+                long others =
+                    answers
+                        .get(i)
+                        .filter(answer -> terms.length > 0)
+                        .map(
+                            answer ->
+                                answer.counts()[0]
+                                    - LongStream.of(own).filter(term -> term == terms[0]).count())
+                        .orElse(0L);
+                if (others > 0) {
+                  String key = AttributeKeys.canonical(values.get(i).getKey());
+                  shared.add(
+                      new Reason(key, NameSpelling.shorten(values.get(i).getValue()), others));
+                }
+              }
+              return shared;
+            });
+  }
+}

@@ -1,0 +1,127 @@
+// Questions that teach the model, and for administrators its strictness and what it has learned.
+
+import { call, get, user } from "./api.js";
+import { save } from "./csv.js";
+import { fill, form, h, refresh } from "./dom.js";
+import { filing } from "./filing.js";
+import { count, number } from "./format.js";
+import { card, field, heading, notice } from "./parts.js";
+
+const QUESTIONS = 20;
+const KEY = "coref.answers";
+
+/** By question. A question's id says nothing of its mentions, so the browser may keep them. */
+function answers() {
+  return JSON.parse(localStorage.getItem(KEY)) ?? {};
+}
+
+function listedAnswers() {
+  return Object.entries(answers()).map(([question, same]) => ({ question, same }));
+}
+
+export async function tuning() {
+  const [state, { questions, epoch }] = await Promise.all([get("tuning"), get("questions", { limit: QUESTIONS })]);
+  const status = h("p", {}, describe(state));
+  const tally = h("p");
+  const showTally = () => fill(tally, `This browser holds ${count(listedAnswers().length, "answer")}. About 300 are enough.`);
+  showTally();
+  const content = [
+    heading(
+      "Teach the model",
+      "These close calls are drawn at random. Your answers decide nothing about them: they show the model how to weigh evidence.",
+      h("button", { onclick: refresh }, "Draw more"),
+    ),
+    h(
+      "div",
+      { class: "columns" },
+      card(
+        "Are these the same?",
+        questions.length
+          ? h("ol", { class: "rows", onchange: showTally }, questions.map(question))
+          : h("p", { class: "muted" }, "This draw found no close call."),
+      ),
+      h("div", { class: "stack" }, card("Your answers", tally, answerButtons()), card("The model", status, user().rights.includes("admin") && controls(status))),
+    ),
+  ];
+  return { title: "Teach the model", epoch, content };
+}
+
+function question({ id, first, second }) {
+  const side = (mentions) => h("div", { class: "stack" }, mentions.map((mention) => filing(mention)));
+  function choice(caption, same) {
+    const onchange = () => localStorage.setItem(KEY, JSON.stringify({ ...answers(), [id]: same }));
+    return h("label", { class: "check" }, h("input", { type: "radio", name: id, checked: answers()[id] === same, onchange }), caption);
+  }
+  return h(
+    "li",
+    {},
+    h("div", { class: "columns even" }, side(first), side(second)),
+    h("div", { class: "actions" }, choice("Same", true), choice("Different", false), choice("Cannot tell", undefined)),
+  );
+}
+
+function answerButtons() {
+  function download() {
+    const rows = listedAnswers().map(({ question, same }) => `${same ? "yes" : "no"},${question}\n`);
+    save(["same,question\n", ...rows], "answers.csv");
+  }
+  function discard() {
+    if (!confirm("Discard the answers that this browser holds?")) return;
+    localStorage.removeItem(KEY);
+    refresh();
+  }
+  return h("div", { class: "actions" }, h("button", { onclick: download }, "Download"), h("button", { onclick: discard }, "Discard"));
+}
+
+function describe({ in_force: inForce, wanted }) {
+  const words = ({ strictness, learned }) =>
+    `strictness ${number(strictness)}, and ${learned ? "weights" : "nothing"} learned from answers.`;
+  const waits = JSON.stringify(wanted) !== JSON.stringify(inForce);
+  return `In force: ${words(inForce)}${waits ? ` After the next refit, which begins by itself: ${words(wanted)}` : ""}`;
+}
+
+function controls(status) {
+  const outcome = h("div");
+  const failed = (problem) => fill(outcome, notice("danger", problem.message));
+  async function change(body) {
+    if (!confirm("Every entity will be scored and reviewed again. Go on?")) return;
+    try {
+      await call("POST", "tuning", { body });
+      fill(outcome, notice("good", "Saved."));
+      fill(status, describe(await get("tuning")));
+    } catch (problem) {
+      failed(problem);
+    }
+  }
+  function preview() {
+    const body = { answers: listedAnswers() };
+    const apply = h("button", { class: "primary", onclick: () => change(body) }, "Learn from these answers alone");
+    call("POST", "tuning", { body, query: { preview: true } }).then(
+      ({ effect }) => fill(outcome, notice("plain", describeEffect(effect)), effect.answers > 0 && apply),
+      failed,
+    );
+  }
+  return [
+    form(
+      { class: "narrow" },
+      ({ strictness }) => change({ strictness: Number(strictness) }),
+      field("Strictness", { name: "strictness", type: "number", min: -4, max: 8, step: "any", required: true }),
+      h("button", {}, "Set"),
+    ),
+    h("p", { class: "muted small" }, "From −4 to 8. More gives fewer false merges, and misses more true ones."),
+    h(
+      "div",
+      { class: "actions" },
+      h("button", { onclick: preview }, "See the effect of your answers"),
+      h("button", { onclick: () => change({ answers: [] }) }, "Undo what it has learned"),
+    ),
+    outcome,
+  ];
+}
+
+function describeEffect({ answers: all, before, after }) {
+  return (
+    `Of ${count(all, "answer")}, the model gets ${before.wrong} wrong without learning from them, and ${after.wrong} with. ` +
+    `Its confidence is off by ${before.calibration_error} without, and by ${after.calibration_error} with.`
+  );
+}
