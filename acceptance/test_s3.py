@@ -1,4 +1,4 @@
-"""`coref ingest s3://...`, from a real server."""
+"""Commands that read from S3 and write to it, with a real server."""
 
 import gzip
 import http.client
@@ -15,6 +15,7 @@ import pytest
 from coref import Client
 from feeding import entries, ids_of, person
 from object_store import WEED, object_store
+from pyarrow import fs
 from running import Service, coref
 
 pytestmark = pytest.mark.skipif(not WEED.exists(), reason="acceptance/install needs micromamba to install SeaweedFS")
@@ -98,3 +99,37 @@ def test_what_cannot_be_read_is_named(store, service: Service):
     assert "s3://filings/typo: no such object" in service.run("ingest", "s3://filings/typo", expect=2).stderr
     refused = coref("ingest", "s3://filings/", "--url", service.url, expect=1, AWS_SECRET_ACCESS_KEY="wrong")
     assert "signature" in refused.stderr
+
+
+def test_each_command_writes_its_result_to_s3(store, service: Service, client: Client, tmp_path: Path):
+    coref("generate", "--mentions", 300, "--out", "s3://filings/made")
+    report = ("--report", "s3://filings/out/report.json")
+    coref("resolve", "s3://filings/made/base.ndjson", "--out", "s3://filings/out/entities.parquet", *report)
+    (tmp_path / "list.ndjson").write_text(person("listed"))
+    service.run("match", tmp_path / "list.ndjson", "--out", "s3://filings/out/hits.ndjson")
+    epoch = client.snapshot().epoch
+    service.run("export", "--epoch", epoch, "--out", "s3://filings/out/backup")
+    service.run("export", "--epoch", epoch, "--from", 0, "--out", "s3://filings/out/changes.parquet/")
+
+    for file in store.get_file_info(fs.FileSelector("filings/out", recursive=True)):
+        if file.is_file:
+            (tmp_path / file.path).parent.mkdir(parents=True, exist_ok=True)
+            (tmp_path / file.path).write_bytes(store.open_input_stream(file.path).read())
+    out = tmp_path / "filings/out"
+    coref("verify", out / "backup")
+    assert pq.read_table(out / "changes.parquet").num_rows == client.snapshot(epoch).mentions
+    made = store.open_input_stream("filings/made/base.ndjson").read()
+    assert pq.read_table(out / "entities.parquet").num_rows == made.count(b"\n")
+    assert "listed" in (out / "hits.ndjson").read_text() and "score" in (out / "report.json").read_text()
+    assert "new prefix" in service.run("export", "--out", "s3://filings/out/backup", expect=2).stderr
+    assert "s3://nowhere/" in service.run("export", "--out", "s3://nowhere/all.parquet", expect=1).stderr
+    same = "s3://filings/made/base.ndjson"
+    assert "also an input" in coref("resolve", same, "--out", same, expect=2).stderr
+
+
+def test_a_large_result_is_uploaded_in_parts(store, tmp_path: Path):
+    for out in "s3://filings/large-result", tmp_path:
+        coref("generate", "--mentions", 80_000, "--out", out)
+    expected = (tmp_path / "base.ndjson").read_bytes()
+    assert len(expected) > 16 << 20
+    assert store.open_input_stream("filings/large-result/base.ndjson").read() == expected

@@ -7,6 +7,7 @@ from .analysis import Filings, Hits, Link, Links, Profile, Value
 from .batch import resolve
 from .client import Client
 from .errors import BadInput, Conflict, CorefError, Erased, Expired, Forked, NotFound, Refused, Unavailable
+from .following import History, MentionChange, MentionChanges, Stay, Watched, Watchlist
 from .inputs import File
 from .records import (
     Alternative,
@@ -43,11 +44,14 @@ __all__ = [
     "File",
     "Filings",
     "Forked",
+    "History",
     "Hits",
     "Link",
     "Links",
     "Match",
     "Mention",
+    "MentionChange",
+    "MentionChanges",
     "NotFound",
     "Profile",
     "Question",
@@ -56,11 +60,14 @@ __all__ = [
     "Resolved",
     "Screened",
     "Snapshot",
+    "Stay",
     "Suggestion",
     "Token",
     "Tuning",
     "Unavailable",
     "User",
     "Value",
+    "Watched",
+    "Watchlist",
     "resolve",
 ]

@@ -7,8 +7,9 @@ from typing import Literal
 from .analysis import Analysis
 from .errors import Conflict, Refused
 from .feed import Feed
+from .following import Following, Moment, moment
 from .inputs import Input, Table, lines_of
-from .reading import segment
+from .reading import segment, streams_for
 from .records import (
     AuditEntry,
     Caller,
@@ -29,12 +30,8 @@ from .review import Review
 from .screening import Screening
 from .transport import Answer, Transport
 
-# A stream that breaks is fetched again from its start, so none should be long.
-_MENTIONS_A_STREAM = 250_000
-_MOST_STREAMS = 65536
 
-
-class Client(Analysis, Review, Screening):
+class Client(Analysis, Following, Review, Screening):
     """A running service. Threads may share one.
 
     `url` is one node or several, and defaults to COREF_URL or http://127.0.0.1:7700; `token` to COREF_TOKEN.
@@ -123,7 +120,7 @@ class Client(Analysis, Review, Screening):
     def assignments(self, epoch: int | None = None) -> Iterator[tuple[str, str]]:
         """Each mention's id with its entity's, from one snapshot: by default the newest."""
         snapshot = self.snapshot(epoch)
-        parts = min(1 + snapshot.mentions // _MENTIONS_A_STREAM, _MOST_STREAMS)
+        parts = streams_for(snapshot.mentions)
         path = f"/v1/snapshots/{snapshot.epoch}/assignments"
         for part in range(parts):
             for line in self._transport.send("GET", path, {"part": part, "parts": parts}).body.splitlines():
@@ -163,12 +160,12 @@ class Client(Analysis, Review, Screening):
         items = self._items("/v1/decisions", "decisions", mention=mention, status=status)
         return (parse(Decision, item) for item in items)
 
-    def changes(self, after: int, up_to: int | None = None, *, history: str | None = None) -> Iterator[Change]:
+    def changes(self, after: Moment, up_to: int | None = None, *, history: str | None = None) -> Iterator[Change]:
         """The entities that were created, merged, split and erased between two epochs, and the erased mentions.
 
         `history` is that of the snapshot `after`. Raises `Forked` if the changes do not lead on from that snapshot.
         """
-        items = self._items("/v1/changes", "changes", **{"from": after, "to": up_to, "history": history})
+        items = self._items("/v1/changes", "changes", **{"from": moment(after), "to": up_to, "history": history})
         return (parse(Change, item) for item in items)
 
     def me(self) -> Caller:

@@ -7,6 +7,8 @@ from .records import Json
 from .transport import Transport
 
 _PAGE = 1000
+_MENTIONS_A_STREAM = 250_000
+_MOST_STREAMS = 65536
 
 
 class Reader:
@@ -26,6 +28,11 @@ class Reader:
             end = end or page.get("end")  # Of the audit trail, which may grow faster than it is read.
             if not (cursor := page["next"]) or (end and int(cursor) >= end):
                 return
+
+
+def streams_for(mentions: int) -> int:
+    """A stream that breaks is fetched again from its start, so none should be long."""
+    return min(1 + mentions // _MENTIONS_A_STREAM, _MOST_STREAMS)
 
 
 def segment(id: str) -> str:

@@ -6,11 +6,12 @@ const PATIENCE_MILLIS = 20_000;
 
 /** A request that failed. The status is 0 if there was no answer. */
 export class Problem extends Error {
-  constructor(status, detail, epoch, erased) {
+  constructor(status, detail, epoch, erased, earliest) {
     super(detail);
     this.status = status;
     this.epoch = epoch;
     this.erased = erased;
+    this.earliest = earliest;
   }
 }
 
@@ -123,7 +124,7 @@ async function send(method, resource, { query = {}, body, token = user()?.token 
     const status = response?.ok === false ? response.status : 0;
     throw new Problem(status, status === 401 ? "Your session has ended; reload the page." : "The service did not answer.");
   }
-  if (!response.ok) throw new Problem(response.status, answer.detail, answer.epoch, answer.erased);
+  if (!response.ok) throw new Problem(response.status, answer.detail, answer.epoch, answer.erased, answer.earliest);
   return answer;
 }
 

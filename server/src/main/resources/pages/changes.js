@@ -1,49 +1,92 @@
-// The entities that were created, merged, split and erased between two epochs.
+// The entities that were created, merged, split and erased between two times.
 
-import { find, firstFilled, get, path } from "./api.js";
+import { find, firstFilled, path } from "./api.js";
 import { form, go, h } from "./dom.js";
-import { count, label, number } from "./format.js";
-import { badge, card, code, empty, entityLink, field, heading, pager, table, tabs } from "./parts.js";
+import { count, label, number, signed } from "./format.js";
+import { badge, card, code, empty, entityLink, field, heading, notice, pager, table, tabs } from "./parts.js";
 
 const PAGE = 20;
 const PARTS_SHOWN = 3;
+const DAY_MILLIS = 86_400_000;
 const TONES = { created: "good", merged: "accent", split: "warning", erased: "danger", mention_erased: "danger" };
+const TIME = new Intl.DateTimeFormat("en-GB", { dateStyle: "medium", timeStyle: "short" });
 
+/** `from` and `to` are epochs or times. */
 export async function changes(given) {
-  const from = given.from ?? Math.max(0, (given.to ?? (await get("backlog")).epoch) - 1);
-  const { to, kind, cursor } = given;
-  const page = await firstFilled("changes", { from, to, kind, cursor, limit: PAGE }, "changes");
-  const parameters = { ...given, from: page.from, to: page.to };
-  const choices = [["", "All"], ...Object.keys(TONES).map((name) => [name, label(name)])];
+  const { kind, cursor } = given;
+  const wanted = given.from ?? new Date(Date.now() - DAY_MILLIS).toISOString();
+  const { from, page } = await read(wanted, { to: given.to, kind, cursor, limit: PAGE });
+  // The other tabs and pages are of the same range, however many epochs come meanwhile.
+  const parameters = { ...given, from, to: given.to ?? page.to };
+  const [start, end] = [from, parameters.to].map((bound) => (isEpoch(bound) ? page.times[bound] : bound));
+  const since = start ? TIME.format(new Date(start)) : `epoch ${number(page.from)}`;
   const content = [
     heading(
-      "Changes",
+      `Changes since ${given.from === undefined && from === wanted ? "yesterday" : since}`,
       "What new filings and decisions did to the entities. One that only gained mentions is not listed.",
     ),
-    h("div", { class: "toolbar" }, tabs("changes", parameters, "kind", choices), rangeForm(parameters)),
+    from !== wanted && notice("warning", `Dates are kept only from ${since} on, so the list begins there.`),
+    h("div", { class: "toolbar" }, tabs("changes", parameters, "kind", choices(page.totals))),
+    h("div", { class: "toolbar" }, summary(page, since, end), rangeForm(start, !isEpoch(parameters.to) && end, kind)),
     page.changes.length
-      ? card(null, await changeTable(page.changes), pager("changes", parameters, page.changes.length, page.next))
-      : empty(nothingWas(kind), "Try an earlier epoch to begin after."),
+      ? card(null, await changeTable(page), pager("changes", parameters, page.changes.length, page.next, total(page.totals, kind)))
+      : empty(nothingWas(kind), "Try an earlier date."),
   ];
   return { title: "Changes", epoch: page.epoch, content };
+}
+
+/** A time that is too long ago gives way to the oldest epoch whose time is kept. */
+async function read(from, query) {
+  try {
+    return { from, page: await firstFilled("changes", { ...query, from }, "changes") };
+  } catch (problem) {
+    if (problem.earliest === undefined || isEpoch(from)) throw problem;
+    return read(problem.earliest, query);
+  }
+}
+
+function isEpoch(bound) {
+  return /^\d+$/.test(bound);
+}
+
+function total(totals, kind) {
+  return totals && (kind ? totals[kind] : Object.keys(TONES).reduce((sum, name) => sum + totals[name], 0));
+}
+
+function choices(totals) {
+  const caption = (kind) => (kind ? label(kind) : "All") + (totals ? ` (${number(total(totals, kind))})` : "");
+  return ["", ...Object.keys(TONES)].map((kind) => [kind, caption(kind)]);
+}
+
+function summary({ to, totals }, since, end) {
+  const last = `epoch ${number(to)}${end ? `, ${TIME.format(new Date(end))}` : ""}`;
+  return h("p", { class: "muted" }, `From ${since} up to ${last}.`, totals && ` Mentions: ${signed(totals.mentions)}.`);
 }
 
 function nothingWas(kind = "created, merged or split") {
   return kind === "mention_erased" ? "No mention was erased" : `No entity was ${kind}`;
 }
 
-function rangeForm({ from, to, kind }) {
+function rangeForm(start, end, kind) {
+  const instant = (local) => (local ? new Date(local).toISOString() : null);
   return form(
     { class: "narrow" },
-    (fields) => go("changes", { ...fields, kind }),
-    field("After epoch", { name: "from", type: "number", min: 0, value: from, required: true }),
-    field("up to", { name: "to", type: "number", min: 0, value: to }),
+    ({ from, to }) => go("changes", { from: instant(from), to: instant(to), kind }),
+    field("From", { name: "from", type: "datetime-local", value: localTime(start), required: true }),
+    field("up to", { name: "to", type: "datetime-local", value: localTime(end) }),
     h("button", {}, "Show"),
   );
 }
 
+/** As an input shows it: in the browser's zone, to the minute. */
+function localTime(time) {
+  if (!time) return "";
+  const date = new Date(time);
+  return new Date(date - date.getTimezoneOffset() * 60_000).toISOString().slice(0, 16);
+}
+
 /** The feed has only ids. Names are as of now, so a retired id has none. */
-async function changeTable(list) {
+async function changeTable({ changes: list, times }) {
   const ids = [
     ...new Set(list.flatMap(({ entity, into }) => [entity, ...into.slice(0, PARTS_SHOWN).map((part) => part.entity)])),
   ];
@@ -60,7 +103,8 @@ async function changeTable(list) {
       into.length > PARTS_SHOWN && h("small", {}, `and ${count(into.length - PARTS_SHOWN, "other")}`),
     ],
     number(mentions),
+    times[epoch] ? h("time", { datetime: times[epoch] }, TIME.format(new Date(times[epoch]))) : "–",
     number(epoch),
   ];
-  return table(["Change", "Entity", "Mentions went to", "#Mentions", "#Epoch"], list.map(row));
+  return table(["Change", "Entity", "Mentions went to", "#Mentions", "When", "#Epoch"], list.map(row));
 }

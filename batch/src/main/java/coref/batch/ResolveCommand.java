@@ -1,8 +1,10 @@
 package coref.batch;
 
+import coref.inference.batch.ObjectStore;
+import coref.batch.output.Destination;
 import coref.batch.labels.QuestionTable;
 import coref.batch.options.ExitCodes;
-import coref.batch.options.LocalPaths;
+import coref.batch.output.LocalPaths;
 import coref.batch.options.ResolveOptions;
 import coref.batch.output.AssignmentFormat;
 import coref.batch.output.AtomicOutputFile;
@@ -69,28 +71,27 @@ public final class ResolveCommand implements Callable<Integer> {
   private List<InputFile> inputs() throws IOException {
     List<InputFile> files = new ArrayList<>();
     for (String name : options.files) {
-      files.addAll(LocalFile.list(localPath(name)));
+      files.addAll(list(name));
     }
-    List<Path> read =
-        new ArrayList<>(files.stream().map(file -> Path.of(file.toString())).toList());
+    List<InputFile> read = new ArrayList<>(files);
     if (options.model != null) {
-      read.add(Path.of(LocalFile.of(localPath(options.model)).path()));
+      read.add(modelFile());
     }
     for (String labels : options.tuning.labels) {
-      read.add(Path.of(LocalFile.of(localPath(labels)).path()));
+      read.add(LocalFile.of(localPath(labels)));
     }
     if (options.questions != null) {
       QuestionTable.requireNew(localPath(options.questions));
     }
-    List<Path> outputs = new ArrayList<>();
+    List<Destination> outputs = new ArrayList<>();
     for (String output : options.outputs()) {
-      outputs.add(localPath(output));
+      outputs.add(Destination.of(reachable(output)));
       if (output.endsWith("/")) {
         throw new BadInputException(
             output + ": only Spark writes a folder; name a file, or add --spark");
       }
     }
-    AtomicOutputFile.check(outputs, read);
+    Destination.check(outputs, read);
     options.input.check(files);
     for (int i = 0; i < files.size(); i++) {
       if (options.input.formatOf(files.get(i)).isPresent()) {
@@ -101,13 +102,33 @@ public final class ResolveCommand implements Callable<Integer> {
     return files;
   }
 
+  private static List<InputFile> list(String name) throws IOException {
+    return ObjectStore.isAddress(name) ? ObjectStore.find().list(name) : List.copyOf(LocalFile.list(Path.of(reachable(name))));
+  }
+
+  private InputFile modelFile() throws IOException {
+    InputFile file = list(options.model).get(0);
+    if (file.inFolder()) {
+      throw new BadInputException(options.model + " is a folder; give --model a file");
+    }
+    return file;
+  }
+
+  /** Labels and questions are files that somebody edits. */
   private static Path localPath(String name) {
     if (LocalPaths.isUrl(name)) {
-      throw new BadInputException(
-          name
-              + " is a URL, and only Spark reads other file systems or writes to them; add --spark, as in --spark 'local[*]'");
+      throw new BadInputException(name + " is a URL; give a file on this machine");
     }
     return Path.of(name);
+  }
+
+  private static String reachable(String name) {
+    if (LocalPaths.isUrl(name) && !ObjectStore.isAddress(name)) {
+      throw new BadInputException(
+          name
+              + " is a URL, and only Spark reads file systems other than s3:// or writes to them; add --spark, as in --spark 'local[*]'");
+    }
+    return name;
   }
 
   private void resolveInThisProcess(List<InputFile> files) throws IOException {
@@ -116,7 +137,7 @@ public final class ResolveCommand implements Callable<Integer> {
     Model model =
         options.model == null
             ? null
-            : ResolveOptions.readModel(LocalFile.of(Path.of(options.model)), change);
+            : ResolveOptions.readModel(modelFile(), change);
     try (InMemoryResolver job =
             new InMemoryResolver(options.shards, options.threads, options.settings(), model);
         ProgressReporter progress = new ProgressReporter(err)) {
@@ -126,12 +147,10 @@ public final class ResolveCommand implements Callable<Integer> {
       ResolutionState resolution = job.resolve(options.input.asSource(files, err::println));
       progress.setActivity("writing");
       if (options.savedModel != null) {
-        AtomicOutputFile.write(
-            Path.of(options.savedModel), out -> out.write(job.model().toBytes()));
+        Destination.of(options.savedModel).write( out -> out.write(job.model().toBytes()));
       }
       if (options.report != null) {
-        AtomicOutputFile.write(
-            Path.of(options.report),
+        Destination.of(options.report).write(
             out -> ResolveReport.write(job, job.conflicts().iterator(), out));
       }
       if (options.questions != null) {
@@ -141,8 +160,7 @@ public final class ResolveCommand implements Callable<Integer> {
       if (options.confidence) {
         job.computeConfidences();
       }
-      AtomicOutputFile.write(
-          Path.of(options.out),
+      Destination.of(options.out).write(
           out -> AssignmentFormat.of(options.out).write(job::forEachRow, options.confidence, out));
       options.summarize(resolution, err);
     }

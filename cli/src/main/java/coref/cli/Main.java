@@ -4,7 +4,7 @@ import coref.batch.ResolveCommand;
 import coref.batch.options.ExitCodes;
 import coref.cli.client.AuditCommand;
 import coref.cli.client.EraseCommand;
-import coref.cli.client.ExportCommand;
+import coref.cli.export.ExportCommand;
 import coref.cli.client.MatchCommand;
 import coref.cli.client.PurgeCommand;
 import coref.cli.client.QuarantineCommand;

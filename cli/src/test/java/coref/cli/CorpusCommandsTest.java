@@ -27,7 +27,7 @@ class CorpusCommandsTest {
 
   @ParameterizedTest
   @CsvSource({
-    "export --out s3://bucket/backup",
+    "export --out gs://bucket/backup",
     "generate --mentions=10 --out gs://bucket/corpus",
     "verify file:/backup",
     "resolve ../docs/officers.csv --out hdfs:///entities.tsv"

@@ -1,5 +1,7 @@
 package coref.batch.options;
 
+import coref.batch.output.Destination;
+import coref.batch.output.LocalPaths;
 import coref.model.mentions.BadInputException;
 import java.io.FileDescriptor;
 import java.io.FileOutputStream;
@@ -17,6 +19,7 @@ public final class ExitCodes {
     return command
         .setExpandAtFiles(false)
         .registerConverter(Path.class, LocalPaths::parse)
+.registerConverter(Destination.class, Destination::of)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, failed, parsed) -> report(failure, failed));
   }

@@ -1,5 +1,6 @@
 package coref.batch.tables;
 
+import java.util.List;
 import coref.batch.formats.TableFormat;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.JsonValues;
@@ -21,7 +22,7 @@ import org.apache.parquet.io.PositionOutputStream;
 import org.apache.parquet.schema.MessageType;
 import org.apache.parquet.schema.MessageTypeParser;
 
-/** Writes mentions with their entities as Parquet. */
+/** Writes mentions with their entities as Parquet. Several threads may add rows. */
 public final class ParquetOutput implements Closeable {
   private static final String ASSIGNMENT =
       "required binary id (STRING); required binary entity (STRING);";
@@ -37,6 +38,29 @@ public final class ParquetOutput implements Closeable {
       required int64 revision;
       optional binary date (STRING);
       """;
+
+  /** A change has only the columns that are new, so all but its id may be null. */
+  private static final String CHANGE =
+      "required binary id (STRING); required binary kind (STRING);"
+          + "optional binary entity (STRING); optional binary was (STRING);"
+          + BODY.replaceAll("(?m)^required", "optional");
+
+  private static final String ENTITY =
+      """
+      required binary entity (STRING);
+      required binary type (STRING);
+      required binary name (STRING);
+      required int64 size;
+      required group names (LIST) { repeated group list { required binary element (STRING); } }
+      required group attrs (MAP) {
+        repeated group key_value { required binary key (STRING); required binary value (STRING); }
+      }
+      required boolean sampled;
+      """;
+
+  /** An entity's best record. Its first name is the one that is used most. */
+  public record EntityRow(
+      String id, Mention.Type type, long size, List<String> names, Map<String, String> attrs, boolean sampled) {}
 
   private final MessageType schema;
   private final ParquetWriter<Group> writer;
@@ -64,9 +88,43 @@ public final class ParquetOutput implements Closeable {
         out, ASSIGNMENT + (withConfidence ? "optional double confidence;" : ""), Map.of());
   }
 
-  /** A table of whole mentions and their entities. Its metadata names the epoch. */
-  public static ParquetOutput ofMentions(OutputStream out, long epoch) throws IOException {
-    return new ParquetOutput(out, ASSIGNMENT + BODY, Map.of("coref.epoch", Long.toString(epoch)));
+  /** A table of whole mentions and their entities. */
+  public static ParquetOutput ofMentions(OutputStream out, Map<String, String> metadata) throws IOException {
+    return new ParquetOutput(out, ASSIGNMENT + BODY, metadata);
+  }
+
+  /** A table of the changes of mentions between two epochs. */
+  public static ParquetOutput ofChanges(OutputStream out, Map<String, String> metadata) throws IOException {
+    return new ParquetOutput(out, CHANGE, metadata);
+  }
+
+  public static ParquetOutput ofEntities(OutputStream out, Map<String, String> metadata) throws IOException {
+    return new ParquetOutput(out, ENTITY, metadata);
+  }
+
+  /** The entities and the mention may be null. */
+  public void addChange(String id, String kind, String entity, String was, Mention mention) {
+    Group row = new SimpleGroup(schema).append("id", id).append("kind", kind);
+    if (entity != null) {
+      row.add("entity", entity);
+    }
+    if (was != null) {
+      row.add("was", was);
+    }
+    write(mention == null ? row : withBody(row, mention));
+  }
+
+  public void add(EntityRow entity) {
+    Group row =
+        new SimpleGroup(schema)
+            .append("entity", entity.id)
+            .append("type", entity.type.label())
+            .append("name", entity.names.get(0))
+            .append("size", entity.size)
+            .append("sampled", entity.sampled);
+    Group names = row.addGroup("names");
+    entity.names.forEach(name -> names.addGroup(0).append("element", name));
+    write(withAttributes(row, entity.attrs));
   }
 
   public void add(String id, String entity, Double confidence) {
@@ -75,8 +133,11 @@ public final class ParquetOutput implements Closeable {
   }
 
   public void add(Mention mention, String entity) {
-    Group row =
-        assignment(mention.id(), entity)
+    write(withBody(assignment(mention.id(), entity), mention));
+  }
+
+  private static Group withBody(Group row, Mention mention) {
+    row
             .append("type", mention.type().label())
             .append("name", mention.name())
             .append("revision", mention.revision());
@@ -89,17 +150,20 @@ public final class ParquetOutput implements Closeable {
     if (mention.extra().containsKey(Mention.DATE)) {
       row.add(Mention.DATE, JsonValues.text(mention.extra().get(Mention.DATE)));
     }
+    return withAttributes(row, MentionAttributes.of(mention));
+  }
+
+  private static Group withAttributes(Group row, Map<String, String> values) {
     Group attrs = row.addGroup("attrs");
-    MentionAttributes.of(mention)
-        .forEach((k, v) -> attrs.addGroup(0).append("key", k).append("value", v));
-    write(row);
+    values.forEach((k, v) -> attrs.addGroup(0).append("key", k).append("value", v));
+    return row;
   }
 
   private Group assignment(String id, String entity) {
     return new SimpleGroup(schema).append("id", id).append("entity", entity);
   }
 
-  private void write(Group row) {
+  private synchronized void write(Group row) {
     try {
       writer.write(row);
     } catch (IOException e) {
@@ -108,7 +172,7 @@ public final class ParquetOutput implements Closeable {
   }
 
   @Override
-  public void close() throws IOException {
+  public synchronized void close() throws IOException {
     writer.close();
   }
 

@@ -130,7 +130,7 @@ final class TableMentionReaderTest {
             new Mention("b", null, COMPANY, "Acme", Map.of(), null));
     Path file = folder.resolve("t.parquet");
     try (OutputStream out = Files.newOutputStream(file);
-        ParquetOutput table = ParquetOutput.ofMentions(out, 1)) {
+        ParquetOutput table = ParquetOutput.ofMentions(out, Map.of())) {
       mentions.forEach(mention -> table.add(mention, "e"));
     }
     ColumnMapping mapping =

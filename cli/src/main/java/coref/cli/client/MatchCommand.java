@@ -1,5 +1,6 @@
 package coref.cli.client;
 
+import coref.batch.output.Destination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.batch.options.InputOptions;
@@ -51,7 +52,7 @@ public final class MatchCommand implements Callable<Integer> {
       paramLabel = "FILE",
       description =
           "Gets a line of NDJSON for each row or, if its name ends in .csv or .tsv, a table.")
-  Path out;
+  Destination out;
 
   @Option(
       names = "--limit",
@@ -71,8 +72,8 @@ public final class MatchCommand implements Callable<Integer> {
     CorefClient client = service.client(TIMEOUT);
     List<InputFile> files = List.of(LocalFile.of(file));
     input.check(files);
-    AtomicOutputFile.check(List.of(out), List.of(file));
-    AtomicOutputFile.writePrivate(out, stream -> screen(files, client, stream));
+    Destination.check(List.of(out), files);
+    out.writePrivate(stream -> screen(files, client, stream));
     spec.commandLine().getErr().println(writer.summary());
     return 0;
   }

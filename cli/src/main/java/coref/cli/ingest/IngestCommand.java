@@ -2,7 +2,7 @@ package coref.cli.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.options.InputOptions;
-import coref.batch.options.LocalPaths;
+import coref.batch.output.LocalPaths;
 import coref.batch.output.AtomicOutputFile;
 import coref.batch.output.ProgressReporter;
 import coref.batch.tables.NamedFile;

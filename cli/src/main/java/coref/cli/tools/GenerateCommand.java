@@ -1,5 +1,6 @@
 package coref.cli.tools;
 
+import coref.batch.output.Destination;
 import coref.model.mentions.BadInputException;
 import coref.tools.corpus.CorpusFolder;
 import coref.tools.corpus.CorpusPart;
@@ -25,7 +26,7 @@ public final class GenerateCommand implements Callable<Integer> {
   @Mixin CorpusSpecOptions recipe;
 
   @Option(names = "--out", required = true, paramLabel = "DIR", description = "The corpus folder.")
-  Path out;
+  Destination out;
 
   @ArgGroup(exclusive = false)
   PartOptions part;
@@ -56,12 +57,14 @@ public final class GenerateCommand implements Callable<Integer> {
     if (threads < 1) {
       throw new BadInputException("--threads is " + threads + "; expected 1 or more");
     }
-    if (Files.exists(out) && !Files.isDirectory(out)) {
-      throw new BadInputException(out + " is a file; give --out a folder");
-    }
     CorpusPart chosen = part == null ? CorpusPart.WHOLE : new CorpusPart(part.index, part.count);
-    new CorpusFolder(new SyntheticCorpus(recipe.recipe()), chosen, threads)
-        .write(out, this::progress);
+    try (Destination.Folder folder = out.openFolder()) {
+      if (Files.exists(folder.path()) && !Files.isDirectory(folder.path())) {
+        throw new BadInputException(out + " is a file; give --out a folder");
+      }
+      new CorpusFolder(new SyntheticCorpus(recipe.recipe()), chosen, threads).write(folder.path(), this::progress);
+      folder.store("truth.tsv");
+    }
     spec.commandLine().getErr().println("wrote " + written + " mentions to " + out);
     return 0;
   }

@@ -1,4 +1,5 @@
 package coref.cli.fuzz;
+import java.util.Map;
 
 import coref.batch.formats.TableFormat;
 import coref.batch.tables.ParquetOutput;
@@ -10,7 +11,7 @@ final class ParquetFuzzTarget implements FuzzTarget {
   @Override
   public List<byte[]> seeds() throws IOException {
     ByteArrayOutputStream file = new ByteArrayOutputStream();
-    try (ParquetOutput table = ParquetOutput.ofMentions(file, 1)) {
+    try (ParquetOutput table = ParquetOutput.ofMentions(file, Map.of())) {
       FuzzSeeds.MENTIONS.forEach(mention -> table.add(mention, "e"));
     }
     return List.of(file.toByteArray());

@@ -36,6 +36,8 @@ public final class S3Store {
           S3Client.builder()
               .httpClientBuilder(UrlConnectionHttpClient.builder())
               .forcePathStyle(otherStore)
+// Some refuse a checksum that comes after a signed body, so it goes into a header.
+.serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(!otherStore))
               // Some stores answer a request for a range with the checksum of the whole object.
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
               .build();
@@ -43,12 +45,18 @@ public final class S3Store {
     return client;
   }
 
-  /** The object at this address, or else all those below it, as the files of a folder. */
-  public static List<InputFile> list(String address) throws IOException {
+  /** Its groups are the bucket and the key. */
+  static Matcher parse(String address) {
     Matcher parts = ADDRESS.matcher(address);
     if (!parts.matches()) {
       throw new BadInputException(address + ": names no bucket; expected s3://BUCKET/KEY");
     }
+    return parts;
+  }
+
+  /** The object at this address, or else all those below it, as the files of a folder. */
+  public static List<InputFile> list(String address) throws IOException {
+    Matcher parts = parse(address);
     String bucket = parts.group(1);
     String key = parts.group(2);
     try {

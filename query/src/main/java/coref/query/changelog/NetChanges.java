@@ -17,11 +17,13 @@ public final class NetChanges implements MentionLog.EntryVisitor {
 
   private final NavigableMap<Long, NetChange> changes = new TreeMap<>();
   private final ShardLookup shard;
+  private final KeyRange entities;
   private final long to;
   private final int most;
   private long covered;
 
-  private NetChanges(ShardLookup shard, long to, int most, long covered) {
+  private NetChanges(ShardLookup shard, KeyRange entities, long to, int most, long covered) {
+ this.entities = entities;
     this.shard = shard;
     this.to = to;
     this.most = most;
@@ -43,9 +45,9 @@ public final class NetChanges implements MentionLog.EntryVisitor {
     }
   }
 
-  /** Finds at most so many mentions. */
-  public static NetChanges of(ShardLookup shard, KeyRange handles, Span span, int most) {
-    NetChanges net = new NetChanges(shard, span.to, most, handles.last());
+  /** Finds at most so many mentions, which are in these entities or were erased from them. */
+  public static NetChanges of(ShardLookup shard, KeyRange handles, KeyRange entities, Span span, int most) {
+    NetChanges net = new NetChanges(shard, entities, span.to, most, handles.last());
     if (span.from == 0) {
       net.addAll(handles);
     } else if (span.from < span.to) {
@@ -63,7 +65,10 @@ public final class NetChanges implements MentionLog.EntryVisitor {
             handles.first(),
             handles.last(),
             (handle, row) -> {
-              add(new NetChange(handle, EntityIds.NONE, Assignment.fromRow(row).entity(), false));
+              long entity = Assignment.fromRow(row).entity();
+if (entities.contains(entity)) {
+add(new NetChange(handle, EntityIds.NONE, entity, false));
+}
               return handle <= covered;
             });
   }
@@ -100,6 +105,7 @@ public final class NetChanges implements MentionLog.EntryVisitor {
     return changes.values().stream()
         .map(this::located)
         .filter(change -> change.was() != change.entity() || change.hasNewBody())
+        .filter(it -> entities.contains(it.entity() == EntityIds.NONE ? it.was() : it.entity()))
         .iterator();
   }
 

@@ -1,5 +1,6 @@
 package coref.query.changes;
 
+import coref.inference.dataflow.KeyRange;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import coref.query.changelog.EpochSummary;
@@ -26,10 +27,10 @@ public record ChangeLogReader(Manifest snapshot, ShardClient client) {
   }
 
   /** The start of a slice of the net changes between two epochs, as NDJSON. */
-  public CompletableFuture<LineChunk> lines(long from, long to, HandleRange slice) {
+  public CompletableFuture<LineChunk> lines(long from, long to, HandleRange slice, KeyRange entities) {
     long shardEnd = client.sharding().lastKey(client.sharding().shardOf(slice.first()));
     NetChanges.Span span = new NetChanges.Span(from, to, snapshot.epoch());
-    return client.query(new ChangeLogQueries.Lines(slice, shardEnd, span));
+    return client.query(new ChangeLogQueries.Lines(slice, shardEnd, entities, span));
   }
 
   /** The entities that the mention has been in, oldest first; or none if the id is unknown. */

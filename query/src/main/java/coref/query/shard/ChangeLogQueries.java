@@ -1,5 +1,6 @@
 package coref.query.shard;
 
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
 import coref.inference.dataflow.KeyRange;
@@ -33,12 +34,13 @@ import java.util.Optional;
 
 /** What a shard can say from the log of changed mentions. */
 public final class ChangeLogQueries {
-  private static final JsonFactory JSON = MentionJson.factoryForAnswers();
+  /** It writes a mention with the bytes that an export has, so that it is short enough to be read. */
+  private static final JsonFactory JSON = JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
 
   private ChangeLogQueries() {}
 
   /** The start of a slice's net changes, on one shard, as NDJSON. It reads only the record. */
-  public record Lines(HandleRange slice, long shardEnd, NetChanges.Span span)
+  public record Lines(HandleRange slice, long shardEnd, KeyRange entities, NetChanges.Span span)
       implements ShardQuery<LineChunk> {
     /** A chunk ends with the line that reaches this, as an export's does. */
     private static final int CHUNK_BYTES = 128 << 10;
@@ -60,19 +62,19 @@ public final class ChangeLogQueries {
 
     @Override
     public void writeTo(ByteWriter out) {
-      span.writeTo(out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd));
+      span.writeTo(out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).fixed64(entities.first()).fixed64(entities.last()));
     }
 
     static Lines readFrom(ByteReader in) {
       return new Lines(
-          new HandleRange(in.fixed64(), in.fixed64()), in.fixed64(), NetChanges.Span.readFrom(in));
+          new HandleRange(in.fixed64(), in.fixed64()), in.fixed64(), new KeyRange(in.fixed64(), in.fixed64()), NetChanges.Span.readFrom(in));
     }
 
     @Override
     public void answer(ShardLookup shard, ByteWriter out) {
       long last = Math.min(Math.min(slice.last(), shardEnd), slice.first() | (CHUNK_KEYS - 1));
       NetChanges net =
-          NetChanges.of(shard, new KeyRange(slice.first(), last), span, CHUNK_MENTIONS);
+          NetChanges.of(shard, new KeyRange(slice.first(), last), entities, span, CHUNK_MENTIONS);
       ByteArrayOutputStream lines = new ByteArrayOutputStream();
       long covered = net.lastWanted();
       try (JsonGenerator json = JSON.createGenerator(lines).setRootValueSeparator(null)) {
@@ -143,7 +145,7 @@ public final class ChangeLogQueries {
 
     @Override
     public void answer(ShardLookup shard, ByteWriter out) {
-      NetChanges.of(shard, EntityLog.handlesOf(prefix), span, EntityLog.MAX_MENTIONS)
+      NetChanges.of(shard, EntityLog.handlesOf(prefix), KeyRange.ALL, span, EntityLog.MAX_MENTIONS)
           .iterator()
           .forEachRemaining(
               change -> {

@@ -1,5 +1,6 @@
 package coref.server.client;
 
+import static java.util.stream.Collectors.counting;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.nio.file.StandardOpenOption.CREATE;
 import static java.nio.file.StandardOpenOption.TRUNCATE_EXISTING;
@@ -373,7 +374,7 @@ public final class CorefClient {
       throws IOException, InterruptedException {
     HttpResponse<byte[]> response = send(path, HttpRequest.newBuilder(), receiver);
     boolean ours =
-        path.startsWith("/v1/snapshots/")
+        path.startsWith("/v1/snapshots/") || path.startsWith("/v1/changes/")
             ? response.headers().firstValue(SnapshotSelector.HEADER).isPresent()
             : !response.headers().firstValue("Content-Type").orElse("").startsWith("text/html");
     if (!ours) {

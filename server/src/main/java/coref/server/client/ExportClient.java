@@ -22,12 +22,8 @@ import java.util.stream.Stream;
 
 /** Copies a snapshot, or a slice of one, into a folder, in place of any earlier export. */
 public final class ExportClient {
-  /** A stream that breaks is fetched again, so none should be long. */
-  private static final long MENTIONS_PER_FILE = 250_000;
-
   private static final int MAX_CONCURRENT_STREAMS = 4;
 
-  private static final String HOLD = "?hold=true";
 
   private final CorefClient client;
   private final Path folder;
@@ -51,18 +47,15 @@ public final class ExportClient {
   public JsonNode write(String epoch, int part, int parts)
       throws IOException, InterruptedException {
     HandleRange.of(part, parts);
-    JsonNode snapshot = client.get("/v1/snapshots/" + CorefClient.encode(epoch) + HOLD, "epoch");
-    Thread holder = new Thread(() -> hold(snapshot.path("epoch").asLong()), "export-lease");
-    holder.setDaemon(true);
-    holder.start();
-    try (ExportReplacement replacement = ExportReplacement.begin(folder)) {
+    try (HeldSnapshot held = new HeldSnapshot(client, epoch); ExportReplacement replacement = ExportReplacement.begin(folder)) {
+ JsonNode snapshot = held.figures();
       Optional<ExportFolder.Header> earlier = earlier();
       if (earlier.isPresent()) {
         requireNoStepBack(
             earlier.get().claim(), epoch.equals("latest") ? snapshot : client.latest());
         requireNoOtherSlice(earlier.get(), snapshot.path("epoch").asLong(), part, parts);
       }
-      download(snapshot, part, parts, replacement.staging());
+      download(held, part, parts, replacement.staging());
       ExportFolder staged = new ExportFolder(replacement.staging());
       if (earlier.filter(it -> it.has(ExportFile.SUPERSEDED)).isPresent()
           && staged.files(ExportFile.SUPERSEDED).isEmpty()) {
@@ -71,28 +64,7 @@ public final class ExportClient {
       requireNoLesserTrail(staged.folder().resolve(ExportFolder.AUDIT_TRAIL));
       staged.complete(snapshot.toString().getBytes(UTF_8), part, parts);
       replacement.commit();
-    } finally {
-      holder.interrupt();
-    }
-    return snapshot;
-  }
-
-  /**
-   * A stream holds its epoch only while the gateway has more to send. This covers the time between
-   * streams, and that of the checks at the end, after which another slice may follow.
-   */
-  private void hold(long epoch) {
-    try {
-      while (true) {
-        Thread.sleep(EpochLeases.RENEWAL_INTERVAL.toMillis());
-        try {
-          client.get("/v1/snapshots/" + epoch + HOLD);
-        } catch (IOException e) {
-          // The downloads meet the same failure, and report it if it matters.
-        }
-      }
-    } catch (InterruptedException exportHasEnded) {
-      Thread.currentThread().interrupt();
+      return snapshot;
     }
   }
 
@@ -149,11 +121,10 @@ public final class ExportClient {
         "%s holds %s. Name a new folder. Nothing was changed.".formatted(folder, held));
   }
 
-  private void download(JsonNode snapshot, int part, int parts, Path into)
+  private void download(HeldSnapshot snapshot, int part, int parts, Path into)
       throws IOException, InterruptedException {
-    String path = "/v1/snapshots/" + snapshot.path("epoch").asLong();
-    long wanted = 1 + snapshot.path("mentions").asLong() / parts / MENTIONS_PER_FILE;
-    int pieces = (int) Math.min(wanted, Sharding.BUCKETS / parts);
+    String path = "/v1/snapshots/" + snapshot.epoch();
+    int pieces = snapshot.streamsPerSlice(parts);
     try (ParallelTasks streams = new ParallelTasks(MAX_CONCURRENT_STREAMS)) {
       streams.start(() -> client.download(path + "/model", into.resolve("model")));
       streams.start(() -> download(path, ExportFile.DECISIONS, part, parts, into));

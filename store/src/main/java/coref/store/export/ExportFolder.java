@@ -36,7 +36,7 @@ import java.util.stream.Stream;
 /** The folder that {@code coref export} writes: one snapshot, or one slice of its mentions. */
 public record ExportFolder(Path folder) {
   public static final String AUDIT_TRAIL = "audit.ndjson";
-  static final String SNAPSHOT = "snapshot.json";
+  public static final String SNAPSHOT = "snapshot.json";
   static final ObjectMapper JSON = new ObjectMapper(MentionJson.factoryForAnswers());
 
   /** A decision's line has every note that was acknowledged, also beyond their limit. */

@@ -20,14 +20,14 @@ import java.util.zip.CRC32C;
 /**
  * Records partitioned into files by a key, so that those with the same key can be read together.
  */
-final class SpillFiles {
+public final class SpillFiles {
   private static final int BUFFERED_BYTES = 8 << 20;
 
   private final IntFunction<Path> files;
   private final ByteWriter[] buffers;
   private final int bufferBytes;
 
-  SpillFiles(int buckets, IntFunction<Path> files) {
+  public SpillFiles(int buckets, IntFunction<Path> files) {
     this.files = files;
     this.buffers = new ByteWriter[buckets];
     this.bufferBytes = Math.min(256 << 10, Math.max(4 << 10, BUFFERED_BYTES / buckets));
@@ -35,7 +35,7 @@ final class SpillFiles {
   }
 
   /** Thread-safe. */
-  void add(long hash, Consumer<ByteWriter> record) {
+  public void add(long hash, Consumer<ByteWriter> record) {
     int bucket = Math.floorMod(hash, buffers.length);
     synchronized (buffers[bucket]) {
       record.accept(buffers[bucket]);
@@ -46,7 +46,7 @@ final class SpillFiles {
   }
 
   /** Afterwards every bucket has its file. */
-  void finish() {
+  public void finish() {
     for (int bucket = 0; bucket < buffers.length; bucket++) {
       flush(bucket);
     }
@@ -68,7 +68,7 @@ final class SpillFiles {
   }
 
   /** Calls {@code reader} once for each record of a bucket's file. It has to read all of it. */
-  static void read(Path file, Consumer<ByteReader> reader) throws IOException {
+  public static void read(Path file, Consumer<ByteReader> reader) throws IOException {
     try (DataInputStream in =
         new DataInputStream(new BufferedInputStream(Files.newInputStream(file)))) {
       for (long left = Files.size(file); left > 0; ) {

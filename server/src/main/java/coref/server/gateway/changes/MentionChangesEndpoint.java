@@ -1,5 +1,6 @@
 package coref.server.gateway.changes;
 
+import coref.inference.dataflow.KeyRange;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
@@ -34,10 +35,13 @@ public record MentionChangesEndpoint(
   public static final String FROM_HEADER = "Coref-From";
   public static final String HISTORY_HEADER = "Coref-History";
 
+  private record Selection(HandleRange mentions, KeyRange entities) {}
+
   private record Past(List<Stay> stays, Map<Long, EpochSummary> summaries, long since) {}
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
-    HandleRange slice = SnapshotEndpoints.slice(request);
+    HandleRange entities = SnapshotEndpoints.slice(request, "entity_part");
+ Selection selection = new Selection(SnapshotEndpoints.slice(request, "part"), new KeyRange(entities.first(), entities.last()));
     EpochOrTime from = EpochOrTime.parse("from", request.parameter("from"));
     snapshots.admitStream(request);
     return epochs.readLatest(
@@ -48,24 +52,24 @@ public record MentionChangesEndpoint(
                         EpochOrTime.end(request, newest),
                         request.parameter("history"),
                         logOf(newest))
-                    .thenCompose(range -> select(request, slice, range, newest))));
+                    .thenCompose(range -> chooseSnapshot(request, selection, range, newest))));
   }
 
   /** The newest snapshot stands in for the range's last for as long as it has all of its bodies. */
-  private CompletableFuture<ApiResponse> select(
-      ApiRequest request, HandleRange slice, EpochRange range, Manifest newest) {
+  private CompletableFuture<ApiResponse> chooseSnapshot(
+      ApiRequest request, Selection selection, EpochRange range, Manifest newest) {
     ChangeLogState log = ChangeLogState.of(newest);
     boolean standsIn =
         range.from() >= Math.max(1, log.since()) && range.to() >= log.lastReplacement();
     if (standsIn || range.to() == newest.epoch()) {
-      return stream(request, slice, range, newest);
+      return stream(request, selection, range, newest);
     }
     return epochs
         .retained(range.to())
         .thenCompose(
             last -> {
               if (last.isPresent()) {
-                return stream(request, slice, range, last.get());
+                return stream(request, selection, range, last.get());
               }
               range.requireLoggedIn(newest);
               throw new ProblemException(
@@ -76,15 +80,14 @@ public record MentionChangesEndpoint(
   }
 
   private CompletableFuture<ApiResponse> stream(
-      ApiRequest request, HandleRange slice, EpochRange range, Manifest snapshot) {
+      ApiRequest request, Selection selection, EpochRange range, Manifest snapshot) {
     range.requireLoggedIn(snapshot);
     ChangeLogReader log = logOf(snapshot);
     return snapshots.stream(
             request,
             snapshot,
-            SnapshotEndpoints.NDJSON,
-            slice,
-            rest -> log.lines(range.from(), range.to(), rest))
+            SnapshotEndpoints.NDJSON, selection.mentions,
+            rest -> log.lines(range.from(), range.to(), rest, selection.entities))
         .thenApply(
             first ->
                 first

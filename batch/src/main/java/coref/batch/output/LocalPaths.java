@@ -1,4 +1,4 @@
-package coref.batch.options;
+package coref.batch.output;
 
 import java.nio.file.Path;
 import java.util.regex.Pattern;

@@ -1,0 +1,97 @@
+package coref.cli.export;
+
+import java.io.OutputStream;
+import java.util.regex.Pattern;
+import coref.batch.output.Destination;
+import java.util.Map;
+import java.io.IOException;
+import java.util.Optional;
+import coref.batch.tables.ParquetOutput;
+import coref.inference.batch.InputFile;
+import coref.model.mentions.BadInputException;
+import coref.server.client.HeldSnapshot;
+import coref.store.ScratchPath;
+import coref.server.client.CorefClient;
+import java.util.List;
+import java.util.regex.Matcher;
+/**
+ * Writes one slice of a snapshot as Parquet.
+ *
+ * @param out a file if it ends in .parquet, and otherwise a folder that all slices may share
+ */
+record TableExport(CorefClient client, HeldSnapshot snapshot, int part, int parts, Destination out) {
+  private static final Pattern PARQUET = Pattern.compile("(?is).*\\.parquet(/*)");
+
+  private interface Opener {
+    ParquetOutput open(OutputStream stream, Map<String, String> metadata) throws IOException;
+  }
+
+  private interface Filler {
+    void fill(ChangeDownload changes, ParquetOutput table) throws IOException;
+  }
+
+  static boolean isAskedFor(Destination out) {
+    return PARQUET.matcher(out.toString()).matches();
+  }
+
+  String history() {
+    return snapshot.figures().path("history").asText();
+  }
+
+  /** The whole snapshot is what has changed since the empty one. */
+  void writeMentions() throws IOException {
+    write(
+        "mentions", 0, history(), ParquetOutput::ofMentions,
+        (changes, table) -> changes.forEachOfMentions(part, parts, it -> table.add(it.mention(), it.entity())));
+  }
+
+  void writeEntities() throws IOException {
+    write(
+        "entities", 0, history(), ParquetOutput::ofEntities,
+        (changes, table) -> EntityTable.write(changes, part, parts, table));
+  }
+
+  void writeChanges(long from, String historyOfFrom) throws IOException {
+    write(
+        "changes-" + from, from, historyOfFrom, ParquetOutput::ofChanges,
+        (changes, table) ->
+            changes.forEachOfMentions(
+                part, parts, it -> table.addChange(it.id(), it.kind(), it.entity(), it.was(), it.mention())));
+  }
+
+  private void write(String kind, long from, String historyOfFrom, Opener opener, Filler filler)
+      throws IOException {
+    Destination file = file(kind + "-" + snapshot.epoch());
+    Destination.check(List.of(file), List.of());
+    Map<String, String> metadata =
+        Map.of("coref.from", "" + from, "coref.epoch", "" + snapshot.epoch(), "coref.history", history());
+    try (ScratchPath scratch = file.scratchFolder()) {
+      file.writePrivate(
+          stream -> {
+            try (ParquetOutput table = opener.open(stream, metadata)) {
+              filler.fill(new ChangeDownload(client, from, historyOfFrom, snapshot, scratch.path()), table);
+            }
+          });
+    }
+  }
+
+  /** A folder is read as one table, so it may hold only the slices of one export. */
+  private Destination file(String export) throws IOException {
+    Matcher parquet = PARQUET.matcher(out.toString());
+    if (parquet.matches() && parquet.group(1).isEmpty()) {
+      return out;
+    }
+    if (out.toString().matches("(?is).*\\.(csv|tsv|(nd)?jsonl?|xlsx|gz|zip)")) {
+      throw new BadInputException("This table is written as Parquet; end --out in .parquet, or name a folder.");
+    }
+    String start = export + "-part-";
+    String end = "-of-" + parts + ".parquet";
+    Optional<String> other =
+        out.createFolder(name -> !InputFile.isHidden(name) && !(name.startsWith(start) && name.endsWith(end)));
+    if (other.isPresent()) {
+      throw new BadInputException(
+          "%s holds %s, which is not of this export. Name a new folder. Nothing was changed.".formatted(out, other.get()));
+    }
+    return out.resolve(start + part + end);
+  }
+}

@@ -1,0 +1,136 @@
+"""The calls of `Client` that say how mentions and entities have changed."""
+
+import json
+from collections.abc import Iterable, Iterator, Mapping
+from dataclasses import dataclass
+from datetime import date, datetime
+
+from .errors import Refused
+from .reading import Reader, segment, streams_for
+from .records import Json, Mention, Snapshot, parse
+
+_ENTITIES_A_REQUEST = 1000
+
+Moment = int | date | str
+"""An epoch; or a time with its zone, or a date in UTC, which stands for the epoch that was the newest then."""
+
+
+@dataclass(frozen=True)
+class MentionChange:
+    """`kind` is added, moved, revised or erased. `mention` is the body, if that is new."""
+
+    id: str
+    kind: str
+    entity: str | None
+    was: str | None
+    mention: Mention | None = None
+
+
+class MentionChanges(Iterator[MentionChange]):
+    """They lead to `snapshot`, from which to ask for the next."""
+
+    def __init__(self, snapshot: Snapshot, changes: Iterator[MentionChange]) -> None:
+        self.snapshot = snapshot
+        self._changes = changes
+
+    def __next__(self) -> MentionChange:
+        return next(self._changes)
+
+
+@dataclass(frozen=True)
+class Watched:
+    """An entity that has changed. `now` is the id that it leads to, or None if all of it was erased.
+
+    `gained` and `lost` are mentions' ids. `gained_from` and `lost_to` count them by the other entity.
+    With `truncated`, there are more than these.
+    """
+
+    id: str
+    now: str | None
+    name: str | None
+    size: int
+    gained: list[str]
+    gained_from: Mapping[str, int]
+    lost: list[str]
+    lost_to: Mapping[str, int]
+    truncated: bool
+
+
+@dataclass(frozen=True)
+class Watchlist:
+    """Ask from `epoch` the next time. `unknown` has the ids that lead to no entity."""
+
+    epoch: int
+    history: str
+    changed: list[Watched]
+    unknown: list[str]
+
+
+@dataclass(frozen=True)
+class Stay:
+    """From this epoch on, a mention was in this entity."""
+
+    epoch: int
+    time: datetime | None
+    entity: str
+
+
+@dataclass(frozen=True)
+class History:
+    """The oldest first. Unless it is `complete`, the mention may be older than the first."""
+
+    stays: list[Stay]
+    complete: bool
+
+
+class Following(Reader):
+    def mention_changes(self, after: Moment | Snapshot, up_to: int | None = None) -> MentionChanges:
+        """One net change for each mention that differs between two snapshots. The second is the newest by default.
+
+        Raises `Expired` if the changes do not lead on from the first. Read a whole snapshot then.
+        """
+        snapshot = parse(Snapshot, self._get(f"/v1/snapshots/{'latest' if up_to is None else up_to}"))
+        query = {"history": snapshot.history, "to": snapshot.epoch} | _start(after)
+        return MentionChanges(snapshot, self._changed_mentions(query, streams_for(snapshot.mentions)))
+
+    def _changed_mentions(self, query: Json, parts: int) -> Iterator[MentionChange]:
+        for part in range(parts):
+            answer = self._transport.send("GET", "/v1/changes/mentions", query | {"part": part, "parts": parts})
+            if "Coref-From" not in answer.headers:
+                raise Refused(f"{answer.url} did not answer as coref does; check the URL.", answer.status, {})
+            yield from (parse(MentionChange, json.loads(line)) for line in answer.body.splitlines())
+
+    def watch(self, entities: Iterable[str], since: Moment | Snapshot | Watchlist) -> Watchlist:
+        """Those of the entities that have gained or lost mentions. `since` may be the last call's result."""
+        ids = [entities] if isinstance(entities, str) else list(dict.fromkeys(entities))
+        answers = []
+        for first in range(0, len(ids) or 1, _ENTITIES_A_REQUEST):
+            body = json.dumps(_start(since) | {"entities": ids[first : first + _ENTITIES_A_REQUEST]})
+            answers.append(self._transport.send("POST", "/v1/changes", body=body.encode()).confirm("unknown"))
+        # A later request may have read a later epoch. Going on from the first repeats a change, and misses none.
+        return Watchlist(
+            answers[0]["epoch"],
+            answers[0]["history"],
+            [_watched(entity) for answer in answers for entity in answer["entities"]],
+            [id for answer in answers for id in answer["unknown"]],
+        )
+
+    def history(self, mention: str) -> History:
+        """The entities that the mention has been in, for at least the last 30 days."""
+        answer = self._get(f"/v1/mentions/{segment(mention)}/history")
+        return History([parse(Stay, stay) for stay in answer["history"]], answer["complete"])
+
+
+def moment(given: Moment) -> str:
+    return given.isoformat() if isinstance(given, date) else str(given)
+
+
+def _start(given: Moment | Snapshot | Watchlist) -> Json:
+    if isinstance(given, Snapshot | Watchlist):
+        return {"from": given.epoch, "history": given.history}
+    return {"from": moment(given)}
+
+
+def _watched(entity: Json) -> Watched:
+    shares = {key: {it["entity"]: it["mentions"] for it in entity[key]} for key in ("gained_from", "lost_to")}
+    return parse(Watched, entity | shares)

@@ -1,0 +1,92 @@
+package coref.feeds.s3;
+
+import software.amazon.awssdk.services.s3.S3Client;
+import java.io.InputStream;
+import java.util.ArrayList;
+import software.amazon.awssdk.core.exception.SdkException;
+import java.io.IOException;
+import java.util.Optional;
+import coref.inference.batch.InputFile;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.List;
+import java.util.regex.Matcher;
+import coref.inference.batch.ObjectStore;
+import java.util.function.Predicate;import software.amazon.awssdk.services.s3.model.UploadPartResponse;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
+
+import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.model.CompletedPart;
+/** The inputs and results of commands, in S3. */
+public final class S3Objects implements ObjectStore {
+  /** One request may bring 5 GB at most, and is sent again whole if it fails. */
+  private static final long MIN_PART_BYTES = 16 << 20;
+
+  private static final int MAX_PARTS = 10_000;
+
+  @Override
+  public List<InputFile> list(String address) throws IOException {
+    return S3Store.list(address);
+  }
+
+  @Override
+  public Optional<String> firstBelow(String folder, Predicate<String> test) throws IOException {
+    Matcher parts = S3Store.parse(folder.endsWith("/") ? folder : folder + "/");
+    String prefix = parts.group(2);
+    try {
+      return S3Store.client()
+          .listObjectsV2Paginator(list -> list.bucket(parts.group(1)).prefix(prefix))
+          .contents()
+          .stream()
+          .map(object -> object.key().substring(prefix.length()))
+          // A console makes an object with the name of an empty folder.
+          .filter(name -> !name.isEmpty() && test.test(name))
+          .findFirst();
+    } catch (SdkException e) {
+      throw new IOException(folder + ": " + e.getMessage(), e);
+    }
+  }
+
+  @Override
+  public void upload(Path file, String address) throws IOException {
+    Matcher parts = S3Store.parse(address);
+    String bucket = parts.group(1);
+    String key = parts.group(2);
+    try {
+      if (Files.size(file) <= MIN_PART_BYTES) {
+        S3Store.client().putObject(put -> put.bucket(bucket).key(key), file);
+      } else {
+        uploadInParts(file, bucket, key);
+      }
+    } catch (SdkException e) {
+      throw new IOException(address + ": " + e.getMessage(), e);
+    }
+  }
+
+  private static void uploadInParts(Path file, String bucket, String key) throws IOException {
+    S3Client s3 = S3Store.client();
+    int partBytes = Math.toIntExact(Math.max(MIN_PART_BYTES, Files.size(file) / MAX_PARTS + 1));
+    String upload =
+        s3.createMultipartUpload(it -> it.bucket(bucket).key(key).checksumAlgorithm(ChecksumAlgorithm.CRC32)).uploadId();
+    try (InputStream in = Files.newInputStream(file)) {
+      List<CompletedPart> sent = new ArrayList<>();
+      for (byte[] bytes; (bytes = in.readNBytes(partBytes)).length > 0; ) {
+        int number = sent.size() + 1;
+        UploadPartResponse stored =
+            s3.uploadPart(
+                it -> it.bucket(bucket).key(key).uploadId(upload).partNumber(number).checksumAlgorithm(ChecksumAlgorithm.CRC32),
+                RequestBody.fromBytes(bytes));
+        sent.add(CompletedPart.builder().partNumber(number).eTag(stored.eTag()).checksumCRC32(stored.checksumCRC32()).build());
+      }
+      s3.completeMultipartUpload(
+          it -> it.bucket(bucket).key(key).uploadId(upload).multipartUpload(all -> all.parts(sent)));
+    } catch (IOException | SdkException e) {
+      try {
+        s3.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(upload));
+      } catch (SdkException notAborted) {
+        e.addSuppressed(notAborted);
+      }
+      throw e;
+    }
+  }
+}
