@@ -178,7 +178,7 @@ def test_an_export_to_a_table_that_is_told_to_stop_leaves_nothing(tmp_path: Path
 
     class Stalling(BaseHTTPRequestHandler):
         def do_GET(self) -> None:
-            if self.path.endswith("/latest"):
+            if self.path.startswith("/v1/snapshots/latest"):
                 self.send_response(200)
                 self.end_headers()
                 self.wfile.write(b'{"epoch": 1, "mentions": 1}')

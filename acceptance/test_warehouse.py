@@ -1,6 +1,5 @@
 """A warehouse follows the service by its changes, with the MERGE that docs/changes.md shows."""
 
-import json
 import re
 import urllib.request
 from collections import Counter

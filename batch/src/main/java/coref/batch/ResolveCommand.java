@@ -1,13 +1,12 @@
 package coref.batch;
 
-import coref.inference.batch.ObjectStore;
-import coref.batch.output.Destination;
 import coref.batch.labels.QuestionTable;
 import coref.batch.options.ExitCodes;
-import coref.batch.output.LocalPaths;
 import coref.batch.options.ResolveOptions;
 import coref.batch.output.AssignmentFormat;
 import coref.batch.output.AtomicOutputFile;
+import coref.batch.output.Destination;
+import coref.batch.output.LocalPaths;
 import coref.batch.output.ProgressReporter;
 import coref.batch.output.ResolveReport;
 import coref.batch.spark.SparkSubmit;
@@ -16,6 +15,7 @@ import coref.inference.batch.BatchQuestions;
 import coref.inference.batch.InMemoryResolver;
 import coref.inference.batch.InputFile;
 import coref.inference.batch.LocalFile;
+import coref.inference.batch.ObjectStore;
 import coref.inference.schema.ResolutionState;
 import coref.model.Model;
 import coref.model.mentions.BadInputException;
@@ -103,7 +103,9 @@ public final class ResolveCommand implements Callable<Integer> {
   }
 
   private static List<InputFile> list(String name) throws IOException {
-    return ObjectStore.isAddress(name) ? ObjectStore.find().list(name) : List.copyOf(LocalFile.list(Path.of(reachable(name))));
+    return ObjectStore.isAddress(name)
+        ? ObjectStore.find().list(name)
+        : List.copyOf(LocalFile.list(Path.of(reachable(name))));
   }
 
   private InputFile modelFile() throws IOException {
@@ -134,10 +136,7 @@ public final class ResolveCommand implements Callable<Integer> {
   private void resolveInThisProcess(List<InputFile> files) throws IOException {
     PrintWriter err = spec.commandLine().getErr();
     TuningChange change = options.readTuning(name -> LocalFile.of(Path.of(name)), err);
-    Model model =
-        options.model == null
-            ? null
-            : ResolveOptions.readModel(modelFile(), change);
+    Model model = options.model == null ? null : ResolveOptions.readModel(modelFile(), change);
     try (InMemoryResolver job =
             new InMemoryResolver(options.shards, options.threads, options.settings(), model);
         ProgressReporter progress = new ProgressReporter(err)) {
@@ -147,11 +146,11 @@ public final class ResolveCommand implements Callable<Integer> {
       ResolutionState resolution = job.resolve(options.input.asSource(files, err::println));
       progress.setActivity("writing");
       if (options.savedModel != null) {
-        Destination.of(options.savedModel).write( out -> out.write(job.model().toBytes()));
+        Destination.of(options.savedModel).write(out -> out.write(job.model().toBytes()));
       }
       if (options.report != null) {
-        Destination.of(options.report).write(
-            out -> ResolveReport.write(job, job.conflicts().iterator(), out));
+        Destination.of(options.report)
+            .write(out -> ResolveReport.write(job, job.conflicts().iterator(), out));
       }
       if (options.questions != null) {
         var drawn = new BatchQuestions(job).draw(QuestionTable.USUAL_ROWS, options.seed);
@@ -160,8 +159,10 @@ public final class ResolveCommand implements Callable<Integer> {
       if (options.confidence) {
         job.computeConfidences();
       }
-      Destination.of(options.out).write(
-          out -> AssignmentFormat.of(options.out).write(job::forEachRow, options.confidence, out));
+      Destination.of(options.out)
+          .write(
+              out ->
+                  AssignmentFormat.of(options.out).write(job::forEachRow, options.confidence, out));
       options.summarize(resolution, err);
     }
   }

@@ -39,9 +39,9 @@ import coref.query.changelog.TrimChangeLogStage;
 import coref.query.index.PassPosition;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
+import coref.store.changelog.ChangeLogState;
 import coref.store.compaction.Compactor;
 import coref.store.log.Cut;
-import coref.store.snapshot.ChangeLogState;
 import coref.store.snapshot.EpochReport;
 import coref.store.snapshot.EpochReport.StageReport;
 import coref.store.snapshot.IdleSearchProgress;
@@ -246,15 +246,18 @@ final class BuildAttempt implements PassPlanner.PassRunner {
             totals.sums(),
             built.report().rounds());
     long now = System.currentTimeMillis();
+    long epoch = base.epoch() + 1;
+    ChangeLogState changeLog =
+        base.changeLog().after(epoch, totals, base.provenance().replacesRecord(epoch), now);
     return new Manifest(
-        base.epoch() + 1,
+        epoch,
         now,
         cut,
         built.resolution(),
         refitRequests,
         built.stacks(),
         report,
-        base.provenance().upgraded().with(ChangeLogState.after(base, totals, now)));
+        base.provenance().upgraded().with(changeLog));
   }
 
   @Override

@@ -19,7 +19,7 @@ public final class ExitCodes {
     return command
         .setExpandAtFiles(false)
         .registerConverter(Path.class, LocalPaths::parse)
-.registerConverter(Destination.class, Destination::of)
+        .registerConverter(Destination.class, Destination::of)
         .setCaseInsensitiveEnumValuesAllowed(true)
         .setExecutionExceptionHandler((failure, failed, parsed) -> report(failure, failed));
   }

@@ -1,21 +1,23 @@
 package coref.batch.output;
 
-import java.util.HashSet;
-import coref.store.DurableFiles;
-import java.io.IOException;
-import java.util.Optional;
-import java.io.Closeable;
-import coref.model.mentions.BadInputException;
+import static java.util.stream.Collectors.toCollection;
+
 import coref.inference.batch.InputFile;
-import java.util.Set;
-import java.util.Comparator;
+import coref.inference.batch.ObjectStore;
+import coref.model.mentions.BadInputException;
+import coref.store.DurableFiles;
+import coref.store.ScratchPath;
+import java.io.Closeable;
+import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import coref.store.ScratchPath;
-import java.util.stream.Stream;
+import java.util.Comparator;
+import java.util.HashSet;
 import java.util.List;
-import coref.inference.batch.ObjectStore;
-import java.util.function.Predicate;import static java.util.stream.Collectors.toCollection;
+import java.util.Optional;
+import java.util.Set;
+import java.util.function.Predicate;
+import java.util.stream.Stream;
 
 /**
  * Where a command's result goes: a path on this machine, or an address in S3. What goes to S3 is
@@ -43,7 +45,8 @@ public final class Destination {
 
   /** Finds out before the work, not after it, that a file cannot or must not be written. */
   public static void check(List<Destination> files, List<InputFile> inputs) throws IOException {
-    Set<String> taken = inputs.stream().map(InputFile::toString).collect(toCollection(HashSet::new));
+    Set<String> taken =
+        inputs.stream().map(InputFile::toString).collect(toCollection(HashSet::new));
     AtomicOutputFile.check(
         files.stream().filter(file -> file.store == null).map(Destination::path).toList(),
         taken.stream().filter(input -> !ObjectStore.isAddress(input)).map(Path::of).toList());
@@ -55,7 +58,8 @@ public final class Destination {
         throw new BadInputException(file + ": names no object; expected s3://BUCKET/KEY");
       }
       if (!taken.add(file.name)) {
-        throw new BadInputException(file + ": is also an input or another output; name another object");
+        throw new BadInputException(
+            file + ": is also an input or another output; name another object");
       }
       var unused = file.store.firstBelow(file.name, any -> true);
     }
@@ -63,7 +67,8 @@ public final class Destination {
 
   /** The file of that name in this folder. */
   public Destination resolve(String file) {
-    return new Destination(name.isEmpty() || name.endsWith("/") ? name + file : name + "/" + file, store);
+    return new Destination(
+        name.isEmpty() || name.endsWith("/") ? name + file : name + "/" + file, store);
   }
 
   /** Makes this folder unless it exists, and returns the first name in it that passes the test. */
@@ -119,7 +124,8 @@ public final class Destination {
     Optional<String> held = store.firstBelow(name, any -> true);
     if (held.isPresent()) {
       throw new BadInputException(
-          "%s holds %s already. Name a new prefix. Nothing was changed.".formatted(name, held.get()));
+          "%s holds %s already. Name a new prefix. Nothing was changed."
+              .formatted(name, held.get()));
     }
     return new Folder(scratchFolder());
   }
@@ -136,13 +142,19 @@ public final class Destination {
       return scratch == null ? Destination.this.path() : scratch.path();
     }
 
-    /** Uploads the files, if need be. That with this name comes last, and so says that all are there. */
+    /**
+     * Uploads the files, if need be. That with this name comes last, and so says that all are
+     * there.
+     */
     public void store(String last) throws IOException {
       if (scratch == null) {
         return;
       }
       try (Stream<Path> all = Files.walk(path())) {
-        for (Path file : all.filter(Files::isRegularFile).sorted(Comparator.comparing(it -> it.endsWith(last))).toList()) {
+        for (Path file :
+            all.filter(Files::isRegularFile)
+                .sorted(Comparator.comparing(it -> it.endsWith(last)))
+                .toList()) {
           String within = path().relativize(file).toString();
           if (!within.startsWith(".")) {
             store.upload(file, resolve(within).name);

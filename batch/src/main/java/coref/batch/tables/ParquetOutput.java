@@ -1,6 +1,5 @@
 package coref.batch.tables;
 
-import java.util.List;
 import coref.batch.formats.TableFormat;
 import coref.model.features.MentionAttributes;
 import coref.model.mentions.JsonValues;
@@ -10,6 +9,7 @@ import java.io.IOException;
 import java.io.OutputStream;
 import java.io.UncheckedIOException;
 import java.nio.file.Path;
+import java.util.List;
 import java.util.Map;
 import org.apache.parquet.conf.PlainParquetConfiguration;
 import org.apache.parquet.example.data.Group;
@@ -60,7 +60,12 @@ public final class ParquetOutput implements Closeable {
 
   /** An entity's best record. Its first name is the one that is used most. */
   public record EntityRow(
-      String id, Mention.Type type, long size, List<String> names, Map<String, String> attrs, boolean sampled) {}
+      String id,
+      Mention.Type type,
+      long size,
+      List<String> names,
+      Map<String, String> attrs,
+      boolean sampled) {}
 
   private final MessageType schema;
   private final ParquetWriter<Group> writer;
@@ -89,16 +94,19 @@ public final class ParquetOutput implements Closeable {
   }
 
   /** A table of whole mentions and their entities. */
-  public static ParquetOutput ofMentions(OutputStream out, Map<String, String> metadata) throws IOException {
+  public static ParquetOutput ofMentions(OutputStream out, Map<String, String> metadata)
+      throws IOException {
     return new ParquetOutput(out, ASSIGNMENT + BODY, metadata);
   }
 
   /** A table of the changes of mentions between two epochs. */
-  public static ParquetOutput ofChanges(OutputStream out, Map<String, String> metadata) throws IOException {
+  public static ParquetOutput ofChanges(OutputStream out, Map<String, String> metadata)
+      throws IOException {
     return new ParquetOutput(out, CHANGE, metadata);
   }
 
-  public static ParquetOutput ofEntities(OutputStream out, Map<String, String> metadata) throws IOException {
+  public static ParquetOutput ofEntities(OutputStream out, Map<String, String> metadata)
+      throws IOException {
     return new ParquetOutput(out, ENTITY, metadata);
   }
 
@@ -137,10 +145,9 @@ public final class ParquetOutput implements Closeable {
   }
 
   private static Group withBody(Group row, Mention mention) {
-    row
-            .append("type", mention.type().label())
-            .append("name", mention.name())
-            .append("revision", mention.revision());
+    row.append("type", mention.type().label())
+        .append("name", mention.name())
+        .append("revision", mention.revision());
     if (mention.doc() != null) {
       row.add("doc", mention.doc());
     }

@@ -1,10 +1,9 @@
 package coref.cli.client;
 
-import coref.batch.output.Destination;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import coref.batch.options.InputOptions;
-import coref.batch.output.AtomicOutputFile;
+import coref.batch.output.Destination;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
 import coref.inference.batch.InputFile;

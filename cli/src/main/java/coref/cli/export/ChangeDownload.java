@@ -1,18 +1,20 @@
 package coref.cli.export;
 
-import coref.server.client.ParallelTasks;
-import java.util.function.Consumer;
-import java.io.BufferedReader;
-import coref.server.client.CorefClient;
-import java.nio.file.Path;
-import coref.model.mentions.MentionJson;
-import java.io.IOException;
+import static java.nio.charset.StandardCharsets.UTF_8;
+
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.Mention;
-import com.fasterxml.jackson.databind.JsonNode;
-import java.nio.file.Files;
+import coref.model.mentions.MentionJson;
+import coref.server.client.CorefClient;
 import coref.server.client.HeldSnapshot;
-import static java.nio.charset.StandardCharsets.UTF_8;
+import coref.server.client.ParallelTasks;
+import java.io.BufferedReader;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.util.function.Consumer;
+
 /**
  * Fetches the changes of mentions up to a snapshot, in streams that are short enough to be fetched
  * again if they break. Only a few are on the disk at a time.
@@ -20,7 +22,8 @@ import static java.nio.charset.StandardCharsets.UTF_8;
  * @param history that of the epoch {@code from}
  * @param scratch a folder for those few
  */
-record ChangeDownload(CorefClient client, long from, String history, HeldSnapshot to, Path scratch) {
+record ChangeDownload(
+    CorefClient client, long from, String history, HeldSnapshot to, Path scratch) {
   private static final int CONCURRENT_STREAMS = 4;
   private static final ObjectMapper JSON = new ObjectMapper();
 
@@ -55,16 +58,28 @@ record ChangeDownload(CorefClient client, long from, String history, HeldSnapsho
   /** The same for one slice of the entities. */
   void forEachOfEntities(int part, int parts, Consumer<Change> consumer) throws IOException {
     int streams = to.streamsPerSlice(parts);
-    fetch(0, streams, "&parts=" + streams + "&entity_part=" + part + "&entity_parts=" + parts, consumer);
+    fetch(
+        0,
+        streams,
+        "&parts=" + streams + "&entity_part=" + part + "&entity_parts=" + parts,
+        consumer);
   }
 
-  private void fetch(int first, int count, String slicing, Consumer<Change> consumer) throws IOException {
+  private void fetch(int first, int count, String slicing, Consumer<Change> consumer)
+      throws IOException {
     String path =
-        "/v1/changes/mentions?from=" + from + "&to=" + to.epoch() + "&history=" + CorefClient.encode(history) + slicing;
+        "/v1/changes/mentions?from="
+            + from
+            + "&to="
+            + to.epoch()
+            + "&history="
+            + CorefClient.encode(history)
+            + slicing;
     try (ParallelTasks streams = new ParallelTasks(CONCURRENT_STREAMS)) {
       for (int stream = first; stream < first + count; stream++) {
         int part = stream;
-        streams.start(() -> fetch(path + "&part=" + part, scratch.resolve("changes-" + part), consumer));
+        streams.start(
+            () -> fetch(path + "&part=" + part, scratch.resolve("changes-" + part), consumer));
       }
       streams.awaitAll();
     } catch (InterruptedException e) {

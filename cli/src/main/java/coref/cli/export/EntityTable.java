@@ -1,23 +1,24 @@
 package coref.cli.export;
 
-import java.util.TreeMap;
-import coref.query.SnapshotReader;
-import coref.model.codec.ByteWriter;
 import coref.batch.tables.ParquetOutput;
-import coref.store.export.SpillFiles;
-import coref.query.index.EntityPreview;
-import java.nio.file.Path;
-import java.util.List;
-import java.util.function.IntFunction;
-import coref.query.profile.BestRecord;
-import java.util.Map;
-import java.io.IOException;
+import coref.inference.schema.ShardLookup;
+import coref.model.codec.ByteWriter;
 import coref.model.codec.Hashes;
 import coref.model.mentions.Mention;
-import java.util.NavigableMap;
-import java.util.LinkedHashMap;
+import coref.query.SnapshotReader;
+import coref.query.index.EntityPreview;
+import coref.query.profile.BestRecord;
+import coref.store.export.SpillFiles;
+import java.io.IOException;
 import java.nio.file.Files;
-import coref.inference.schema.ShardLookup;
+import java.nio.file.Path;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.NavigableMap;
+import java.util.TreeMap;
+import java.util.function.IntFunction;
+
 /**
  * Writes the best record of each entity of a slice. It groups the mentions here, since a snapshot
  * keeps only its record for the time that an export takes, and that does not list an entity's
@@ -40,7 +41,8 @@ final class EntityTable {
     }
   }
 
-  static void write(ChangeDownload sinceEmpty, int part, int parts, ParquetOutput table) throws IOException {
+  static void write(ChangeDownload sinceEmpty, int part, int parts, ParquetOutput table)
+      throws IOException {
     int files = sinceEmpty.to().streamsPerSlice(parts);
     IntFunction<Path> file = number -> sinceEmpty.scratch().resolve("entities-" + number);
     SpillFiles grouped = new SpillFiles(files, file);
@@ -65,11 +67,13 @@ final class EntityTable {
 
   private static ParquetOutput.EntityRow row(String id, Members members) {
     List<Mention> mentions = members.sample.values().stream().map(ShardLookup::mentionOf).toList();
-    EntityPreview entity = new EntityPreview(id, mentions.get(0).type(), "", members.size, Map.of(), false);
+    EntityPreview entity =
+        new EntityPreview(id, mentions.get(0).type(), "", members.size, Map.of(), false);
     BestRecord best = BestRecord.of(new SnapshotReader.EntitySample(entity, mentions));
     Map<String, String> attrs = new LinkedHashMap<>();
     best.attrs().forEach((key, values) -> attrs.put(key, values.get(0).value()));
     List<String> names = best.names().stream().map(name -> name.value()).toList();
-    return new ParquetOutput.EntityRow(id, entity.type(), members.size, names, attrs, best.sampled());
+    return new ParquetOutput.EntityRow(
+        id, entity.type(), members.size, names, attrs, best.sampled());
   }
 }

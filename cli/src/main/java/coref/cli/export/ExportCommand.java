@@ -1,24 +1,18 @@
 package coref.cli.export;
 
-import coref.cli.client.StatusCommand;
-import coref.batch.output.Destination;
-import coref.query.results.HandleRange;
-import coref.server.client.HeldSnapshot;
-import coref.server.client.CorefClient;
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.batch.output.AtomicOutputFile;
-import coref.batch.tables.ParquetOutput;
+import coref.batch.output.Destination;
+import coref.cli.client.StatusCommand;
 import coref.cli.options.ClientOptions;
 import coref.cli.options.OptionChecks;
 import coref.model.mentions.BadInputException;
+import coref.query.results.HandleRange;
+import coref.server.client.CorefClient;
 import coref.server.client.ExportClient;
-import coref.store.ScratchPath;
+import coref.server.client.HeldSnapshot;
 import coref.store.export.ExportFolder;
 import java.io.IOException;
-import java.nio.file.Files;
-import java.nio.file.Path;
 import java.time.Duration;
-import java.util.List;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.Command;
 import picocli.CommandLine.Mixin;
@@ -26,7 +20,10 @@ import picocli.CommandLine.Model.CommandSpec;
 import picocli.CommandLine.Option;
 import picocli.CommandLine.Spec;
 
-@Command(name = "export", description = "Copies one snapshot into a folder, for `coref verify`; or its mentions, entities or changes into a table.")
+@Command(
+    name = "export",
+    description =
+        "Copies one snapshot into a folder, for `coref verify`; or its mentions, entities or changes into a table.")
 public final class ExportCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(2);
 
@@ -44,13 +41,15 @@ public final class ExportCommand implements Callable<Integer> {
   @Option(
       names = "--from",
       paramLabel = "E",
-      description = "Writes a table of the mentions that have changed since this epoch, or since a time such as 2027-01-07T18:00Z.")
+      description =
+          "Writes a table of the mentions that have changed since this epoch, or since a time such as 2027-01-07T18:00Z.")
   String from;
 
   @Option(
       names = "--history",
       paramLabel = "H",
-      description = "With --from: the history that the earlier export named. It fails if the service has another by now.")
+      description =
+          "With --from: the history that the earlier export named. It fails if the service has another by now.")
   String history;
 
   @Option(names = "--entities", description = "Writes a table with the best record of each entity.")
@@ -84,7 +83,8 @@ public final class ExportCommand implements Callable<Integer> {
       OptionChecks.check("--epoch", epoch, 0, Long.MAX_VALUE);
     }
     if (from != null && entities) {
-      throw new BadInputException("--from and --entities write different tables; give one of them.");
+      throw new BadInputException(
+          "--from and --entities write different tables; give one of them.");
     }
     if (history != null && from == null) {
       throw new BadInputException("--history is that of the epoch in --from; give that too.");
@@ -99,24 +99,31 @@ public final class ExportCommand implements Callable<Integer> {
     String which = epoch == null ? "latest" : epoch.toString();
     boolean isTable = from != null || entities || TableExport.isAskedFor(out);
     JsonNode snapshot = isTable ? exportTable(client, which) : exportFolder(client, which);
-    spec.commandLine().getOut().println(StatusCommand.describe(snapshot) + " " + what + " to " + out);
+    spec.commandLine()
+        .getOut()
+        .println(StatusCommand.describe(snapshot) + " " + what + " to " + out);
     if (isTable && !entities) {
       spec.commandLine()
           .getErr()
-          .printf("For the changes after this: --from %s --history %s%n", snapshot.path("epoch"), snapshot.path("history").asText());
+          .printf(
+              "For the changes after this: --from %s --history %s%n",
+              snapshot.path("epoch"), snapshot.path("history").asText());
     }
     return 0;
   }
 
-  private JsonNode exportFolder(CorefClient client, String which) throws IOException, InterruptedException {
+  private JsonNode exportFolder(CorefClient client, String which)
+      throws IOException, InterruptedException {
     try (Destination.Folder folder = out.openFolder()) {
-      JsonNode snapshot = new ExportClient(client, folder.path(), !noAudit).write(which, part, parts);
+      JsonNode snapshot =
+          new ExportClient(client, folder.path(), !noAudit).write(which, part, parts);
       folder.store(ExportFolder.SNAPSHOT);
       return snapshot;
     }
   }
 
-  private JsonNode exportTable(CorefClient client, String which) throws IOException, InterruptedException {
+  private JsonNode exportTable(CorefClient client, String which)
+      throws IOException, InterruptedException {
     try (HeldSnapshot snapshot = new HeldSnapshot(client, which)) {
       TableExport table = new TableExport(client, snapshot, part, parts, out);
       if (entities) {
@@ -133,6 +140,9 @@ public final class ExportCommand implements Callable<Integer> {
   private long firstEpoch(CorefClient client) throws IOException, InterruptedException {
     return from.matches("[0-9]{1,18}")
         ? Long.parseLong(from)
-        : client.get("/v1/changes?limit=1&from=" + CorefClient.encode(from), "from").path("from").asLong();
+        : client
+            .get("/v1/changes?limit=1&from=" + CorefClient.encode(from), "from")
+            .path("from")
+            .asLong();
   }
 }

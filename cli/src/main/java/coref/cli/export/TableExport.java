@@ -1,25 +1,27 @@
 package coref.cli.export;
 
-import java.io.OutputStream;
-import java.util.regex.Pattern;
 import coref.batch.output.Destination;
-import java.util.Map;
-import java.io.IOException;
-import java.util.Optional;
 import coref.batch.tables.ParquetOutput;
 import coref.inference.batch.InputFile;
 import coref.model.mentions.BadInputException;
+import coref.server.client.CorefClient;
 import coref.server.client.HeldSnapshot;
 import coref.store.ScratchPath;
-import coref.server.client.CorefClient;
+import java.io.IOException;
+import java.io.OutputStream;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.regex.Matcher;
+import java.util.regex.Pattern;
+
 /**
  * Writes one slice of a snapshot as Parquet.
  *
  * @param out a file if it ends in .parquet, and otherwise a folder that all slices may share
  */
-record TableExport(CorefClient client, HeldSnapshot snapshot, int part, int parts, Destination out) {
+record TableExport(
+    CorefClient client, HeldSnapshot snapshot, int part, int parts, Destination out) {
   private static final Pattern PARQUET = Pattern.compile("(?is).*\\.parquet(/*)");
 
   private interface Opener {
@@ -41,22 +43,34 @@ record TableExport(CorefClient client, HeldSnapshot snapshot, int part, int part
   /** The whole snapshot is what has changed since the empty one. */
   void writeMentions() throws IOException {
     write(
-        "mentions", 0, history(), ParquetOutput::ofMentions,
-        (changes, table) -> changes.forEachOfMentions(part, parts, it -> table.add(it.mention(), it.entity())));
+        "mentions",
+        0,
+        history(),
+        ParquetOutput::ofMentions,
+        (changes, table) ->
+            changes.forEachOfMentions(part, parts, it -> table.add(it.mention(), it.entity())));
   }
 
   void writeEntities() throws IOException {
     write(
-        "entities", 0, history(), ParquetOutput::ofEntities,
+        "entities",
+        0,
+        history(),
+        ParquetOutput::ofEntities,
         (changes, table) -> EntityTable.write(changes, part, parts, table));
   }
 
   void writeChanges(long from, String historyOfFrom) throws IOException {
     write(
-        "changes-" + from, from, historyOfFrom, ParquetOutput::ofChanges,
+        "changes-" + from,
+        from,
+        historyOfFrom,
+        ParquetOutput::ofChanges,
         (changes, table) ->
             changes.forEachOfMentions(
-                part, parts, it -> table.addChange(it.id(), it.kind(), it.entity(), it.was(), it.mention())));
+                part,
+                parts,
+                it -> table.addChange(it.id(), it.kind(), it.entity(), it.was(), it.mention())));
   }
 
   private void write(String kind, long from, String historyOfFrom, Opener opener, Filler filler)
@@ -64,12 +78,19 @@ record TableExport(CorefClient client, HeldSnapshot snapshot, int part, int part
     Destination file = file(kind + "-" + snapshot.epoch());
     Destination.check(List.of(file), List.of());
     Map<String, String> metadata =
-        Map.of("coref.from", "" + from, "coref.epoch", "" + snapshot.epoch(), "coref.history", history());
+        Map.of(
+            "coref.from",
+            "" + from,
+            "coref.epoch",
+            "" + snapshot.epoch(),
+            "coref.history",
+            history());
     try (ScratchPath scratch = file.scratchFolder()) {
       file.writePrivate(
           stream -> {
             try (ParquetOutput table = opener.open(stream, metadata)) {
-              filler.fill(new ChangeDownload(client, from, historyOfFrom, snapshot, scratch.path()), table);
+              filler.fill(
+                  new ChangeDownload(client, from, historyOfFrom, snapshot, scratch.path()), table);
             }
           });
     }
@@ -82,15 +103,18 @@ record TableExport(CorefClient client, HeldSnapshot snapshot, int part, int part
       return out;
     }
     if (out.toString().matches("(?is).*\\.(csv|tsv|(nd)?jsonl?|xlsx|gz|zip)")) {
-      throw new BadInputException("This table is written as Parquet; end --out in .parquet, or name a folder.");
+      throw new BadInputException(
+          "This table is written as Parquet; end --out in .parquet, or name a folder.");
     }
     String start = export + "-part-";
     String end = "-of-" + parts + ".parquet";
     Optional<String> other =
-        out.createFolder(name -> !InputFile.isHidden(name) && !(name.startsWith(start) && name.endsWith(end)));
+        out.createFolder(
+            name -> !InputFile.isHidden(name) && !(name.startsWith(start) && name.endsWith(end)));
     if (other.isPresent()) {
       throw new BadInputException(
-          "%s holds %s, which is not of this export. Name a new folder. Nothing was changed.".formatted(out, other.get()));
+          "%s holds %s, which is not of this export. Name a new folder. Nothing was changed."
+              .formatted(out, other.get()));
     }
     return out.resolve(start + part + end);
   }

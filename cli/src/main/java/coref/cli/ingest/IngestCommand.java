@@ -2,8 +2,8 @@ package coref.cli.ingest;
 
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.batch.options.InputOptions;
-import coref.batch.output.LocalPaths;
 import coref.batch.output.AtomicOutputFile;
+import coref.batch.output.LocalPaths;
 import coref.batch.output.ProgressReporter;
 import coref.batch.tables.NamedFile;
 import coref.cli.client.StatusCommand;

@@ -7,7 +7,6 @@ import coref.tools.corpus.CorpusPart;
 import coref.tools.corpus.SyntheticCorpus;
 import java.io.IOException;
 import java.nio.file.Files;
-import java.nio.file.Path;
 import java.util.concurrent.Callable;
 import picocli.CommandLine.ArgGroup;
 import picocli.CommandLine.Command;
@@ -62,7 +61,8 @@ public final class GenerateCommand implements Callable<Integer> {
       if (Files.exists(folder.path()) && !Files.isDirectory(folder.path())) {
         throw new BadInputException(out + " is a file; give --out a folder");
       }
-      new CorpusFolder(new SyntheticCorpus(recipe.recipe()), chosen, threads).write(folder.path(), this::progress);
+      new CorpusFolder(new SyntheticCorpus(recipe.recipe()), chosen, threads)
+          .write(folder.path(), this::progress);
       folder.store("truth.tsv");
     }
     spec.commandLine().getErr().println("wrote " + written + " mentions to " + out);

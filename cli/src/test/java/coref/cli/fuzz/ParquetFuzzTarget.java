@@ -1,11 +1,11 @@
 package coref.cli.fuzz;
-import java.util.Map;
 
 import coref.batch.formats.TableFormat;
 import coref.batch.tables.ParquetOutput;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
 import java.util.List;
+import java.util.Map;
 
 final class ParquetFuzzTarget implements FuzzTarget {
   @Override

@@ -225,6 +225,7 @@ class ResidentEpochsTest {
         }
       }
     }
+    tables.remove(IndexTables.EPOCH_SUMMARIES); // It has the times at which they were published.
     return tables;
   }
 }

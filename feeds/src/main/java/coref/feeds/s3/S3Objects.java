@@ -1,22 +1,23 @@
 package coref.feeds.s3;
 
-import software.amazon.awssdk.services.s3.S3Client;
-import java.io.InputStream;
-import java.util.ArrayList;
-import software.amazon.awssdk.core.exception.SdkException;
-import java.io.IOException;
-import java.util.Optional;
 import coref.inference.batch.InputFile;
+import coref.inference.batch.ObjectStore;
+import java.io.IOException;
+import java.io.InputStream;
 import java.nio.file.Files;
 import java.nio.file.Path;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
 import java.util.regex.Matcher;
-import coref.inference.batch.ObjectStore;
-import java.util.function.Predicate;import software.amazon.awssdk.services.s3.model.UploadPartResponse;
-import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
-
+import software.amazon.awssdk.core.exception.SdkException;
 import software.amazon.awssdk.core.sync.RequestBody;
+import software.amazon.awssdk.services.s3.S3Client;
+import software.amazon.awssdk.services.s3.model.ChecksumAlgorithm;
 import software.amazon.awssdk.services.s3.model.CompletedPart;
+import software.amazon.awssdk.services.s3.model.UploadPartResponse;
+
 /** The inputs and results of commands, in S3. */
 public final class S3Objects implements ObjectStore {
   /** One request may bring 5 GB at most, and is sent again whole if it fails. */
@@ -67,19 +68,32 @@ public final class S3Objects implements ObjectStore {
     S3Client s3 = S3Store.client();
     int partBytes = Math.toIntExact(Math.max(MIN_PART_BYTES, Files.size(file) / MAX_PARTS + 1));
     String upload =
-        s3.createMultipartUpload(it -> it.bucket(bucket).key(key).checksumAlgorithm(ChecksumAlgorithm.CRC32)).uploadId();
+        s3.createMultipartUpload(
+                it -> it.bucket(bucket).key(key).checksumAlgorithm(ChecksumAlgorithm.CRC32))
+            .uploadId();
     try (InputStream in = Files.newInputStream(file)) {
       List<CompletedPart> sent = new ArrayList<>();
       for (byte[] bytes; (bytes = in.readNBytes(partBytes)).length > 0; ) {
         int number = sent.size() + 1;
         UploadPartResponse stored =
             s3.uploadPart(
-                it -> it.bucket(bucket).key(key).uploadId(upload).partNumber(number).checksumAlgorithm(ChecksumAlgorithm.CRC32),
+                it ->
+                    it.bucket(bucket)
+                        .key(key)
+                        .uploadId(upload)
+                        .partNumber(number)
+                        .checksumAlgorithm(ChecksumAlgorithm.CRC32),
                 RequestBody.fromBytes(bytes));
-        sent.add(CompletedPart.builder().partNumber(number).eTag(stored.eTag()).checksumCRC32(stored.checksumCRC32()).build());
+        sent.add(
+            CompletedPart.builder()
+                .partNumber(number)
+                .eTag(stored.eTag())
+                .checksumCRC32(stored.checksumCRC32())
+                .build());
       }
       s3.completeMultipartUpload(
-          it -> it.bucket(bucket).key(key).uploadId(upload).multipartUpload(all -> all.parts(sent)));
+          it ->
+              it.bucket(bucket).key(key).uploadId(upload).multipartUpload(all -> all.parts(sent)));
     } catch (IOException | SdkException e) {
       try {
         s3.abortMultipartUpload(it -> it.bucket(bucket).key(key).uploadId(upload));

@@ -36,8 +36,8 @@ public final class S3Store {
           S3Client.builder()
               .httpClientBuilder(UrlConnectionHttpClient.builder())
               .forcePathStyle(otherStore)
-// Some refuse a checksum that comes after a signed body, so it goes into a header.
-.serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(!otherStore))
+              // Some refuse a checksum that comes after a signed body, so it goes into a header.
+              .serviceConfiguration(s3 -> s3.chunkedEncodingEnabled(!otherStore))
               // Some stores answer a request for a range with the checksum of the whole object.
               .responseChecksumValidation(ResponseChecksumValidation.WHEN_REQUIRED)
               .build();

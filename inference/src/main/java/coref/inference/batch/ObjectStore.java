@@ -1,13 +1,14 @@
 package coref.inference.batch;
 
-import java.util.NoSuchElementException;
-import java.io.IOException;
-import java.util.Optional;
 import coref.model.mentions.BadInputException;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.util.List;
-import java.util.function.Predicate;import java.util.ServiceConfigurationError;
+import java.util.NoSuchElementException;
+import java.util.Optional;
+import java.util.ServiceConfigurationError;
 import java.util.ServiceLoader;
+import java.util.function.Predicate;
 
 /** Files in S3. It is found as a service, since not every command has its libraries. */
 public interface ObjectStore {
@@ -19,7 +20,8 @@ public interface ObjectStore {
     try {
       return ServiceLoader.load(ObjectStore.class).findFirst().orElseThrow();
     } catch (NoSuchElementException | ServiceConfigurationError | NoClassDefFoundError e) {
-      throw new BadInputException("This program lacks the libraries for S3; the command `coref` has them.");
+      throw new BadInputException(
+          "This program lacks the libraries for S3; the command `coref` has them.");
     }
   }
 

@@ -4,7 +4,6 @@ import coref.inference.dataflow.RowReader;
 import coref.inference.schema.IndexTables;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
-import coref.store.snapshot.ChangeLogState;
 import coref.store.snapshot.Manifest;
 import java.io.Serializable;
 import java.time.Instant;
@@ -31,7 +30,7 @@ public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
 
   public static EpochSummary of(Manifest snapshot) {
     List<Long> totals = new ArrayList<>();
-    TOTALS.forEach(name -> totals.add(ChangeLogState.of(snapshot).totals().getOrDefault(name, 0L)));
+    TOTALS.forEach(name -> totals.add(snapshot.changeLog().totals().getOrDefault(name, 0L)));
     totals.set(0, snapshot.resolution().mentions());
     return new EpochSummary(snapshot.epoch(), snapshot.publishedAt(), totals);
   }

@@ -8,7 +8,7 @@ import coref.inference.schema.Assignment;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.MentionChange;
 import coref.inference.schema.ShardLookup;
-import coref.store.snapshot.ChangeLogState;
+import coref.store.changelog.ChangeLogState;
 
 /** Adds a pass's changes to the {@link MentionLog}, and sends them to the {@link EntityLog}. */
 public record LogMentionsStage(int generation, long epoch, boolean onlyPass) implements Stage {

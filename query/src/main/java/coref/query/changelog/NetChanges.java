@@ -23,7 +23,7 @@ public final class NetChanges implements MentionLog.EntryVisitor {
   private long covered;
 
   private NetChanges(ShardLookup shard, KeyRange entities, long to, int most, long covered) {
- this.entities = entities;
+    this.entities = entities;
     this.shard = shard;
     this.to = to;
     this.most = most;
@@ -46,7 +46,8 @@ public final class NetChanges implements MentionLog.EntryVisitor {
   }
 
   /** Finds at most so many mentions, which are in these entities or were erased from them. */
-  public static NetChanges of(ShardLookup shard, KeyRange handles, KeyRange entities, Span span, int most) {
+  public static NetChanges of(
+      ShardLookup shard, KeyRange handles, KeyRange entities, Span span, int most) {
     NetChanges net = new NetChanges(shard, entities, span.to, most, handles.last());
     if (span.from == 0) {
       net.addAll(handles);
@@ -66,9 +67,9 @@ public final class NetChanges implements MentionLog.EntryVisitor {
             handles.last(),
             (handle, row) -> {
               long entity = Assignment.fromRow(row).entity();
-if (entities.contains(entity)) {
-add(new NetChange(handle, EntityIds.NONE, entity, false));
-}
+              if (entities.contains(entity)) {
+                add(new NetChange(handle, EntityIds.NONE, entity, false));
+              }
               return handle <= covered;
             });
   }

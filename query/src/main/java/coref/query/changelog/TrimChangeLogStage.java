@@ -5,7 +5,7 @@ import coref.inference.dataflow.Exchange;
 import coref.inference.dataflow.Shard;
 import coref.inference.dataflow.Stage;
 import coref.inference.schema.IndexTables;
-import coref.store.snapshot.ChangeLogState;
+import coref.store.changelog.ChangeLogState;
 import coref.store.snapshot.Manifest;
 import java.util.List;
 
@@ -24,11 +24,9 @@ public record TrimChangeLogStage(EpochSummary previous, long expired) implements
 
   /** For a pass of the epoch that is built on this snapshot. It needs no exchange of its own. */
   public static TrimChangeLogStage after(Manifest base) {
-    ChangeLogState state = ChangeLogState.of(base);
     boolean published = base.provenance().epochBefore(base.epoch() + 1) == base.epoch();
     return new TrimChangeLogStage(
-        published ? EpochSummary.of(base) : null,
-        state.deleted() < state.expired() ? state.expired() : 0);
+        published ? EpochSummary.of(base) : null, base.changeLog().firstEpochToKeep());
   }
 
   @Override

@@ -1,8 +1,8 @@
 package coref.query.changes;
 
-import coref.inference.dataflow.KeyRange;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
+import coref.inference.dataflow.KeyRange;
 import coref.query.changelog.EpochSummary;
 import coref.query.changelog.NetChanges;
 import coref.query.results.HandleRange;
@@ -10,7 +10,6 @@ import coref.query.results.LineChunk;
 import coref.query.shard.ChangeLogQueries;
 import coref.query.shard.ChangeLogQueries.Stay;
 import coref.query.shard.ShardClient;
-import coref.store.snapshot.ChangeLogState;
 import coref.store.snapshot.Manifest;
 import java.time.Instant;
 import java.util.List;
@@ -23,11 +22,12 @@ import java.util.stream.LongStream;
 public record ChangeLogReader(Manifest snapshot, ShardClient client) {
   /** The log has every epoch after this one. */
   public long since() {
-    return ChangeLogState.of(snapshot).since();
+    return snapshot.changeLog().since();
   }
 
   /** The start of a slice of the net changes between two epochs, as NDJSON. */
-  public CompletableFuture<LineChunk> lines(long from, long to, HandleRange slice, KeyRange entities) {
+  public CompletableFuture<LineChunk> lines(
+      long from, long to, HandleRange slice, KeyRange entities) {
     long shardEnd = client.sharding().lastKey(client.sharding().shardOf(slice.first()));
     NetChanges.Span span = new NetChanges.Span(from, to, snapshot.epoch());
     return client.query(new ChangeLogQueries.Lines(slice, shardEnd, entities, span));

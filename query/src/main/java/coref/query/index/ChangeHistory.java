@@ -12,7 +12,7 @@ import coref.inference.schema.ShardLookup;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.query.index.EntityChange.Kind;
-import coref.store.snapshot.ChangeLogState;
+import coref.store.changelog.ChangeLogState;
 import it.unimi.dsi.fastutil.longs.Long2LongMap;
 import it.unimi.dsi.fastutil.longs.Long2LongRBTreeMap;
 import it.unimi.dsi.fastutil.longs.Long2ObjectMap;

@@ -7,7 +7,7 @@ import coref.inference.schema.IndexTables;
 import coref.inference.schema.InferenceTables;
 import coref.inference.schema.ShardLookup;
 import coref.query.index.EntityChange.Kind;
-import coref.store.snapshot.ChangeLogState;
+import coref.store.changelog.ChangeLogState;
 import java.util.ArrayList;
 import java.util.List;
 

@@ -12,7 +12,7 @@ import coref.model.mentions.Mention;
 import coref.query.changelog.EntityLog;
 import coref.query.changelog.LogMentionsStage;
 import coref.query.names.SearchName;
-import coref.store.snapshot.ChangeLogState;
+import coref.store.changelog.ChangeLogState;
 import coref.store.snapshot.FormatVersions;
 import java.util.Set;
 

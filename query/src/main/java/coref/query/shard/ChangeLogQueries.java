@@ -1,8 +1,8 @@
 package coref.query.shard;
 
-import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import com.fasterxml.jackson.core.JsonFactory;
 import com.fasterxml.jackson.core.JsonGenerator;
+import com.fasterxml.jackson.core.json.JsonWriteFeature;
 import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.Assignment;
 import coref.inference.schema.EntityIds;
@@ -34,8 +34,11 @@ import java.util.Optional;
 
 /** What a shard can say from the log of changed mentions. */
 public final class ChangeLogQueries {
-  /** It writes a mention with the bytes that an export has, so that it is short enough to be read. */
-  private static final JsonFactory JSON = JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
+  /**
+   * It writes a mention with the bytes that an export has, so that it is short enough to be read.
+   */
+  private static final JsonFactory JSON =
+      JsonFactory.builder().enable(JsonWriteFeature.COMBINE_UNICODE_SURROGATES_IN_UTF8).build();
 
   private ChangeLogQueries() {}
 
@@ -62,12 +65,20 @@ public final class ChangeLogQueries {
 
     @Override
     public void writeTo(ByteWriter out) {
-      span.writeTo(out.fixed64(slice.first()).fixed64(slice.last()).fixed64(shardEnd).fixed64(entities.first()).fixed64(entities.last()));
+      span.writeTo(
+          out.fixed64(slice.first())
+              .fixed64(slice.last())
+              .fixed64(shardEnd)
+              .fixed64(entities.first())
+              .fixed64(entities.last()));
     }
 
     static Lines readFrom(ByteReader in) {
       return new Lines(
-          new HandleRange(in.fixed64(), in.fixed64()), in.fixed64(), new KeyRange(in.fixed64(), in.fixed64()), NetChanges.Span.readFrom(in));
+          new HandleRange(in.fixed64(), in.fixed64()),
+          in.fixed64(),
+          new KeyRange(in.fixed64(), in.fixed64()),
+          NetChanges.Span.readFrom(in));
     }
 
     @Override

@@ -4,7 +4,6 @@ import static java.nio.charset.StandardCharsets.ISO_8859_1;
 import static java.nio.charset.StandardCharsets.UTF_8;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import coref.inference.dataflow.Sharding;
 import coref.model.mentions.BadInputException;
 import coref.query.results.HandleRange;
 import coref.store.export.ExportFile;
@@ -12,7 +11,6 @@ import coref.store.export.ExportFolder;
 import coref.store.export.ExportReplacement;
 import coref.store.export.InvalidExportException;
 import coref.store.export.SnapshotClaim;
-import coref.store.snapshot.EpochLeases;
 import java.io.IOException;
 import java.nio.file.Files;
 import java.nio.file.Path;
@@ -23,7 +21,6 @@ import java.util.stream.Stream;
 /** Copies a snapshot, or a slice of one, into a folder, in place of any earlier export. */
 public final class ExportClient {
   private static final int MAX_CONCURRENT_STREAMS = 4;
-
 
   private final CorefClient client;
   private final Path folder;
@@ -47,8 +44,9 @@ public final class ExportClient {
   public JsonNode write(String epoch, int part, int parts)
       throws IOException, InterruptedException {
     HandleRange.of(part, parts);
-    try (HeldSnapshot held = new HeldSnapshot(client, epoch); ExportReplacement replacement = ExportReplacement.begin(folder)) {
- JsonNode snapshot = held.figures();
+    try (HeldSnapshot held = new HeldSnapshot(client, epoch);
+        ExportReplacement replacement = ExportReplacement.begin(folder)) {
+      JsonNode snapshot = held.figures();
       Optional<ExportFolder.Header> earlier = earlier();
       if (earlier.isPresent()) {
         requireNoStepBack(

@@ -1,13 +1,14 @@
 package coref.server.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
-import java.io.IOException;
 import coref.inference.dataflow.Sharding;
 import coref.store.snapshot.EpochLeases;
+import java.io.IOException;
+
 /**
  * Keeps a snapshot from being retired until it is closed. A stream does that only while the gateway
- * has more to send. This covers the time between streams, and that of the work after the last, which
- * another slice may follow.
+ * has more to send. This covers the time between streams, and that of the work after the last,
+ * which another slice may follow.
  */
 public final class HeldSnapshot implements AutoCloseable {
   /** A stream that breaks is fetched again, so none should be long. */

@@ -66,6 +66,8 @@ final class MentionChangesTest {
       service.client().erase("m" + (sent - 1), null);
       if (day == 2) {
         service.client().request("/v1/refit");
+      } else if (day % 2 == 1) {
+        service.split();
       }
       service.resolve(newMentions(1));
     }

@@ -2,10 +2,12 @@ package coref.store.snapshot;
 
 import coref.inference.dataflow.Sharding;
 import coref.inference.schema.ResolutionState;
+import coref.store.changelog.ChangeLogState;
 import coref.store.log.Cut;
 import java.io.IOException;
 import java.util.Collections;
 import java.util.List;
+import java.util.Objects;
 import java.util.stream.IntStream;
 import java.util.stream.LongStream;
 
@@ -99,6 +101,12 @@ public record Manifest(
   /** Whether the service has never held anything, so that it can take a restore. */
   public boolean isEmpty() {
     return resolution.mentions() == 0 && provenance.restore() == null && erasures().applied() == 0;
+  }
+
+  /** An empty snapshot, or one of an older version, begins a log. */
+  public ChangeLogState changeLog() {
+    return Objects.requireNonNullElseGet(
+        provenance.changeLog(), () -> ChangeLogState.beginningAfter(epoch));
   }
 
   public ErasureState erasures() {

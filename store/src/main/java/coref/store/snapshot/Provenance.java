@@ -2,6 +2,7 @@ package coref.store.snapshot;
 
 import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.model.codec.Hashes;
+import coref.store.changelog.ChangeLogState;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.Stream;
@@ -15,7 +16,7 @@ import java.util.stream.Stream;
  * @param restore the one that filled the service, or null
  * @param salvage the last one, or null
  * @param keyParts as in {@link coref.inference.dataflow.Sharding}, or 0 until a manifest sets it
- * @param changeLog null until an epoch sets it: see {@link ChangeLogState#of}
+ * @param changeLog null until an epoch sets it: see {@link Manifest#changeLog}
  * @param splits the epochs at whose end the shards were doubled, in order
  */
 public record Provenance(
@@ -177,6 +178,12 @@ public record Provenance(
   /** The epoch that this one replaces as the newest. */
   public long epochBefore(long epoch) {
     return restore != null && restore.epoch == epoch ? restore.emptyEpoch : epoch - 1;
+  }
+
+  /** Whether this epoch is the first after the restore, or after the last salvage. */
+  public boolean replacesRecord(long epoch) {
+    return (restore != null && restore.epoch == epoch)
+        || (salvage != null && salvage.epoch == epoch);
   }
 
   /** What is added to each new ticket, so that it outranks those of restored decisions. */

@@ -7,7 +7,7 @@ import coref.model.mentions.BadInputException;
 import coref.query.changes.ChangeLogReader;
 import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ProblemException;
-import coref.store.snapshot.ChangeLogState;
+import coref.store.changelog.ChangeLogState;
 import coref.store.snapshot.Manifest;
 import java.util.concurrent.CompletableFuture;
 
@@ -57,7 +57,7 @@ record EpochRange(long from, long to) {
 
   /** Fails with a 410 unless the snapshot's log of changed mentions leads on from {@code from}. */
   void requireLoggedIn(Manifest snapshot) {
-    long since = ChangeLogState.of(snapshot).since();
+    long since = snapshot.changeLog().since();
     if (from > 0 && from < since) {
       throw new ProblemException(
               410,

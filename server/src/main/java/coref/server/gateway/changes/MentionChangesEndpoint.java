@@ -1,9 +1,9 @@
 package coref.server.gateway.changes;
 
-import coref.inference.dataflow.KeyRange;
 import static java.util.concurrent.CompletableFuture.completedFuture;
 
 import com.fasterxml.jackson.core.JsonGenerator;
+import coref.inference.dataflow.KeyRange;
 import coref.inference.schema.EntityIds;
 import coref.query.changelog.EpochSummary;
 import coref.query.changes.ChangeLogReader;
@@ -18,7 +18,7 @@ import coref.server.gateway.endpoints.SnapshotEndpoints;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.ProblemException;
-import coref.store.snapshot.ChangeLogState;
+import coref.store.changelog.ChangeLogState;
 import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.util.List;
@@ -41,7 +41,10 @@ public record MentionChangesEndpoint(
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
     HandleRange entities = SnapshotEndpoints.slice(request, "entity_part");
- Selection selection = new Selection(SnapshotEndpoints.slice(request, "part"), new KeyRange(entities.first(), entities.last()));
+    Selection selection =
+        new Selection(
+            SnapshotEndpoints.slice(request, "part"),
+            new KeyRange(entities.first(), entities.last()));
     EpochOrTime from = EpochOrTime.parse("from", request.parameter("from"));
     snapshots.admitStream(request);
     return epochs.readLatest(
@@ -58,7 +61,7 @@ public record MentionChangesEndpoint(
   /** The newest snapshot stands in for the range's last for as long as it has all of its bodies. */
   private CompletableFuture<ApiResponse> chooseSnapshot(
       ApiRequest request, Selection selection, EpochRange range, Manifest newest) {
-    ChangeLogState log = ChangeLogState.of(newest);
+    ChangeLogState log = newest.changeLog();
     boolean standsIn =
         range.from() >= Math.max(1, log.since()) && range.to() >= log.lastReplacement();
     if (standsIn || range.to() == newest.epoch()) {
@@ -86,7 +89,8 @@ public record MentionChangesEndpoint(
     return snapshots.stream(
             request,
             snapshot,
-            SnapshotEndpoints.NDJSON, selection.mentions,
+            SnapshotEndpoints.NDJSON,
+            selection.mentions,
             rest -> log.lines(range.from(), range.to(), rest, selection.entities))
         .thenApply(
             first ->

@@ -1,4 +1,4 @@
-package coref.store.snapshot;
+package coref.store.changelog;
 
 import coref.inference.dataflow.Counters;
 import java.time.Duration;
@@ -46,12 +46,14 @@ public record ChangeLogState(
 
   private static final long DAY_MILLIS = Duration.ofDays(1).toMillis();
 
-  /** That of a snapshot. An empty one, or one of an older version, begins a log. */
-  public static ChangeLogState of(Manifest snapshot) {
-    ChangeLogState stored = snapshot.provenance().changeLog();
-    return stored != null
-        ? stored
-        : new ChangeLogState(snapshot.epoch(), snapshot.epoch(), List.of(), 0, 0, 0, Map.of());
+  /** An empty log, which begins after this epoch. */
+  public static ChangeLogState beginningAfter(long epoch) {
+    return new ChangeLogState(epoch, epoch, List.of(), 0, 0, 0, Map.of());
+  }
+
+  /** The next epoch deletes the rows of those before this one. It is 0 if none are left. */
+  public long firstEpochToKeep() {
+    return deleted < expired ? expired : 0;
   }
 
   /** Whether {@link #after} reads the counter. */
@@ -59,32 +61,27 @@ public record ChangeLogState(
     return counter.startsWith("change_log_");
   }
 
-  /** That of the epoch which was built on {@code base}, with these counters. */
-  public static ChangeLogState after(Manifest base, Counters counters, long now) {
-    ChangeLogState before = of(base);
-    long epoch = base.epoch() + 1;
-    boolean newDay =
-        before.dayStarts.isEmpty() || Math.abs(now - before.dayStartedAt) >= DAY_MILLIS;
-    List<Long> dayStarts = new ArrayList<>(before.dayStarts);
+  /**
+   * That of the next epoch, which has these counters.
+   *
+   * @param replacesRecord whether mentions were changed before the epoch's stages could see them
+   */
+  public ChangeLogState after(long epoch, Counters counters, boolean replacesRecord, long now) {
+    boolean newDay = dayStarts.isEmpty() || Math.abs(now - dayStartedAt) >= DAY_MILLIS;
+    List<Long> starts = new ArrayList<>(dayStarts);
     if (newDay) {
-      dayStarts.add(base.epoch());
+      starts.add(epoch - 1);
     }
-    long expired = dayStarts.size() > KEPT_DAYS ? dayStarts.remove(0) : before.expired;
-    boolean logged = counters.get(UNLOGGED) == 0 && !replacesRecord(base.provenance(), epoch);
+    long firstKept = starts.size() > KEPT_DAYS ? starts.remove(0) : expired;
+    boolean logged = counters.get(UNLOGGED) == 0 && !replacesRecord;
     return new ChangeLogState(
-        logged ? Math.max(before.since, expired) : epoch,
-        counters.get(REPLACED) > 0 ? epoch : before.lastReplacement,
-        dayStarts,
-        newDay ? now : before.dayStartedAt,
-        expired,
-        counters.get(EXPIRED_LEFT) == 0 ? before.expired : before.deleted,
-        before.totalsWith(counters));
-  }
-
-  /** A restore or a salvage changes mentions before the epoch's stages can see them. */
-  private static boolean replacesRecord(Provenance provenance, long epoch) {
-    return (provenance.restore() != null && provenance.restore().epoch() == epoch)
-        || (provenance.salvage() != null && provenance.salvage().epoch() == epoch);
+        logged ? Math.max(since, firstKept) : epoch,
+        counters.get(REPLACED) > 0 ? epoch : lastReplacement,
+        starts,
+        newDay ? now : dayStartedAt,
+        firstKept,
+        counters.get(EXPIRED_LEFT) == 0 ? expired : deleted,
+        totalsWith(counters));
   }
 
   private Map<String, Long> totalsWith(Counters counters) {
