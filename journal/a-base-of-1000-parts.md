@@ -34,6 +34,9 @@ Most of the charge was 40 bytes for each empty row of the index of terms. Rows t
 | --- | --- |
 | A base's waiting mention counts as three times the bytes that a stored one has in all copies, and 5 to 10 KiB. It was always 10 | By calculation, 3 million mentions on a disk of 8 GiB take 11 epochs for 16 |
 | The listing of the few blobs is fetched only when it has changed. Each request to an empty service asks for it twice, and it has an entry for each survey | By calculation, with 1,000 parts the voters would have sent 5 GB of listings during the first epoch |
+| The pass that completes a base searches until it is settled | On three nodes, two further epochs of 48 stages and 20 s became 12 further stages |
+| The workers of an empty cluster of 256 shards or more warm up when they start | With the limit lowered for three nodes, the first epoch's stages took 28 s for 41. The second's took 25 for 30, so a third of that is the machine |
+| A client sends an epoch's lines over a third of the last epoch's time | **Not shown.** On real nodes the first stage, beside all the ingest, took 15 s with the mean core idle for 7. Three local nodes have no such idle time to fill |
 
 ## Tried, and not kept
 

@@ -9,6 +9,7 @@ import coref.cluster.rpc.RpcMethod;
 import coref.cluster.workers.protocol.Transport;
 import coref.store.DurableFiles;
 import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
 import java.io.IOException;
 import java.nio.file.Path;
 import java.util.ArrayList;
@@ -28,6 +29,12 @@ public final class WorkerWarmup {
 
   /** A smaller corpus is a trial, or is about to be loaded, which warms all workers alike. */
   private static final long MIN_MENTIONS = 100_000;
+
+  /**
+   * A cluster of so many shards is no trial, and its nodes idle while the others start. See
+   * journal/a-base-of-1000-parts.md.
+   */
+  private static final int LARGE_CLUSTER_SHARDS = 256;
 
   private static final List<Integer> BATCHES = List.of(20_000, 6_000, 6_000, 6_000, 6_000, 6_000);
 
@@ -64,7 +71,7 @@ public final class WorkerWarmup {
   private void run(
       EpochPointer pointer, Path folder, Transport transport, Supplier<List<PeerAddress>> peers) {
     try {
-      if (pointer.latest().resolution().mentions() >= MIN_MENTIONS && !isOver()) {
+      if (isWorthwhile(pointer.latest()) && !isOver()) {
         LOG.info("Warming up. The epochs that follow are of made-up mentions");
         WorkerPriority.applyToTaskThread();
         try {
@@ -83,6 +90,11 @@ public final class WorkerWarmup {
     } finally {
       stop();
     }
+  }
+
+  private static boolean isWorthwhile(Manifest newest) {
+    return newest.resolution().mentions() >= MIN_MENTIONS
+        || newest.sharding().shards() >= LARGE_CLUSTER_SHARDS;
   }
 
   /** One at a time, since many handshakes at once would keep the event loop from its pings. */

@@ -1,5 +1,7 @@
 package coref.server.client;
 
+import static java.util.concurrent.TimeUnit.NANOSECONDS;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import coref.inference.batch.InputFile;
 import coref.server.client.IngestClient.LineFormat;
@@ -125,11 +127,23 @@ public final class BaseClient implements Closeable {
       ingest.send(batches -> sendInOrder(lines, share -> true, batches));
       return;
     }
-    PartPacer pacer = new PartPacer(new PacedService());
+    PartPacer pacer = new PartPacer(new PacedService(), System::nanoTime);
     while (lines.hasNext()) {
       pacer.advance();
-      ingest.send(batches -> sendInOrder(lines, pacer::allows, batches));
+      ingest.send(
+          batches ->
+              sendInOrder(
+                  lines,
+                  pacer::allows,
+                  batch -> {
+                    NANOSECONDS.sleep(pacer.nanosUntilDue(shareTaken(lines)));
+                    batches.accept(batch);
+                  }));
     }
+  }
+
+  private double shareTaken(LineSorter.Cursor lines) {
+    return (double) lines.taken() / survey.mentions();
   }
 
   /** Uploads the survey, and returns when the first mention may be sent. */
@@ -170,7 +184,7 @@ public final class BaseClient implements Closeable {
       throws IOException, InterruptedException {
     Request plain = new Request(files, false, batches);
     Request replacing = new Request(files, true, batches);
-    while (lines.hasNext() && allowed.test((double) lines.taken() / survey.mentions())) {
+    while (lines.hasNext() && allowed.test(shareTaken(lines))) {
       Line line = lines.next();
       (format.isReplacing(files.get(line.file())) ? replacing : plain).add(line);
     }

@@ -1,6 +1,8 @@
 package coref.server.client;
 
 import java.io.IOException;
+import java.time.Duration;
+import java.util.function.LongSupplier;
 
 /**
  * Keeps the clients of a base at the same place in the order of names, so that all parts' mentions
@@ -16,6 +18,14 @@ final class PartPacer {
 
   /** The last epoch may be larger by this share, so that no small one follows it. */
   private static final double MAX_REMAINDER = 0.1;
+
+  /**
+   * A step's lines are sent over this share of the time that the step before took. Sent at once,
+   * they would all compete with the epoch's first stage, which waits for the busiest node.
+   */
+  private static final double SENDING_SHARE = 1.0 / 3;
+
+  private static final Duration MAX_SENDING_TIME = Duration.ofSeconds(30);
 
   /**
    * How far the load has come. The sizes are shares of the whole base.
@@ -37,10 +47,23 @@ final class PartPacer {
   }
 
   private final Service service;
+  private final LongSupplier clock;
+  private double previousLimit;
   private double limit;
+  private long advancedAt;
+  private double sendingNanos;
 
-  PartPacer(Service service) {
+  /** The clock is monotonic, in nanoseconds. */
+  PartPacer(Service service, LongSupplier clock) {
     this.service = service;
+    this.clock = clock;
+    advancedAt = clock.getAsLong();
+  }
+
+  /** How long the request that ends at this share of the lines should wait. It may be negative. */
+  long nanosUntilDue(double share) {
+    double ofStep = Math.min(1, (share - previousLimit) / (limit - previousLimit));
+    return advancedAt + (long) (ofStep * sendingNanos) - clock.getAsLong();
   }
 
   /**
@@ -59,6 +82,14 @@ final class PartPacer {
       service.pause();
       now = service.progress();
     }
+    long stepNanos = clock.getAsLong() - advancedAt;
+    // Unless it has moved on, the service may be idle, and waiting for these lines.
+    sendingNanos =
+        !hasMovedOn(now)
+            ? 0
+            : Math.min(SENDING_SHARE * stepNanos, (double) MAX_SENDING_TIME.toNanos());
+    advancedAt += stepNanos;
+    previousLimit = limit;
     limit = (hasMovedOn(now) ? now.takenUp : limit) + now.epochSize;
     if (limit + MAX_REMAINDER * now.epochSize >= 1) {
       limit = 1;

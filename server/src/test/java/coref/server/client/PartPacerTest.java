@@ -2,11 +2,14 @@ package coref.server.client;
 
 import static org.assertj.core.api.Assertions.assertThat;
 
+import com.google.common.collect.HashMultiset;
+import com.google.common.collect.Multiset;
 import java.util.ArrayList;
 import java.util.HashSet;
 import java.util.List;
 import java.util.SplittableRandom;
 import java.util.stream.Stream;
+import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.ValueSource;
 
@@ -24,9 +27,11 @@ final class PartPacerTest {
   /** The names of the mentions in each cut. */
   private final List<List<Integer>> cuts = new ArrayList<>();
 
+  private final Multiset<Integer> sentInTick = HashMultiset.create();
   private List<Integer> waiting = new ArrayList<>();
   private long published;
   private long takenUp;
+  private int tick;
 
   @ParameterizedTest
   @ValueSource(longs = {1, 2, 3})
@@ -45,13 +50,24 @@ final class PartPacerTest {
     assertThat(cuts).hasSizeLessThanOrEqualTo(2 * EPOCHS);
   }
 
+  @Test
+  void afterTheFirstEpochTheMentionsComeEvenlyOverAThirdOfEach() throws Exception {
+    load(PARTS, 1);
+
+    int evenShare = PARTS * NAMES / EPOCHS / (TICKS_PER_EPOCH / 3);
+    assertThat(sentInTick.entrySet())
+        .filteredOn(sent -> sent.getElement() > 2 * TICKS_PER_EPOCH)
+        .isNotEmpty()
+        .allMatch(sent -> sent.getCount() < 2 * evenShare);
+  }
+
   private void load(int parts, long seed) throws Exception {
     SplittableRandom random = new SplittableRandom(seed);
     List<Client> clients =
         Stream.generate(() -> new Client(random.nextInt(1, 20))).limit(parts).toList();
     int busy = 0;
     int quiet = 0;
-    for (int tick = 0; tick < 5 * EPOCHS * TICKS_PER_EPOCH; tick++) {
+    for (tick = 0; tick < 5 * EPOCHS * TICKS_PER_EPOCH; tick++) {
       int before = waiting.size();
       for (Client client : clients) {
         client.tick();
@@ -71,7 +87,7 @@ final class PartPacerTest {
   private final class Client implements PartPacer.Service {
     private final InterruptedException endOfTurn = new InterruptedException();
 
-    private final PartPacer pacer = new PartPacer(this);
+    private final PartPacer pacer = new PartPacer(this, () -> tick * 1_000_000_000L);
     private final int speed;
     private int next;
     private long epochOfLastSent;
@@ -89,6 +105,10 @@ final class PartPacerTest {
         } catch (InterruptedException paused) {
           return;
         }
+        if (pacer.nanosUntilDue((next + 0.5) / NAMES) > 0) {
+          return;
+        }
+        sentInTick.add(tick);
         waiting.add(next++);
         epochOfLastSent = cuts.size() + 1L;
       }

@@ -35,6 +35,9 @@ public record StoppingRule(
   /** For a first load, a batch job or a review, which no other epoch may follow. */
   public static final StoppingRule THOROUGH = new StoppingRule(3, 0.002, 0, FEW, false);
 
+  /** For the pass that completes a base, so that no epochs without mentions have to follow it. */
+  public static final StoppingRule END_OF_BASE = new StoppingRule(3, 0.002, 0, FEW, true);
+
   /** For the few entities that decisions have changed. */
   static final StoppingRule ONE_ROUND =
       new StoppingRule(1, Double.POSITIVE_INFINITY, 0, FEW, false);

@@ -14,6 +14,8 @@ import coref.inference.blocking.BlockingKeyUpdates.Operation;
 import coref.inference.context.CounterNames;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.Sharding;
+import coref.inference.pass.PassKind;
+import coref.inference.pass.PassSpec;
 import coref.inference.schema.MessageChannels;
 import coref.inference.schema.ShardLookup;
 import coref.inference.stages.admission.MentionInput;
@@ -122,6 +124,14 @@ final class MentionAttacherTest {
     assertThat(resolver.advance(send(people.mentions("day", 4900, 12_000)), false).settled())
         .isTrue();
     assertThat(resolver.totals().get(CounterNames.POSTPONED)).isZero();
+  }
+
+  @Test
+  void theEpochThatCompletesABaseSettlesIt() {
+    MentionInput base = send(people.mentions("m", 30_000, 8000));
+
+    assertThat(resolver.advance(PassSpec.of(base, new PassKind.ByName(null))).settled()).isTrue();
+    InvariantChecker.of(resolver, corpus);
   }
 
   @Test
