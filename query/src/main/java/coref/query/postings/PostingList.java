@@ -28,12 +28,20 @@ public final class PostingList {
   private static final int FLAGS = 2;
   private static final byte[] NO_NOTE = {};
 
+  /** In this order, a long list's tail is read from front to back. */
+  private static final Comparator<Posting> AS_IN_THE_TAIL =
+      (one, other) -> {
+        int order = Long.compare(ListPlace.hashOf(one.member()), ListPlace.hashOf(other.member()));
+        return order != 0 ? order : Long.compare(one.member(), other.member());
+      };
+
   /** The tails of two lists may share their keys, and are then told apart by {@code tag}. */
   private record TailEntry(int tag, Posting posting) {}
 
   private final RowReader rows;
   private final PostingTables tables;
   private final long key;
+  private final PostingRanks ranks;
   private final List<Posting> head = new ArrayList<>(2);
   private long tailSize;
   private boolean marked;
@@ -48,6 +56,7 @@ public final class PostingList {
     this.rows = rows;
     this.tables = tables;
     this.key = key;
+    this.ranks = new PostingRanks(rows, tables.ranks, key);
 
     if (row != null) {
       ByteReader in = new ByteReader(row);
@@ -107,7 +116,7 @@ public final class PostingList {
 
   /** The head, and about so many of the largest in the tail that have several mentions. */
   public List<Posting> headAndRanked(int most) {
-    List<Posting> found = most == 0 ? new ArrayList<>() : ranks().after(ListPlace.START, most);
+    List<Posting> found = most == 0 ? new ArrayList<>() : ranks.after(ListPlace.START, most);
     found.addAll(head);
     return found;
   }
@@ -120,7 +129,7 @@ public final class PostingList {
 
   /** Adds each change to its member's count, and writes the list. It reorders the changes. */
   public void update(Shard shard, List<Posting> changes) {
-    changes.sort(Comparator.comparingLong(Posting::member));
+    changes.sort(AS_IN_THE_TAIL);
     boolean headShrank = false;
     long sum = 0;
     for (int i = 0; i < changes.size(); i++) {
@@ -131,10 +140,12 @@ public final class PostingList {
         sum = 0;
       }
     }
+    ranks.flush(shard);
     if (headShrank) {
       PostingRange.firstOf(tailAfter(ListPlace.START, HEAD_SIZE), HEAD_SIZE)
           .postings()
           .forEach(posting -> apply(shard, posting.member(), 0));
+      ranks.flush(shard);
     }
     save(shard);
   }
@@ -158,7 +169,7 @@ public final class PostingList {
     Posting left = now.mentions() == 0 ? null : offerToHead(now);
     boolean staysInTail = now.equals(left);
     if (staysInTail ? change != 0 : before > 0) {
-      ranks().remove(shard, new Posting(member, before));
+      ranks.remove(shard, new Posting(member, before));
       putTailRow(shard, member, row, staysInTail ? now : null);
     }
     if (left != null && !staysInTail) {
@@ -206,7 +217,7 @@ public final class PostingList {
     if (tailSize == 0 || place.mentions() == 0) {
       return new ArrayList<>();
     }
-    List<Posting> found = ranks().after(place, most);
+    List<Posting> found = ranks.after(place, most);
     if (found.size() < most) {
       scanTail(
           place.mentions() > 1 ? 0 : place.nextPosition(),
@@ -237,10 +248,6 @@ public final class PostingList {
         action.accept(entry.posting);
       }
     }
-  }
-
-  private PostingRanks ranks() {
-    return new PostingRanks(rows, tables.ranks, key);
   }
 
   /** Returns its count, or 0 if it is not in the row. */
@@ -277,7 +284,7 @@ public final class PostingList {
   private void putTailRow(Shard shard, long member, List<TailEntry> entries, Posting added) {
     if (added != null) {
       entries.add(new TailEntry(tag(), added));
-      ranks().add(shard, added);
+      ranks.add(shard, added);
     }
     ByteWriter row = new ByteWriter(32);
     entries.forEach(entry -> entry.posting.writeTo(row.fixed(entry.tag, Short.BYTES)));

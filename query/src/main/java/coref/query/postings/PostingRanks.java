@@ -6,19 +6,37 @@ import coref.inference.dataflow.Table;
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import java.util.ArrayList;
+import java.util.Comparator;
 import java.util.List;
 
 /**
  * Those members in the tail of a {@link PostingList} that have several mentions, the largest first.
  * A key is 27 bits of the list's, 16 for the rank, and the member's position.
  */
-record PostingRanks(RowReader rows, Table table, long list) {
+final class PostingRanks {
   private static final int RANK_BITS = 16;
   private static final long MAX_RANK = (1 << RANK_BITS) - 1;
   private static final long OWN_BITS = (1L << (RANK_BITS + ListPlace.POSITION_BITS)) - 1;
 
+  private static final int MAX_PENDING = 1 << 15;
+
   /** Lists and members may share a key. */
   private record Entry(long list, Posting posting) {}
+
+  private record Change(long key, Posting posting, boolean present) {}
+
+  private final RowReader rows;
+  private final Table table;
+  private final long list;
+
+  /** Changes wait here, since rows are much cheaper to read in the order of their keys. */
+  private final List<Change> pending = new ArrayList<>();
+
+  PostingRanks(RowReader rows, Table table, long list) {
+    this.rows = rows;
+    this.table = table;
+    this.list = list;
+  }
 
   /** At least the next so many, if there are that many. */
   List<Posting> after(ListPlace place, int most) {
@@ -60,6 +78,20 @@ record PostingRanks(RowReader rows, Table table, long list) {
       return;
     }
     long key = keyOf(posting.mentions(), ListPlace.positionOf(posting.member()));
+    pending.add(new Change(key, posting, present));
+    if (pending.size() == MAX_PENDING) {
+      flush(shard);
+    }
+  }
+
+  /** Writes what has been added and removed. Only then does {@link #after} show it. */
+  void flush(Shard shard) {
+    pending.sort(Comparator.comparingLong(Change::key));
+    pending.forEach(change -> write(shard, change.key, change.posting, change.present));
+    pending.clear();
+  }
+
+  private void write(Shard shard, long key, Posting posting, boolean present) {
     List<Entry> entries = decode(rows.get(table, key));
     entries.removeIf(entry -> entry.list == list && entry.posting.member() == posting.member());
     if (present) {
