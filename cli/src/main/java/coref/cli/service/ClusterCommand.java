@@ -11,7 +11,8 @@ import picocli.CommandLine.Command;
       ClusterFoundCommand.class,
       ClusterDeclareLostCommand.class,
       ClusterDrainCommand.class,
-      ClusterSplitCommand.class,
+      ClusterRestartCommand.class,
+ClusterSplitCommand.class,
       ClusterTokenCommand.class
     })
 public final class ClusterCommand {}

@@ -1,5 +1,6 @@
 package coref.server.node;
 
+import coref.cluster.restart.ClusterState;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorStatus;
 import coref.cluster.placement.PlacementCache;
@@ -149,6 +150,15 @@ final class ClusterView {
         distributor.map(it -> it.executors().size()).orElse(0),
         distributor.map(DistributorStatus::backlog).orElse(0L),
         warnings(storage, tls).size());
+  }
+
+  ClusterState state(StorageHealth storage, long epoch) throws IOException {
+    return ClusterState.of(
+        members(),
+        storage.plusUnderReplicated(underReplicatedShards()),
+        distributor(),
+        ZoneWarnings.of(members(), placements.current(), 0).isEmpty(),
+        epoch);
   }
 
   private long underReplicatedShards() throws IOException {
