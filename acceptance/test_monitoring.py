@@ -1,4 +1,4 @@
-"""The shipped alert rules: each on made-up series in promtool, and all in a Prometheus that scrapes a service."""
+"""The shipped alert rules and dashboard: on made-up series in promtool, and in a Prometheus that scrapes a service."""
 
 import json
 import os
@@ -6,6 +6,7 @@ import re
 import signal
 import subprocess
 from contextlib import ExitStack
+from functools import partial
 from pathlib import Path
 from urllib.error import HTTPError
 from urllib.parse import urlencode, urlsplit
@@ -18,6 +19,12 @@ from running import ROOT, daemon, eventually, free_port, started
 
 RULES = ROOT / "deploy/prometheus-alerts.yml"
 ALERTS = {rule["alert"] for rule in yaml.safe_load(RULES.read_text())["groups"][0]["rules"]}
+
+DASHBOARD = [
+    target["expr"].replace("$job", "coref").replace("$__rate_interval", "1m")
+    for panel in json.loads((ROOT / "deploy/grafana-dashboard.json").read_text())["panels"]
+    for target in panel["targets"]
+]
 
 HEALTHY = {
     "up": 1,
@@ -143,6 +150,11 @@ def test_prometheus_is_quiet_while_all_is_well_and_notices_a_node_that_dies(
             needed = {name for name in re.findall(r"coref_\w+", RULES.read_text()) if nodes or "_cluster_" not in name}
             eventually(lambda: len(query("count_over_time(up[1m]) > 1")) == len(targets) and all(map(query, needed)))
             eventually(lambda: not alerts())
+            for expression in DASHBOARD:
+                if nodes or "_cluster_" not in expression:
+                    eventually(partial(query, expression))
+                else:
+                    assert not query(expression)
 
             if nodes:
                 os.killpg(listed[-1]["pid"], signal.SIGKILL)

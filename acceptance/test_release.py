@@ -81,6 +81,12 @@ def test_the_archive_has_the_clients_of_kafka_and_s3_apart_from_the_service(home
             assert cause in done.stderr
 
 
+def test_the_archive_has_all_that_its_dockerfile_copies(home: Path):
+    lines = [line.split() for line in (home / "deploy/Dockerfile").read_text().splitlines()]
+    copied = [name for line in lines if line[:1] == ["COPY"] for name in line[1:-1]]
+    assert {"coref", "lib"} <= set(copied) <= set(os.listdir(home))
+
+
 def test_nodes_that_run_the_command_of_the_systemd_unit_form_a_cluster(
     home: Path, bare: dict[str, str], tmp_path: Path
 ):
