@@ -1,5 +1,14 @@
 package coref.query.names;
 
+import coref.query.index.AttributeTerms;
+import coref.model.features.AttributeKeys;
+import coref.model.text.WordList;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
+import java.util.Map;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.codec.Hashes;
@@ -76,6 +85,38 @@ final class SearchNameTest {
       hash = Hashes.of(hash, Hashes.of(String.join(" ", words("a" + Character.toString(c)))));
     }
     assertThat(hash).isEqualTo(FormatVersions.CURRENT.words());
+  }
+
+  /**
+   * Searches go on in the old index while only the model is upgraded. So if the index comes to read
+   * keys, values or names otherwise, raise {@code FormatVersions.DIRECTORY} before you put the new
+   * hash here.
+   */
+  @Test
+  void whatTheIndexTakesFromTheModelsFeaturesNeverChanges() {
+    Set<String> keys = new TreeSet<>(AttributeKeys.wellKnown().keySet());
+    WordList.lines("identifier-keys.txt").forEach(keys::addAll);
+    keys.addAll(List.of("Share-Class", "appointment_date", "mandate", "VAT No"));
+    String values =
+        "1971-04-09; 09/04/1971; 4/19/71; 19710409; April 1971; 1971-04-09T23:00:00Z; 1900-01-01;"
+            + " +44 (0)20 7946 0958; Ann.Lee@Example.org; 12a N. High St., Flat 3; 00123-4; n/a";
+    Stream<Map<String, String>> attributes =
+        Stream.concat(
+            keys.stream().map(key -> Map.of(key, values)),
+            listed("abbreviations", "months")
+                .map(word -> new TreeMap<>(Map.of("address", "1 " + word + " x", "dob", "9 " + word + " 1971"))));
+    long terms = attributes.flatMapToLong(attrs -> LongStream.of(AttributeTerms.indexed(attrs))).reduce(0, Hashes::of);
+    long hash =
+        listed("legal-forms", "particles", "post-nominals", "generations", "numerals", "titles")
+            .flatMap(word -> Stream.of("Ann Lee " + word, word + " Ann Lee"))
+            .flatMap(name -> Stream.of(Mention.Type.values()).map(type -> SearchName.of(name, type)))
+            .mapToLong(name -> Hashes.of(name.words().toString()))
+            .reduce(terms, Hashes::of);
+    assertThat(hash).isEqualTo(8802890111894264381L);
+  }
+
+  private static Stream<String> listed(String... lists) {
+    return Stream.of(lists).flatMap(list -> WordList.lines(list + ".txt").stream()).flatMap(List::stream);
   }
 
   private static List<String> words(String name) {

@@ -1,5 +1,6 @@
 package coref.server.gateway;
 
+import coref.store.snapshot.FormatVersions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -261,6 +262,36 @@ class UpgradeTest {
     GatewayFixture.await(() -> gateway.get("/v1/mentions/late").status() == 410);
 
     assertThat(Orders.read(gateway.files.access(), Provenance.NEW).erasures()).contains("late");
+  }
+
+  @Test
+  void whileOnlyTheModelIsUpgradedLookUpsAndSearchesGoOn() throws Exception {
+    gateway = new GatewayFixture(folder.resolve("data"), GatewayLimits.DEFAULT);
+    gateway.resolve(GatewayFixture.mentions(0, 50) + GatewayFixture.mention("a", "Quentin Abara"));
+    String entity = gateway.client().get("/v1/mentions/a").path("entity").asText();
+    gateway.close();
+    try (LocalStorage files = LocalStorage.open(folder.resolve("data"), GatewayFixture.SHARDS)) {
+      Manifest last = files.pointer().latest();
+      FormatVersions now = FormatVersions.CURRENT;
+      FormatVersions older =
+          new FormatVersions(now.record(), now.tables(), now.model() - 1, now.words(), now.generations(), now.directory());
+      Manifest next = new Manifest(last.epoch() + 1, 0, last.cut(), last.resolution(), last.segments(), last.report());
+      files.pointer().publish(next.with(new Provenance(older, null)));
+    }
+    gateway = GatewayFixture.withEpochsHeld(folder.resolve("data"));
+    GatewayFixture.await(() -> gateway.hasBuiltAnEpoch);
+
+    assertThat(gateway.get("/readyz").status()).isEqualTo(200);
+    assertThat(gateway.get("/v1/status").json().path("upgrading").asBoolean()).isTrue();
+    for (String path : List.of("mentions/a", "entities/" + entity, "search?name=Quentin+Abara", "changes?from=0")) {
+      assertThat(gateway.get("/v1/" + path).response().body()).as(path).contains(entity);
+    }
+    assertThat(gateway.get("/v1/mentions/a/explanation").json().path("detail").asText())
+        .contains("Look-ups and searches go on");
+
+    gateway.epochsHeld = false;
+    GatewayFixture.await(() -> gateway.get("/v1/mentions/a/explanation").status() == 200);
+    assertThat(gateway.client().get("/v1/mentions/a").path("entity").asText()).isEqualTo(entity);
   }
 
   @Test

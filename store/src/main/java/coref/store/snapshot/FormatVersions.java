@@ -59,6 +59,14 @@ public record FormatVersions(
     return outdated().stream().anyMatch(family -> family != TableFamily.RECORD);
   }
 
+  /**
+   * Whether this build can look up and search. Those read the directory and the entities' members,
+   * but neither the model nor a summary.
+   */
+  public boolean isSearchable() {
+    return generations == CURRENT.generations && isCurrent(TableFamily.DIRECTORY);
+  }
+
   private boolean isCurrent(TableFamily family) {
     return switch (family) {
       case RECORD -> record == CURRENT.record;

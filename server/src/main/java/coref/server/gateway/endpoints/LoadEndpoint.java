@@ -58,7 +58,7 @@ final class LoadEndpoint implements AutoCloseable {
   }
 
   private CompletableFuture<ApiResponse> begin(byte[] sample, String source, Manifest snapshot) {
-    epochs.requireUpgraded(snapshot);
+    epochs.requireSearchable(snapshot);
     return samples
         .call(() -> compare(parse(sample, source), snapshot))
         .thenCompose(

@@ -77,7 +77,7 @@ public final class OperationsEndpoints {
             });
     return epochs.readLatest(
         snapshot -> {
-          epochs.requireUpgraded(snapshot);
+          epochs.requireSearchable(snapshot);
           return completedFuture(saying("ready"));
         });
   }

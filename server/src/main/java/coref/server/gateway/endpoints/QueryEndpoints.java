@@ -163,8 +163,14 @@ public final class QueryEndpoints {
   }
 
   public SnapshotReader reader(Manifest snapshot) {
-    epochs.requireUpgraded(snapshot);
+    epochs.requireSearchable(snapshot);
     return new SnapshotReader(snapshot, deployment.shards(snapshot, /* bulk= */ false));
+  }
+
+  /** For a query that needs the model too. */
+  SnapshotReader scoringReader(Manifest snapshot) {
+    epochs.requireCurrentModel(snapshot);
+    return reader(snapshot);
   }
 
   private static <T> ApiResponse reply(long epoch, T found, ResultWriter<T> writer) {

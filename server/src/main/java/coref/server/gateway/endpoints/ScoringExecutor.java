@@ -36,7 +36,7 @@ public final class ScoringExecutor implements AutoCloseable {
   /** The snapshot has to have a model, which it does once it has a mention. */
   public <T> CompletableFuture<T> with(
       Manifest snapshot, Function<MentionScorer, CompletableFuture<T>> work) {
-    SnapshotReader reader = queries.reader(snapshot);
+    SnapshotReader reader = queries.scoringReader(snapshot);
     String address = snapshot.resolution().model().address();
     return admissionQueue.submit(
         () ->
