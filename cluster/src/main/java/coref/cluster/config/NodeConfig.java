@@ -98,6 +98,9 @@ public record NodeConfig(
     try {
       return new ObjectMapper().readValue(file.toFile(), NodeConfig.class);
     } catch (FileNotFoundException | JsonProcessingException e) {
+      if (e.getCause() instanceof BadInputException refused) {
+        throw new BadInputException(file + ": " + refused.getMessage());
+      }
       throw new BadInputException(
           "%s does not hold a node's settings, as docs/deploy.md describes them: %s"
               .formatted(file, e.getMessage()));
