@@ -167,7 +167,7 @@ public final class ServeCommand implements Callable<Integer> {
         GatewayLimits.DEFAULT.withBacklogPerShard(backlog),
         EpochLoop.Settings.parseIdleDelay(idleSearch),
         Duration.ofSeconds(erasureDeadline),
-        SplitTask.parseMinMentions(autoSplit));
+        EpochLoop.Settings.parseAutoSplit(autoSplit));
   }
 
   private static String tokenIn(Path file) throws IOException {

@@ -1,5 +1,6 @@
 package coref.cluster.config;
 
+import static coref.distributor.EpochLoop.Settings.parseAutoSplit;
 import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
 import static coref.distributor.EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE;
 import static coref.distributor.EpochLoop.Settings.DEFAULT_IDLE_DELAY;
@@ -231,7 +232,7 @@ public record NodeConfig(
 
   private static long autoSplitMentionsIn(Map<String, String> settings) {
     String value = settings.get("auto-split");
-    return value == null ? SplitTask.DEFAULT_MIN_MENTIONS : SplitTask.parseMinMentions(value);
+    return value == null ? SplitTask.DEFAULT_MIN_MENTIONS : parseAutoSplit(value);
   }
 
   /** The same node without these settings. */

@@ -50,16 +50,6 @@ public final class SplitTask implements MaintenanceTask {
     this.minMentions = minMentions;
   }
 
-  /** The value of {@code minMentions} for the setting {@code auto-split}. */
-  public static long parseMinMentions(String text) {
-    if (!text.matches("off|[1-9][0-9]{0,11}")) {
-      throw new BadInputException(
-          "auto-split is \"%s\"; expected a number of mentions for each shard, or \"off\"."
-              .formatted(text));
-    }
-    return text.equals("off") ? Long.MAX_VALUE : Long.parseLong(text);
-  }
-
   @Override
   public boolean isDue(Turn turn) throws IOException {
     Manifest published = turn.published();
