@@ -1,4 +1,4 @@
-"""The shipped alert rules and dashboard: on made-up series in promtool, and in a Prometheus that scrapes a service."""
+"""The shipped alert rules and dashboard: on made-up series in promtool, and in a Prometheus that scrapes coref."""
 
 import json
 import os

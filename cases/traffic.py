@@ -57,7 +57,9 @@ class Traffic:
                 seen = self.unseen.popleft()[1]
 
     def __str__(self) -> str:
-        return f"of {self.requests} requests {dict(self.failed) or 'none'} failed, longest wait {self.longest_wait:.0f} s"
+        return (
+            f"of {self.requests} requests {dict(self.failed) or 'none'} failed, longest wait {self.longest_wait:.0f} s"
+        )
 
 
 @contextlib.contextmanager

@@ -66,7 +66,12 @@ public final class StatusCommand implements Callable<Integer> {
       row(out, "STALLED", "work waits for the next epoch, and nothing moves");
     }
     if (status.path("upgrading").asBoolean()) {
-      row(out, "upgrading", "from format " + status.path("format").asText() + "; epochs wait, and some or all queries");
+      row(
+          out,
+          "upgrading",
+          "from format "
+              + status.path("format").asText()
+              + "; epochs wait, and some or all queries");
     }
     row(out, "published", snapshot.path("published_at").asText());
     row(out, "score", snapshot.path("score").asText());

@@ -12,7 +12,7 @@ import picocli.CommandLine.Command;
       ClusterDeclareLostCommand.class,
       ClusterDrainCommand.class,
       ClusterRestartCommand.class,
-ClusterSplitCommand.class,
+      ClusterSplitCommand.class,
       ClusterTokenCommand.class
     })
 public final class ClusterCommand {}

@@ -1,17 +1,18 @@
 package coref.cli.service;
 
-import coref.cluster.config.NodeConfig;
-import coref.cluster.restart.RollingRestart;
-import coref.cluster.restart.RemoteNodes;
 import coref.cli.options.OptionChecks;
-import picocli.CommandLine.Model.CommandSpec;
-import picocli.CommandLine.Spec;
-import picocli.CommandLine.Option;
-import picocli.CommandLine.Command;
-import java.util.concurrent.Callable;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.restart.RemoteNodes;
+import coref.cluster.restart.RollingRestart;
+import java.io.IOException;
 import java.nio.file.Path;
 import java.time.Duration;
-import java.io.IOException;
+import java.util.concurrent.Callable;
+import picocli.CommandLine.Command;
+import picocli.CommandLine.Model.CommandSpec;
+import picocli.CommandLine.Option;
+import picocli.CommandLine.Spec;
+
 @Command(
     name = "restart",
     description = "Restarts every node, a zone or a node at a time, while the cluster goes on.")
@@ -24,7 +25,8 @@ final class ClusterRestartCommand implements Callable<Integer> {
   @Option(
       names = "--timeout",
       paramLabel = "SECONDS",
-      description = "How long to wait after each step for a sound cluster. Default: ${DEFAULT-VALUE}.")
+      description =
+          "How long to wait after each step for a sound cluster. Default: ${DEFAULT-VALUE}.")
   int timeout = 1800;
 
   @Override
@@ -32,8 +34,12 @@ final class ClusterRestartCommand implements Callable<Integer> {
     OptionChecks.check("--timeout", timeout, 1, Integer.MAX_VALUE);
     try (RemoteNodes nodes = new RemoteNodes(NodeConfig.load(dir))) {
       int restarted =
-          new RollingRestart(nodes, Duration.ofSeconds(timeout), spec.commandLine().getErr()::println).run();
-      spec.commandLine().getOut().printf("All %d nodes were restarted, and the cluster is sound.%n", restarted);
+          new RollingRestart(
+                  nodes, Duration.ofSeconds(timeout), spec.commandLine().getErr()::println)
+              .run();
+      spec.commandLine()
+          .getOut()
+          .printf("All %d nodes were restarted, and the cluster is sound.%n", restarted);
     }
     return 0;
   }

@@ -1,9 +1,9 @@
 package coref.cluster.config;
 
-import static coref.distributor.EpochLoop.Settings.parseAutoSplit;
 import static coref.cluster.config.NodeConfig.REPLICATION_FACTOR;
 import static coref.distributor.EpochLoop.Settings.DEFAULT_ERASURE_DEADLINE;
 import static coref.distributor.EpochLoop.Settings.DEFAULT_IDLE_DELAY;
+import static coref.distributor.EpochLoop.Settings.parseAutoSplit;
 import static coref.distributor.EpochLoop.Settings.parseIdleDelay;
 
 import com.fasterxml.jackson.core.JsonProcessingException;

@@ -1,14 +1,15 @@
 package coref.cluster.restart;
 
-import java.util.ArrayList;
-import java.util.Optional;
-import coref.cluster.zookeeper.VoterEnsemble;
+import coref.cluster.config.NodeAddress;
 import coref.cluster.election.DistributorStatus;
 import coref.cluster.storage.StorageHealth;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
-import coref.cluster.config.NodeAddress;
+import coref.cluster.zookeeper.VoterEnsemble;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Optional;
+
 /**
  * What a {@link RollingRestart} has to know of the cluster, as one node's server sees it.
  *
@@ -16,23 +17,37 @@ import java.util.List;
  * @param zonesAreSafe whether the shards and the voters are spread over the zones
  * @param resolving whether an epoch with mentions is under way
  */
-public record ClusterState(List<Node> nodes, List<String> problems, boolean zonesAreSafe, long epoch, boolean resolving) {
+public record ClusterState(
+    List<Node> nodes, List<String> problems, boolean zonesAreSafe, long epoch, boolean resolving) {
   /**
    * @param zone empty if it has none
    * @param leads whether it runs the distributor, or ZooKeeper's leader
    */
   public record Node(String id, NodeAddress address, String zone, boolean voter, boolean leads) {}
 
-  /** A cluster is sound if it has its full margin, as docs/operations.md defines it, and all its workers. */
+  /**
+   * A cluster is sound if it has its full margin, as docs/operations.md defines it, and all its
+   * workers.
+   */
   public static ClusterState of(
-      ClusterMembers members, StorageHealth storage, Optional<DistributorStatus> distributor, boolean zonesAreSafe, long epoch) {
+      ClusterMembers members,
+      StorageHealth storage,
+      Optional<DistributorStatus> distributor,
+      boolean zonesAreSafe,
+      long epoch) {
     List<Node> nodes = new ArrayList<>();
     List<String> problems = new ArrayList<>();
     for (ClusterMember member : members.all()) {
       boolean leads =
           member.address().toString().equals(storage.zookeeperLeader())
               || distributor.filter(it -> it.leader().equals(member.id())).isPresent();
-      nodes.add(new Node(member.id(), member.address(), member.zone(), members.voters().contains(member.address()), leads));
+      nodes.add(
+          new Node(
+              member.id(),
+              member.address(),
+              member.zone(),
+              members.voters().contains(member.address()),
+              leads));
       problemOf(member, storage, distributor).ifPresent(it -> problems.add(member.id() + " " + it));
     }
     if (storage.shortOfCopies() > 0) {
@@ -47,10 +62,16 @@ public record ClusterState(List<Node> nodes, List<String> problems, boolean zone
     if (distributor.map(DistributorStatus::stalled).orElse(true)) {
       problems.add("no distributor leads, or the epochs have stalled");
     }
-    return new ClusterState(nodes, problems, zonesAreSafe, epoch, distributor.filter(it -> it.backlog() > 0).isPresent());
+    return new ClusterState(
+        nodes,
+        problems,
+        zonesAreSafe,
+        epoch,
+        distributor.filter(it -> it.backlog() > 0).isPresent());
   }
 
-  private static Optional<String> problemOf(ClusterMember member, StorageHealth storage, Optional<DistributorStatus> distributor) {
+  private static Optional<String> problemOf(
+      ClusterMember member, StorageHealth storage, Optional<DistributorStatus> distributor) {
     String address = member.address().toString();
     if (!member.live() || member.draining()) {
       return Optional.of(member.live() ? "is draining" : "is down");
@@ -61,6 +82,8 @@ public record ClusterState(List<Node> nodes, List<String> problems, boolean zone
     if (storage.refilling().contains(address)) {
       return Optional.of("is still checking or refilling its disk");
     }
-    return distributor.filter(it -> !it.executors().contains(member.id())).map(it -> "has no worker");
+    return distributor
+        .filter(it -> !it.executors().contains(member.id()))
+        .map(it -> "has no worker");
   }
 }

@@ -2,22 +2,24 @@ package coref.cluster.restart;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static java.util.concurrent.TimeUnit.SECONDS;
-import org.apache.curator.framework.recipes.locks.InterProcessMutex;
-import java.util.concurrent.CompletionException;
+
+import com.fasterxml.jackson.databind.ObjectMapper;
 import com.google.common.primitives.Longs;
+import coref.cluster.config.NodeAddress;
+import coref.cluster.config.NodeConfig;
+import coref.cluster.config.NodePort;
 import coref.cluster.restart.ClusterState.Node;
 import coref.cluster.rpc.RpcMethod;
-import coref.cluster.config.NodePort;
-import coref.cluster.config.NodeAddress;
-import coref.cluster.zookeeper.ZooKeeperClients;
-import coref.cluster.config.NodeConfig;
-import coref.cluster.zookeeper.MembershipCache;
 import coref.cluster.rpc.StatusClient;
-import org.apache.curator.framework.CuratorFramework;
-import com.fasterxml.jackson.databind.ObjectMapper;
-import java.time.Duration;
+import coref.cluster.zookeeper.MembershipCache;
+import coref.cluster.zookeeper.ZooKeeperClients;
 import java.io.IOException;
+import java.time.Duration;
 import java.util.Optional;
+import java.util.concurrent.CompletionException;
+import org.apache.curator.framework.CuratorFramework;
+import org.apache.curator.framework.recipes.locks.InterProcessMutex;
+
 /** Reaches the nodes' supervisors and servers with the cluster's secret. Only one can be open. */
 public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
   private static final String LOCK = "/coref/restart";
@@ -42,11 +44,14 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
 
   private void lock() throws IOException {
     if (!ZooKeeperClients.call(() -> curator.blockUntilConnected(CALL_TIMEOUT_SECONDS, SECONDS))) {
-      throw new IOException("The cluster is not running, or is out of reach. No node was restarted.");
+      throw new IOException(
+          "The cluster is not running, or is out of reach. No node was restarted.");
     }
     // The lock of a command that was killed goes with its session.
-    if (!ZooKeeperClients.call(() -> new InterProcessMutex(curator, LOCK).acquire(CALL_TIMEOUT_SECONDS, SECONDS))) {
-      throw new IOException("Another `coref cluster restart` is under way. No node was restarted by this one.");
+    if (!ZooKeeperClients.call(
+        () -> new InterProcessMutex(curator, LOCK).acquire(CALL_TIMEOUT_SECONDS, SECONDS))) {
+      throw new IOException(
+          "Another `coref cluster restart` is under way. No node was restarted by this one.");
     }
   }
 
@@ -67,7 +72,8 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
 
   @Override
   public long runOf(Node node) throws IOException {
-    return Longs.fromByteArray(call(node.address(), NodePort.SUPERVISOR, RpcMethod.RUN_ID, new byte[0]));
+    return Longs.fromByteArray(
+        call(node.address(), NodePort.SUPERVISOR, RpcMethod.RUN_ID, new byte[0]));
   }
 
   @Override
@@ -87,9 +93,13 @@ public final class RemoteNodes implements RollingRestart.Nodes, AutoCloseable {
         && client.ping(node.address(), NodePort.WORKER);
   }
 
-  private byte[] call(NodeAddress node, NodePort port, RpcMethod method, byte[] payload) throws IOException {
+  private byte[] call(NodeAddress node, NodePort port, RpcMethod method, byte[] payload)
+      throws IOException {
     try {
-      return client.call(node, port, method, payload).orTimeout(CALL_TIMEOUT_SECONDS, SECONDS).join();
+      return client
+          .call(node, port, method, payload)
+          .orTimeout(CALL_TIMEOUT_SECONDS, SECONDS)
+          .join();
     } catch (CompletionException e) {
       throw new IOException("a call to " + node + " failed: " + e.getCause().getMessage(), e);
     }

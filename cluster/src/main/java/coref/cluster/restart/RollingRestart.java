@@ -1,23 +1,25 @@
 package coref.cluster.restart;
 
-import static java.util.stream.Collectors.toSet;
-import static java.util.stream.Collectors.toList;
 import static java.util.stream.Collectors.groupingBy;
-import coref.cluster.restart.ClusterState.Node;
-import java.util.LinkedHashSet;
+import static java.util.stream.Collectors.toList;
+import static java.util.stream.Collectors.toSet;
+
 import coref.cluster.config.NodeConfig;
-import java.time.Duration;
+import coref.cluster.restart.ClusterState.Node;
 import java.io.IOException;
-import java.util.function.Consumer;
-import java.util.stream.Stream;
+import java.time.Duration;
 import java.util.Comparator;
-import java.util.Optional;
+import java.util.HashMap;
 import java.util.HashSet;
+import java.util.LinkedHashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
 import java.util.TreeMap;
-import java.util.HashMap;
-import java.util.Map;
-import java.util.List;
+import java.util.function.Consumer;
+import java.util.stream.Stream;
+
 /**
  * Restarts every node once: a zone at a time if the others can do without it, or else a node at a
  * time. A step begins only while the cluster is sound, so a restart never adds to a failure.
@@ -75,7 +77,8 @@ public final class RollingRestart {
     await(() -> problemsAfter(-1), SOUND_POLLS_IN_A_ROW, FIRST_TIMEOUT);
     Set<String> left = new HashSet<>(idsOf(state.nodes()));
     if (left.size() <= NodeConfig.REPLICATION_FACTOR) {
-      progress.accept("With only three nodes, ingest and epochs wait while each restarts. Queries go on.");
+      progress.accept(
+          "With only three nodes, ingest and epochs wait while each restarts. Queries go on.");
     }
     for (Node node : state.nodes()) {
       Optional<String> obstacle = cluster.obstacleToRestart(node);
@@ -160,7 +163,8 @@ public final class RollingRestart {
       }
       if (!missing.isEmpty() && cluster.nanoTime() - began > limit.toNanos()) {
         throw stopped(
-            "The cluster is not sound after %d s: %s.".formatted(limit.toSeconds(), String.join("; ", missing)));
+            "The cluster is not sound after %d s: %s."
+                .formatted(limit.toSeconds(), String.join("; ", missing)));
       }
     }
   }

@@ -1,26 +1,28 @@
 package coref.cluster.restart;
 
-import static java.util.concurrent.CompletableFuture.supplyAsync;
-import static java.util.concurrent.CompletableFuture.completedFuture;
 import static java.nio.charset.StandardCharsets.UTF_8;
-import coref.cluster.rpc.RpcServer.RpcHandler;
-import com.sun.jna.Platform;
-import com.sun.jna.NativeLibrary;
-import com.sun.jna.Native;
-import java.nio.charset.Charset;
-import java.security.SecureRandom;
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.CompletableFuture.supplyAsync;
+
 import com.google.common.primitives.Longs;
+import com.sun.jna.Native;
+import com.sun.jna.NativeLibrary;
+import com.sun.jna.Platform;
+import coref.cluster.rpc.RpcServer.RpcHandler;
 import coref.model.mentions.BadInputException;
-import org.slf4j.LoggerFactory;
+import java.io.IOException;
+import java.nio.charset.Charset;
 import java.nio.file.Files;
 import java.nio.file.Path;
-import java.io.IOException;
-import java.util.stream.Stream;
+import java.security.SecureRandom;
 import java.util.Arrays;
+import java.util.stream.Stream;
+import org.slf4j.LoggerFactory;
+
 /**
  * A supervisor's end of a {@link RollingRestart}. It stops as it does for SIGTERM, and then runs
- * its own command line again under the same pid. So it needs no service manager, and one that
- * there is notices nothing.
+ * its own command line again under the same pid. So it needs no service manager, and one that there
+ * is notices nothing.
  */
 public final class SelfRestart {
   private static final Path COMMAND_LINE = Path.of("/proc/self/cmdline");
@@ -84,16 +86,22 @@ public final class SelfRestart {
     if (!requested || cancelled) {
       return;
     }
-    LoggerFactory.getLogger(SelfRestart.class).info("Restarting, as `coref cluster restart` has asked");
-    String line = Files.readString(COMMAND_LINE, Charset.forName(Native.getDefaultStringEncoding()));
+    LoggerFactory.getLogger(SelfRestart.class)
+        .info("Restarting, as `coref cluster restart` has asked");
+    String line =
+        Files.readString(COMMAND_LINE, Charset.forName(Native.getDefaultStringEncoding()));
     String[] arguments = line.substring(0, line.length() - 1).split("\0", -1);
     NativeLibrary libc = NativeLibrary.getInstance(Platform.C_LIBRARY_NAME);
     try (Stream<Path> open = Files.list(OPEN_FILES)) {
       open.map(file -> Integer.valueOf(file.getFileName().toString()))
           .filter(descriptor -> descriptor > STANDARD_ERROR)
-          .forEach(descriptor -> libc.getFunction("fcntl").invokeInt(new Object[] {descriptor, F_SETFD, FD_CLOEXEC}));
+          .forEach(
+              descriptor ->
+                  libc.getFunction("fcntl")
+                      .invokeInt(new Object[] {descriptor, F_SETFD, FD_CLOEXEC}));
     }
     libc.getFunction("execvp").invokeInt(new Object[] {arguments[0], arguments});
-    throw new IOException("Could not run %s again (errno %d)".formatted(arguments[0], Native.getLastError()));
+    throw new IOException(
+        "Could not run %s again (errno %d)".formatted(arguments[0], Native.getLastError()));
   }
 }

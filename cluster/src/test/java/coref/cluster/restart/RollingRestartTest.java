@@ -1,31 +1,41 @@
 package coref.cluster.restart;
 
-import static org.assertj.core.api.Assertions.assertThatThrownBy;
-import org.junit.jupiter.params.provider.CsvSource;
-import coref.cluster.restart.ClusterState.Node;
-import coref.cluster.config.NodeAddress;
 import static org.assertj.core.api.Assertions.assertThat;
-import org.junit.jupiter.params.ParameterizedTest;
-import org.junit.jupiter.api.Test;
-import java.time.Duration;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.cluster.config.NodeAddress;
+import coref.cluster.restart.ClusterState.Node;
 import java.io.IOException;
-import java.util.Random;
-import java.util.Optional;
-import java.util.HashMap;
-import java.util.Map;
+import java.time.Duration;
 import java.util.ArrayList;
+import java.util.HashMap;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
+import java.util.Random;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.params.ParameterizedTest;
+import org.junit.jupiter.params.provider.CsvSource;
+
 /** A simulated cluster whose nodes take random times to return, and whose answers get lost. */
 class RollingRestartTest {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
 
   @ParameterizedTest
-  @CsvSource({"a b c a b c a b c, 3", "a b a b a b, 6", "- - - - -, 5", "a b c a, 4", "a b c - a b, 6"})
+  @CsvSource({
+    "a b c a b c a b c, 3",
+    "a b a b a b, 6",
+    "- - - - -, 5",
+    "a b c a, 4",
+    "a b c - a b, 6"
+  })
   void eachNodeRestartsOnceAndOnlyWhileTheClusterIsSound(String zones, int steps) throws Exception {
     for (int seed = 0; seed < 50; seed++) {
       Simulation cluster = new Simulation(zones, seed);
-      assertThat(new RollingRestart(cluster, TIMEOUT, line -> {}).run()).isEqualTo(cluster.nodes.size());
-      assertThat(cluster.steps.stream().flatMap(List::stream)).containsExactlyInAnyOrderElementsOf(cluster.nodes);
+      assertThat(new RollingRestart(cluster, TIMEOUT, line -> {}).run())
+          .isEqualTo(cluster.nodes.size());
+      assertThat(cluster.steps.stream().flatMap(List::stream))
+          .containsExactlyInAnyOrderElementsOf(cluster.nodes);
       assertThat(cluster.steps).hasSize(steps);
       assertThat(cluster.steps.get(steps - 1)).anyMatch(Node::leads);
     }
@@ -73,7 +83,9 @@ class RollingRestartTest {
       random = new Random(seed);
       for (String zone : zones.split(" ", -1)) {
         int i = nodes.size();
-        nodes.add(new Node("n" + i, new NodeAddress("n" + i, 7700), zone.replace("-", ""), i < 5, i == 0));
+        nodes.add(
+            new Node(
+                "n" + i, new NodeAddress("n" + i, 7700), zone.replace("-", ""), i < 5, i == 0));
       }
     }
 
@@ -81,7 +93,8 @@ class RollingRestartTest {
     public ClusterState state() throws IOException {
       loseSome();
       long epoch = steps.size() + (now < epochAt ? 0L : 1L);
-      return new ClusterState(nodes, now < soundAt ? List.of("short of copies") : List.of(), true, epoch, true);
+      return new ClusterState(
+          nodes, now < soundAt ? List.of("short of copies") : List.of(), true, epoch, true);
     }
 
     @Override

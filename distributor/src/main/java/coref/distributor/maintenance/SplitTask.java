@@ -2,7 +2,6 @@ package coref.distributor.maintenance;
 
 import coref.inference.schema.ResolutionState.RefitPhase;
 import coref.inference.schema.ResolutionState.RefitProgress;
-import coref.model.mentions.BadInputException;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.OperatorRequests;
 import coref.store.snapshot.Segment;

@@ -1,21 +1,21 @@
 package coref.query.names;
 
-import coref.query.index.AttributeTerms;
-import coref.model.features.AttributeKeys;
-import coref.model.text.WordList;
-import java.util.stream.LongStream;
-import java.util.stream.Stream;
-import java.util.Map;
-import java.util.TreeMap;
-import java.util.TreeSet;
-import java.util.Set;
 import static org.assertj.core.api.Assertions.assertThat;
 
 import coref.model.codec.Hashes;
+import coref.model.features.AttributeKeys;
 import coref.model.features.AttributeValues;
 import coref.model.mentions.Mention;
+import coref.model.text.WordList;
+import coref.query.index.AttributeTerms;
 import coref.store.snapshot.FormatVersions;
 import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.TreeMap;
+import java.util.TreeSet;
+import java.util.stream.LongStream;
+import java.util.stream.Stream;
 import org.junit.jupiter.api.Test;
 import org.junit.jupiter.params.ParameterizedTest;
 import org.junit.jupiter.params.provider.CsvSource;
@@ -104,19 +104,28 @@ final class SearchNameTest {
         Stream.concat(
             keys.stream().map(key -> Map.of(key, values)),
             listed("abbreviations", "months")
-                .map(word -> new TreeMap<>(Map.of("address", "1 " + word + " x", "dob", "9 " + word + " 1971"))));
-    long terms = attributes.flatMapToLong(attrs -> LongStream.of(AttributeTerms.indexed(attrs))).reduce(0, Hashes::of);
+                .map(
+                    word ->
+                        new TreeMap<>(
+                            Map.of("address", "1 " + word + " x", "dob", "9 " + word + " 1971"))));
+    long terms =
+        attributes
+            .flatMapToLong(attrs -> LongStream.of(AttributeTerms.indexed(attrs)))
+            .reduce(0, Hashes::of);
     long hash =
         listed("legal-forms", "particles", "post-nominals", "generations", "numerals", "titles")
             .flatMap(word -> Stream.of("Ann Lee " + word, word + " Ann Lee"))
-            .flatMap(name -> Stream.of(Mention.Type.values()).map(type -> SearchName.of(name, type)))
+            .flatMap(
+                name -> Stream.of(Mention.Type.values()).map(type -> SearchName.of(name, type)))
             .mapToLong(name -> Hashes.of(name.words().toString()))
             .reduce(terms, Hashes::of);
     assertThat(hash).isEqualTo(8802890111894264381L);
   }
 
   private static Stream<String> listed(String... lists) {
-    return Stream.of(lists).flatMap(list -> WordList.lines(list + ".txt").stream()).flatMap(List::stream);
+    return Stream.of(lists)
+        .flatMap(list -> WordList.lines(list + ".txt").stream())
+        .flatMap(List::stream);
   }
 
   private static List<String> words(String name) {

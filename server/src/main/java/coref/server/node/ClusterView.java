@@ -1,11 +1,11 @@
 package coref.server.node;
 
-import coref.cluster.restart.ClusterState;
 import coref.cluster.config.NodeConfig;
 import coref.cluster.election.DistributorStatus;
 import coref.cluster.placement.PlacementCache;
 import coref.cluster.placement.ShardPlacement;
 import coref.cluster.placement.ZoneWarnings;
+import coref.cluster.restart.ClusterState;
 import coref.cluster.storage.StorageHealth;
 import coref.cluster.tls.NodeTls;
 import coref.cluster.zookeeper.ClusterMember;

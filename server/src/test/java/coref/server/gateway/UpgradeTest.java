@@ -1,6 +1,5 @@
 package coref.server.gateway;
 
-import coref.store.snapshot.FormatVersions;
 import static java.nio.charset.StandardCharsets.UTF_8;
 import static org.assertj.core.api.Assertions.assertThat;
 import static org.assertj.core.api.Assertions.assertThatThrownBy;
@@ -26,6 +25,7 @@ import coref.store.log.IngestLog;
 import coref.store.log.LogEntry;
 import coref.store.segment.DamagedSegment;
 import coref.store.segment.FileBytes;
+import coref.store.snapshot.FormatVersions;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Provenance;
 import coref.store.snapshot.Segment;
@@ -274,8 +274,16 @@ class UpgradeTest {
       Manifest last = files.pointer().latest();
       FormatVersions now = FormatVersions.CURRENT;
       FormatVersions older =
-          new FormatVersions(now.record(), now.tables(), now.model() - 1, now.words(), now.generations(), now.directory());
-      Manifest next = new Manifest(last.epoch() + 1, 0, last.cut(), last.resolution(), last.segments(), last.report());
+          new FormatVersions(
+              now.record(),
+              now.tables(),
+              now.model() - 1,
+              now.words(),
+              now.generations(),
+              now.directory());
+      Manifest next =
+          new Manifest(
+              last.epoch() + 1, 0, last.cut(), last.resolution(), last.segments(), last.report());
       files.pointer().publish(next.with(new Provenance(older, null)));
     }
     gateway = GatewayFixture.withEpochsHeld(folder.resolve("data"));
@@ -283,7 +291,9 @@ class UpgradeTest {
 
     assertThat(gateway.get("/readyz").status()).isEqualTo(200);
     assertThat(gateway.get("/v1/status").json().path("upgrading").asBoolean()).isTrue();
-    for (String path : List.of("mentions/a", "entities/" + entity, "search?name=Quentin+Abara", "changes?from=0")) {
+    for (String path :
+        List.of(
+            "mentions/a", "entities/" + entity, "search?name=Quentin+Abara", "changes?from=0")) {
       assertThat(gateway.get("/v1/" + path).response().body()).as(path).contains(entity);
     }
     assertThat(gateway.get("/v1/mentions/a/explanation").json().path("detail").asText())
