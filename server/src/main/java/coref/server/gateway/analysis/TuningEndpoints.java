@@ -80,7 +80,7 @@ public record TuningEndpoints(
   }
 
   private CompletableFuture<Tunings> read(Manifest snapshot) {
-    epochs.requireUpgraded(snapshot);
+    epochs.requireCurrentModel(snapshot);
     ModelRef model = snapshot.resolution().model();
     return blocking
         .call(
