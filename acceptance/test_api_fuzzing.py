@@ -47,6 +47,10 @@ def service(request: pytest.FixtureRequest, tmp_path_factory: pytest.TempPathFac
 
 
 def send(case: Case, service: Service) -> None:
+    if case.path.startswith("/v1/backups") and isinstance(case.body, dict):
+        # A made-up target could be any folder or bucket. Nothing can be made below /dev/null.
+        targets = [field for field in ("to", "from") if str(case.body.get(field)).startswith(("/", "s3:"))]
+        case.body = case.body | dict.fromkeys(targets, "/dev/null/backup")
     response = case.call(base_url=service.url, headers={"Authorization": f"Bearer {service.token}"}, timeout=300)
     case.validate_response(response, checks=CHECKS)
 

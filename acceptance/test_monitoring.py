@@ -37,6 +37,9 @@ HEALTHY = {
     "coref_quarantined_mentions": 0,
     "coref_purge_waiting_nodes": 0,
     "coref_purge_failures": 0,
+    "coref_backup_overdue_seconds": 60,
+    "coref_backup_failing_targets": 0,
+    "coref_backup_targets_before_purge": 0,
     "coref_oldest_waiting_seconds": 60,
     "coref_disk_free_bytes": 50,
     "coref_disk_size_bytes": 100,
@@ -86,6 +89,14 @@ TROUBLES = [
     (1, {"coref_cluster_warnings": "1x40"}, "StatusWarns"),
     (6, {"coref_purge_waiting_nodes": "1x40"}, "PurgeBlocked"),
     (6, {"coref_purge_failures": "2x40"}, "PurgeFailing"),
+    (6, {"coref_backup_overdue_seconds": "3000+60x40"}, "BackupOld"),
+    (6, {"coref_backup_failing_targets": "1x40"}, "BackupFailing"),
+    (6, {"coref_backup_targets_before_purge": "1x40"}, ""),
+    (
+        6,
+        {"coref_backup_targets_before_purge": "1x40", "coref_backup_failing_targets": "1x40"},
+        "BackupFailing BackupHoldsErased",
+    ),
     (6, {"coref_quarantined_mentions": "2x40"}, "MentionsQuarantined"),
 ]
 

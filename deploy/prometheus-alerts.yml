@@ -137,6 +137,24 @@ groups:
         labels: {severity: warning}
         annotations: {summary: "A purge cannot go on, so erased mentions may outlast their deadline."}
 
+      - alert: CorefBackupOld
+        expr: min by (job) (coref_backup_overdue_seconds) > 3600
+        for: 5m
+        labels: {severity: warning}
+        annotations: {summary: "A backup has been due for {{ $value | humanizeDuration }}."}
+
+      - alert: CorefBackupFailing
+        expr: min by (job) (coref_backup_failing_targets) > 0
+        for: 15m
+        labels: {severity: warning}
+        annotations: {summary: "{{ $value }} targets of backups cannot be brought up to date."}
+
+      - alert: CorefBackupHoldsErased
+        expr: min by (job) (coref_backup_targets_before_purge) > 0 and min by (job) (coref_backup_failing_targets) > 0
+        for: 30m
+        labels: {severity: warning}
+        annotations: {summary: "A backup from before the last purge is not replaced, so erased mentions may outlast their deadline."}
+
       - alert: CorefMentionsQuarantined
         expr: max by (job) (coref_quarantined_mentions) > 0
         for: 15m

@@ -7,7 +7,7 @@
     <version>${revision}</version>
   </parent>
   <artifactId>coref-feeds</artifactId>
-  <description>Reads Kafka and S3.</description>
+  <description>Reads Kafka, and reads and writes S3.</description>
 
   <properties>
     <aws.version>2.61.10</aws.version>
@@ -16,7 +16,7 @@
   <dependencies>
     <dependency>
       <groupId>coref</groupId>
-      <artifactId>coref-inference</artifactId>
+      <artifactId>coref-store</artifactId>
       <version>${project.version}</version>
     </dependency>
     <dependency>

@@ -4,9 +4,21 @@
 """
 
 from .analysis import Filings, Hits, Link, Links, Profile, Value
+from .backups import Backup, BackupTarget
 from .batch import resolve
 from .client import Client
-from .errors import BadInput, Conflict, CorefError, Erased, Expired, Forked, NotFound, Refused, Unavailable
+from .errors import (
+    BackupFailed,
+    BadInput,
+    Conflict,
+    CorefError,
+    Erased,
+    Expired,
+    Forked,
+    NotFound,
+    Refused,
+    Unavailable,
+)
 from .following import History, MentionChange, MentionChanges, Stay, Watched, Watchlist
 from .inputs import File
 from .records import (
@@ -30,6 +42,9 @@ from .screening import Match, Screened
 __all__ = [
     "Alternative",
     "AuditEntry",
+    "Backup",
+    "BackupFailed",
+    "BackupTarget",
     "BadInput",
     "Caller",
     "Change",

@@ -5,6 +5,7 @@ from collections.abc import Iterable, Iterator, Sequence
 from typing import Literal
 
 from .analysis import Analysis
+from .backups import Backups
 from .errors import Conflict, Refused
 from .feed import Feed
 from .following import Following, Moment, moment
@@ -31,7 +32,7 @@ from .screening import Screening
 from .transport import Answer, Transport
 
 
-class Client(Analysis, Following, Review, Screening):
+class Client(Analysis, Backups, Following, Review, Screening):
     """A running service. Threads may share one.
 
     `url` is one node or several, and defaults to COREF_URL or http://127.0.0.1:7700; `token` to COREF_TOKEN.

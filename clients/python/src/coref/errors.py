@@ -18,6 +18,10 @@ class Conflict(CorefError):
     """All was stored, but of different mentions with one id and revision only one is resolved."""
 
 
+class BackupFailed(CorefError):
+    """A backup could not be made or restored. The earlier backups are as they were."""
+
+
 class Refused(CorefError):
     """The service said no, and would again. `problem` is its RFC 9457 document."""
 

@@ -3,6 +3,7 @@ package coref.cli;
 import coref.batch.ResolveCommand;
 import coref.batch.options.ExitCodes;
 import coref.cli.client.AuditCommand;
+import coref.cli.client.BackupCommand;
 import coref.cli.client.EraseCommand;
 import coref.cli.client.MatchCommand;
 import coref.cli.client.PurgeCommand;
@@ -67,6 +68,7 @@ public final class Main {
           EraseCommand.class,
           PurgeCommand.class,
           ExportCommand.class,
+          BackupCommand.class,
           RestoreCommand.class,
           SalvageCommand.class,
           UserCommand.class,

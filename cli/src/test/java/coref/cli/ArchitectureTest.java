@@ -57,7 +57,7 @@ final class ArchitectureTest {
     "cluster,     model inference store distributor cluster bookkeeper zookeeper curator",
     "server,      model inference store query distributor cluster server curator",
     "batch,       model inference store spark batch",
-    "feeds,       model inference feeds kafka",
+    "feeds,       model inference store feeds kafka",
     "tools,       model inference store cluster server tools",
     "cli,         model inference store query distributor cluster server batch feeds tools cli curator",
   })

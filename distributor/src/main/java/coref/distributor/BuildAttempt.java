@@ -133,11 +133,13 @@ final class BuildAttempt implements PassPlanner.PassRunner {
     this.refitRequests = refitRequests;
     this.tuning = environment.storage().pointer().requests().tuning().orElse(null);
     this.expectedCorpus = expectedCorpus;
-    this.mentions = cut.mentionsSince(base.cut());
+    Cut replay = base.provenance().replay();
+    this.mentions = cut.mentionsSince(base.cut()) + replay.mentionsSince(Cut.EMPTY);
     LogMentionInput log = LogMentionInput.between(base.cut(), cut);
     this.baseLoad = BaseLoad.of(base, log, environment.storage(), attempts.current().failures());
-    this.plan = PassPlan.of(log, baseLoad.isPresent(), search, base.sharding().shards());
-    this.input = log;
+    this.plan =
+        PassPlan.of(log.withReplay(replay), baseLoad.isPresent(), search, base.sharding().shards());
+    this.input = plan.cut();
     ResolutionState start =
         base.resolution()
             .afterRetryRequests(environment.storage().pointer().requests().retryRequests());
@@ -257,7 +259,7 @@ final class BuildAttempt implements PassPlanner.PassRunner {
         refitRequests,
         built.stacks(),
         report,
-        base.provenance().upgraded().with(changeLog));
+        base.provenance().replayed().upgraded().with(changeLog));
   }
 
   @Override

@@ -3,9 +3,8 @@ package coref.distributor;
 import coref.inference.stages.admission.MentionInput;
 import coref.inference.stages.decisions.DecisionEvent;
 import coref.model.mentions.Mention;
+import coref.store.backup.ReplayedLog;
 import coref.store.log.Cut;
-import coref.store.log.IngestLog;
-import coref.store.worker.TaskEnvironment;
 import java.io.IOException;
 import java.io.Serializable;
 import java.io.UncheckedIOException;
@@ -14,6 +13,7 @@ import java.util.Comparator;
 import java.util.List;
 import java.util.function.Consumer;
 import java.util.stream.IntStream;
+import java.util.stream.Stream;
 
 /** The mentions between two cuts of the ingest log, divided by entries. */
 record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDecisions {
@@ -46,6 +46,12 @@ record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDec
               }
             });
     return new LogMentionInput(ranges);
+  }
+
+  /** With all of these streams of a {@link ReplayedLog}. */
+  LogMentionInput withReplay(Cut replay) {
+    return new LogMentionInput(
+        Stream.concat(between(Cut.EMPTY, replay).ranges.stream(), ranges.stream()).toList());
   }
 
   boolean isEmpty() {
@@ -85,10 +91,11 @@ record LogMentionInput(List<StreamRange> ranges) implements MentionInput.WithDec
   @Override
   public void read(
       int part, int parts, Consumer<Mention> mentions, Consumer<DecisionEvent> decisions) {
-    IngestLog log = TaskEnvironment.current().storage().log();
+
     try {
       for (StreamRange range : rangesOf(part, parts)) {
-        log.read(range.stream, range.first, range.end, batch -> batch.forEach(mentions, decisions));
+        ReplayedLog.read(
+            range.stream, range.first, range.end, batch -> batch.forEach(mentions, decisions));
       }
     } catch (IOException e) {
       throw new UncheckedIOException(e);

@@ -119,7 +119,7 @@ public final class ChangeFeed {
   private final class PageReader {
     private final ShardClient client;
     private final Manifest snapshot;
-    private final long firstEpoch;
+
     private final int limit;
     private final Sharding sharding;
     private final int shards;
@@ -134,7 +134,7 @@ public final class ChangeFeed {
 
     PageReader(ShardClient client, Manifest snapshot, int limit) {
       this.snapshot = snapshot;
-      this.firstEpoch = Math.max(snapshot.provenance().firstEpoch(), from + 1);
+
       this.client = client;
       this.limit = limit;
       this.sharding = snapshot.shardingOf(to);
@@ -231,7 +231,7 @@ public final class ChangeFeed {
 
     /** The first list after those of an epoch. */
     private long endOf(long epoch) {
-      return (epoch + 1 - firstEpoch) * wanted.size() * shards;
+      return snapshot.provenance().epochsBetween(from, epoch) * wanted.size() * shards;
     }
 
     private int shardOf(long list) {
@@ -239,7 +239,7 @@ public final class ChangeFeed {
     }
 
     private long epochOf(long list) {
-      return firstEpoch + list / shards / wanted.size();
+      return snapshot.provenance().epochAfter(from, 1 + list / shards / wanted.size());
     }
 
     private Kind kindOf(long list) {

@@ -53,7 +53,7 @@ public final class DurableFiles {
   }
 
   /** The file appears whole or not at all. Its name is not yet durable. */
-  private static void writeAtomically(Path file, Content content, FileAttribute<?>... attributes)
+  public static void writeAtomically(Path file, Content content, FileAttribute<?>... attributes)
       throws IOException {
     Path temporary = temporaryBeside(file);
     try {

@@ -53,6 +53,11 @@ public record Orders(
   /** In place of a salt, for orders that count whatever was restored or salvaged. */
   public static final long OWN = 0;
 
+  /** Gives records as {@link AccessStore#readAudit} does. */
+  public interface TrailReader {
+    List<AuditRecord> readAudit(long from) throws IOException;
+  }
+
   /** The record for an entry of the log that holds one tombstone, or one decision event. */
   public static byte[] recordOf(LogEntry entry) {
     return recordsOf(partsOf(List.of(entry)), OWN).get(0);
@@ -133,6 +138,11 @@ public record Orders(
 
   /** Reads the whole trail, for those that apply to the snapshot, and adds the snapshot's own. */
   public static Orders read(AccessStore store, Provenance snapshot) throws IOException {
+    return read(store::readAudit, snapshot);
+  }
+
+  /** The same from any copy of the trail. */
+  public static Orders read(TrailReader store, Provenance snapshot) throws IOException {
     Orders orders =
         new Orders(
             new TreeSet<>(), new TreeSet<>(), new ArrayList<>(), new TreeMap<>(), new TreeSet<>());

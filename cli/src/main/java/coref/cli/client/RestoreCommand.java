@@ -1,11 +1,14 @@
 package coref.cli.client;
 
 import com.fasterxml.jackson.databind.JsonNode;
+import coref.batch.output.LocalPaths;
 import coref.cli.options.ClientOptions;
 import coref.model.mentions.BadInputException;
 import coref.server.client.RestoreClient;
+import coref.store.backup.Backup;
 import coref.store.export.ExportVerifier;
 import java.io.IOException;
+import java.nio.file.Files;
 import java.nio.file.Path;
 import java.time.Duration;
 import java.util.ArrayList;
@@ -22,8 +25,8 @@ import picocli.CommandLine.Spec;
 @Command(
     name = "restore",
     description = {
-      "Fills an empty service, of any number of shards, from an export of this version or an older one.",
-      "Every mention keeps its entity id. The export is checked first, and appears as one epoch or not at all. After any failure, run the command again."
+      "Fills an empty service, of any number of shards, from a backup or an export of this version or an older one.",
+      "Every mention keeps its entity id. All is checked, and appears as one epoch or not at all. After any failure, run the command again."
     })
 public final class RestoreCommand implements Callable<Integer> {
   private static final Duration TIMEOUT = Duration.ofMinutes(10);
@@ -33,9 +36,16 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Parameters(
       arity = "0..*",
-      paramLabel = "EXPORT",
-      description = "An export, or all of its slices.")
-  List<Path> folders = new ArrayList<>();
+      paramLabel = "SOURCE",
+      description = "The target of `coref backup`; or an export, or all of its slices.")
+  List<String> sources = new ArrayList<>();
+
+  @Option(
+      names = "--time",
+      paramLabel = "T",
+      description =
+          "Restores a backup as of that time, such as 2027-01-08T18:00:00Z. Later erasures and revocations hold all the same.")
+  String time;
 
   // Lets several machines share the upload (gain not measured). Off, so that a missing slice is an
   // error and is not waited for. Turn it on if the slices lie on different machines. See
@@ -83,8 +93,9 @@ public final class RestoreCommand implements Callable<Integer> {
 
   @Override
   public Integer call() throws IOException, InterruptedException {
-    if (abort != folders.isEmpty()) {
-      throw new BadInputException("Give the folder that `coref export` wrote, or else --abort.");
+    if (abort != sources.isEmpty()) {
+      throw new BadInputException(
+          "Give a backup's target, or the folder that `coref export` wrote, or else --abort.");
     }
     if (abort && (someSlices || above != 0 || renumber)) {
       throw new BadInputException(
@@ -99,6 +110,22 @@ public final class RestoreCommand implements Callable<Integer> {
       spec.commandLine().getOut().println("Dropped what had been uploaded.");
       return 0;
     }
+    if (sources.size() == 1 && mayBeBackup(sources.get(0))) {
+      if (someSlices || renumber) {
+        throw new BadInputException(
+            "--some-slices and --renumber are for an export, and %s is none."
+                .formatted(BackupCommand.addressOf(sources.get(0))));
+      }
+      JsonNode snapshot =
+          client.restoreBackup(BackupCommand.addressOf(sources.get(0)), time, above);
+      spec.commandLine().getOut().println("Restored. " + StatusCommand.describe(snapshot));
+      return 0;
+    }
+    if (time != null || sources.stream().anyMatch(LocalPaths::isUrl)) {
+      throw new BadInputException(
+          "--time and s3:// are for one backup. An export is a folder, and has one snapshot.");
+    }
+    List<Path> folders = sources.stream().map(Path::of).toList();
     Runtime runtime = Runtime.getRuntime();
     ExportVerifier verifier =
         new ExportVerifier(temporary, runtime.availableProcessors(), runtime.maxMemory() / 2);
@@ -113,5 +140,12 @@ public final class RestoreCommand implements Callable<Integer> {
                 .map(snapshot -> "Restored. " + StatusCommand.describe(snapshot))
                 .orElse("Uploaded. The restore begins with the last slice."));
     return 0;
+  }
+
+  /** The nodes read a backup themselves, so this command need not be able to. */
+  private static boolean mayBeBackup(String source) {
+    return LocalPaths.isUrl(source)
+        || !Files.isReadable(Path.of(source))
+        || Files.exists(Path.of(source, Backup.MARKER));
   }
 }

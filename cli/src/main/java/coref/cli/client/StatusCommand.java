@@ -86,6 +86,7 @@ public final class StatusCommand implements Callable<Integer> {
     if (status.path("erasures_pending").asLong() > 0) {
       row(out, "erasures", PurgeCommand.describe(status));
     }
+    row(out, "backup", describeBackup(status.path("backup")));
     row(out, "shards", snapshot.path("shards").asText());
     row(out, "copies", status.path("copies") + " of each mention");
     JsonNode storage = status.path("storage");
@@ -137,6 +138,14 @@ public final class StatusCommand implements Callable<Integer> {
           "READ ONLY",
           "too few nodes can write: ingest and decisions are refused, and no copy can be rebuilt");
     }
+  }
+
+  private static String describeBackup(JsonNode backup) {
+    return (backup.hasNonNull("epoch")
+            ? "of epoch %s, %s s old".formatted(backup.path("epoch"), backup.path("age_seconds"))
+            : "none")
+        + (backup.path("before_purge").asLong() > 0 ? "; one is from before the last purge" : "")
+        + (backup.path("failing").asLong() > 0 ? "; FAILING, see coref backup --list" : "");
   }
 
   private static String describeIdleSearch(JsonNode idle) {

@@ -1,5 +1,6 @@
 package coref.cluster.placement;
 
+import coref.store.backup.UploadTask;
 import coref.store.snapshot.Manifest;
 import java.util.Set;
 import java.util.concurrent.CompletableFuture;
@@ -11,4 +12,9 @@ public interface SegmentLoadClient {
    * may never be. Completes once the node can answer from them; fails if the node is out of reach.
    */
   CompletableFuture<Void> load(String node, Set<Integer> shards, Manifest manifest);
+
+  /** Has a node put files into a backup. Gives how many bytes it stored. */
+  default CompletableFuture<Long> upload(String node, UploadTask task) {
+    throw new UnsupportedOperationException("This client only loads segments");
+  }
 }

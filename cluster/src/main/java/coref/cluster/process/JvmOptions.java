@@ -131,15 +131,25 @@ public final class JvmOptions {
 
   /** This JVM's class path, valid in any working directory. */
   public static String classPath() {
-    List<Path> entries = classPathEntries().toList();
-    Path folder = entries.get(0).getParent();
-    boolean oneFolderOfJars =
-        entries.size() > 1
-            && entries.stream()
-                .allMatch(jar -> folder.equals(jar.getParent()) && jar.toString().endsWith(".jar"));
-    return oneFolderOfJars
-        ? folder + File.separator + "*"
-        : entries.stream().map(Path::toString).collect(Collectors.joining(File.pathSeparator));
+    List<Path> jars =
+        classPathEntries().filter(entry -> entry.toString().endsWith(".jar")).toList();
+    Map<Path, Long> wholeFolders =
+        jars.stream().collect(Collectors.groupingBy(Path::getParent, Collectors.counting()));
+    wholeFolders.entrySet().removeIf(folder -> folder.getValue() != jarsIn(folder.getKey()));
+    return classPathEntries()
+        .map(
+            entry ->
+                jars.contains(entry) && wholeFolders.containsKey(entry.getParent())
+                    ? entry.resolveSibling("*")
+                    : entry)
+        .distinct()
+        .map(Path::toString)
+        .collect(Collectors.joining(File.pathSeparator));
+  }
+
+  private static int jarsIn(Path folder) {
+    String[] names = folder.toFile().list((parent, name) -> name.endsWith(".jar"));
+    return names == null ? 0 : names.length;
   }
 
   private static Stream<Path> classPathEntries() {

@@ -4,6 +4,7 @@ import coref.cluster.zookeeper.ZooKeeperClients;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import java.io.IOException;
 import java.util.ArrayList;
+import java.util.Arrays;
 import java.util.List;
 import java.util.Optional;
 import org.apache.curator.framework.CuratorFramework;
@@ -11,6 +12,7 @@ import org.apache.zookeeper.KeeperException;
 import org.apache.zookeeper.Op;
 import org.apache.zookeeper.OpResult;
 import org.apache.zookeeper.ZooKeeper;
+import org.apache.zookeeper.data.Stat;
 
 /**
  * Reads and writes the epoch pointer's znodes, and the small ones beside it.
@@ -43,6 +45,30 @@ record PointerZnodes(
         throw e;
       }
       latest.disks().commit(session(), Op.setData(znode, bytes, -1));
+    }
+  }
+
+  /** The same, unless the znode has other bytes than expected. One that does not exist has none. */
+  boolean replaceDurably(String znode, byte[] expected, byte[] bytes) throws IOException {
+    Stat seen = ZooKeeperClients.call(() -> curator.checkExists().forPath(znode));
+    if (!Arrays.equals(expected, read(znode).orElse(new byte[0]))) {
+      return false;
+    }
+    try {
+      latest
+          .disks()
+          .commit(
+              session(),
+              seen == null
+                  ? EpochPointerReader.create(znode, bytes)
+                  : Op.setData(znode, bytes, seen.getVersion()));
+      return true;
+    } catch (IOException e) {
+      if (e.getCause() instanceof KeeperException.NodeExistsException
+          || e.getCause() instanceof KeeperException.BadVersionException) {
+        return false;
+      }
+      throw e;
     }
   }
 

@@ -14,6 +14,8 @@ import org.apache.zookeeper.data.Stat;
 /** A count of requests is the version of its znode. */
 record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest)
     implements OperatorRequests {
+  private static final String BACKUPS = "/coref/backups";
+
   @Override
   public DataLoss.SalvageConsent consent() throws IOException {
     Optional<byte[]> stored = znodes.read(EpochPointerState.CONSENT);
@@ -25,6 +27,16 @@ record ZooKeeperOperatorRequests(PointerZnodes znodes, EpochPointerReader latest
   @Override
   public void consent(DataLoss.SalvageConsent consent) throws IOException {
     znodes.writeDurably(EpochPointerState.CONSENT, consent.toBytes());
+  }
+
+  @Override
+  public byte[] backups() throws IOException {
+    return znodes.read(BACKUPS).orElse(new byte[0]);
+  }
+
+  @Override
+  public boolean replaceBackups(byte[] expected, byte[] next) throws IOException {
+    return znodes.replaceDurably(BACKUPS, expected, next);
   }
 
   @Override

@@ -4,6 +4,7 @@ import static java.util.concurrent.TimeUnit.NANOSECONDS;
 
 import coref.store.BlobStore;
 import coref.store.Storage;
+import coref.store.log.Cut;
 import coref.store.snapshot.DataLoss;
 import coref.store.snapshot.EpochAges;
 import coref.store.snapshot.EpochPointer.DeposedException;
@@ -83,6 +84,7 @@ public final class GarbageCollector implements AutoCloseable {
   private final long startedAt;
   private boolean agesInherited;
 
+  private BackupHolds backups = BackupHolds.NONE;
   private volatile Manifest newest;
   private volatile boolean closed;
 
@@ -131,8 +133,13 @@ public final class GarbageCollector implements AutoCloseable {
     this.storage = storage;
     this.retentionNanos = retention.toNanos();
     this.clock = clock;
-    this.held = new HeldSnapshots(retention, clock);
+    this.held = new HeldSnapshots(retention, clock, () -> backups.pinnedEpochs());
     this.startedAt = clock.getAsLong();
+  }
+
+  /** Call it before {@link #start}. */
+  public void leaveFor(BackupHolds holds) {
+    backups = holds;
   }
 
   public void start() {
@@ -208,8 +215,9 @@ public final class GarbageCollector implements AutoCloseable {
       stripped = dated;
     }
     if (latest.epoch() > trimmed) {
-      storage.log().trim(latest.cut());
-      trimmed = latest.epoch();
+      Cut unneeded = backups.releaseLog(latest, /* forPurge= */ false);
+      storage.log().trim(unneeded);
+      trimmed = unneeded.equals(latest.cut()) ? latest.epoch() : trimmed;
     }
     if (erasures.rewritten() > collectedErasures) {
       collectedErasures = storage.pointer().purges().collected();
@@ -256,7 +264,7 @@ public final class GarbageCollector implements AutoCloseable {
     index(latest);
     deleteBlobs(latest);
     updateCatalogue(latest);
-    storage.log().trim(latest.cut());
+    storage.log().trim(backups.releaseLog(latest, /* forPurge= */ true));
     if (Collections.disjoint(sealed, storage.log().streams())
         && storage.blobs().list().stream()
             .allMatch(blob -> blob.epoch() >= erasures.rewrittenEpoch())

@@ -18,6 +18,7 @@ import java.util.NavigableSet;
 import java.util.Set;
 import java.util.TreeSet;
 import java.util.function.LongSupplier;
+import java.util.function.Supplier;
 import java.util.stream.Stream;
 import org.slf4j.Logger;
 import org.slf4j.LoggerFactory;
@@ -25,7 +26,7 @@ import org.slf4j.LoggerFactory;
 /**
  * The snapshots that {@link EpochLeases} keep beyond the retention. Each keeps only the blobs that
  * an export reads, and the epochs after it are retired as usual. A snapshot that has an {@link
- * EpochPin} keeps all of its blobs.
+ * EpochPin}, or that a backup is copying, keeps all of its blobs.
  */
 final class HeldSnapshots {
   private static final Logger LOG = LoggerFactory.getLogger(HeldSnapshots.class);
@@ -38,11 +39,13 @@ final class HeldSnapshots {
 
   private final long idleLimitNanos;
   private final LongSupplier clock;
+  private final Supplier<Set<Long>> beingCopied;
   private final Map<Long, ReferencedBlobs> blobsByEpoch = new HashMap<>();
   private final NavigableSet<Long> unread = new TreeSet<>();
   private long agedAt;
 
-  HeldSnapshots(Duration retention, LongSupplier clock) {
+  HeldSnapshots(Duration retention, LongSupplier clock, Supplier<Set<Long>> beingCopied) {
+    this.beingCopied = beingCopied;
     this.idleLimitNanos = Math.max(retention.toNanos(), MIN_IDLE_LIMIT.toNanos());
     this.clock = clock;
     this.agedAt = clock.getAsLong();
@@ -58,9 +61,9 @@ final class HeldSnapshots {
     return wanted;
   }
 
-  private static NavigableSet<Long> pinnedBy(Manifest newest) {
-    return newest.provenance().pins().stream()
-        .map(EpochPin::epoch)
+  private NavigableSet<Long> pinnedBy(Manifest newest) {
+    return Stream.concat(
+            newest.provenance().pins().stream().map(EpochPin::epoch), beingCopied.get().stream())
         .collect(toCollection(TreeSet::new));
   }
 

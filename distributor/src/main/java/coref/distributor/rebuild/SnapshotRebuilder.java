@@ -1,5 +1,6 @@
 package coref.distributor.rebuild;
 
+import coref.distributor.backup.BackupRestorer;
 import coref.inference.context.InferenceSettings;
 import coref.inference.dataflow.WorkerFailure;
 import coref.inference.schema.ResolutionState;
@@ -9,6 +10,7 @@ import coref.inference.stages.rebuild.DerivedTableRebuild;
 import coref.model.Model;
 import coref.query.index.QueryIndex;
 import coref.store.DiskReserve;
+import coref.store.backup.BackupRefusedException;
 import coref.store.restore.RestoreStaging;
 import coref.store.restore.RestoreSubmission;
 import coref.store.restore.RestoredAccess;
@@ -126,7 +128,14 @@ public final class SnapshotRebuilder {
 
   private Manifest restore(Manifest empty, RestoreStaging.StagingState staged) throws IOException {
     try {
-      return new Restorer(environment, workers, settings, empty, staged).run();
+      if (!staged.slices().get(0).namesBackup()) {
+        return new Restorer(environment, workers, settings, empty, staged).run();
+      }
+      Manifest restored = new BackupRestorer(environment, workers, staging).run(empty, staged);
+      return restored.needsUpgrade() ? upgrade(restored) : restored;
+    } catch (BackupRefusedException e) {
+      staging.refuse(e.getMessage() + " Nothing was restored.");
+      throw e;
     } catch (Restorer.InconsistentExportException e) {
       staging.refuse(e.getMessage());
       throw e;

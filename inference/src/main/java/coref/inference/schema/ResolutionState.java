@@ -163,6 +163,11 @@ public record ResolutionState(
       this(version, address, corpusSize, companies, madeFor, Map.of(), null, 0);
     }
 
+    public ModelRef storedAt(String other) {
+      return new ModelRef(
+          version, other, corpusSize, companies, madeFor, arrived, refitGivenUp, timesGivenUp);
+    }
+
     public ModelRef withArrived(Map<Integer, Long> arrived) {
       return new ModelRef(
           version, address, corpusSize, companies, madeFor, arrived, refitGivenUp, timesGivenUp);

@@ -32,7 +32,8 @@ public record EpochSummary(long epoch, long publishedAt, List<Long> totals)
     List<Long> totals = new ArrayList<>();
     TOTALS.forEach(name -> totals.add(snapshot.changeLog().totals().getOrDefault(name, 0L)));
     totals.set(0, snapshot.resolution().mentions());
-    return new EpochSummary(snapshot.epoch(), snapshot.publishedAt(), totals);
+    return new EpochSummary(
+        snapshot.provenance().epochOfRows(snapshot.epoch()), snapshot.publishedAt(), totals);
   }
 
   public Instant time() {

@@ -155,6 +155,30 @@ public final class RestoreClient {
     return Optional.of(restored);
   }
 
+  /**
+   * Has the service restore a backup, and returns the newest snapshot.
+   *
+   * @param time null for all that the backup holds
+   */
+  public JsonNode restoreBackup(String target, String time, long above)
+      throws IOException, InterruptedException {
+    if (!client.get(PATH, "state").path("state").asText().equals("restoring")) {
+      var unused = isUnderWay("", above);
+    }
+    JsonNode request =
+        JSON.createObjectNode()
+            .put("from", target)
+            .put("time", time)
+            .put("above", above)
+            .put("keep_shared_tokens", keepSharedTokens);
+    JsonNode state = client.post("/v1/backups/restore", request.toString());
+    CorefClient.confirm(state, "state");
+    progress.accept("The service is copying the backup, and finishes also without this command.");
+    JsonNode restored = await(state.path("export").asText(), above);
+    new RestrictionsClient(client).enforceAfterBackup(keepSharedTokens, progress);
+    return restored;
+  }
+
   private List<Path> alreadySent(List<Path> folders, JsonNode state) throws IOException {
     List<Path> sent = new ArrayList<>();
     for (Path folder : folders) {
@@ -406,6 +430,10 @@ public final class RestoreClient {
     if (!first.header().has(ExportFile.REDIRECTS)) {
       progress.accept("The version that wrote this export left out redirects and conflicts.");
     }
+    return await(export, above);
+  }
+
+  private JsonNode await(String export, long above) throws IOException, InterruptedException {
     EpochFailureMonitor failures = new EpochFailureMonitor(client, FAILING_TIMEOUT);
     String told = null;
     for (long seenAt = System.nanoTime(); ; Thread.sleep(POLL_MILLIS)) {

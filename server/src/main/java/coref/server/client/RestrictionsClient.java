@@ -66,7 +66,11 @@ record RestrictionsClient(CorefClient client) {
   /** Makes those that {@link #upload} would have made, and that the restored service lacks. */
   void enforce(Path export, boolean keepSharedTokens, Consumer<String> progress)
       throws IOException, InterruptedException {
-    Restrictions wanted = inExport(export);
+    enforce(inExport(export), keepSharedTokens, progress);
+  }
+
+  private void enforce(Restrictions wanted, boolean keepSharedTokens, Consumer<String> progress)
+      throws IOException, InterruptedException {
     Restrictions present = Restrictions.of(client.get(PATH, "log_searches"));
     for (String role : keepSharedTokens ? wanted.revoked : SHARED_TOKENS) {
       if (!present.revoked.contains(role)) {
@@ -77,6 +81,16 @@ record RestrictionsClient(CorefClient client) {
     }
     if (wanted.logSearches && !present.logSearches) {
       client.putInOrder("/v1/audit/settings", Map.of("log_searches", true));
+    }
+  }
+
+  /** The same after the restore of a backup, whose own restrictions the service has applied. */
+  void enforceAfterBackup(boolean keepSharedTokens, Consumer<String> progress)
+      throws IOException, InterruptedException {
+    enforce(new Restrictions(Set.of(), false), keepSharedTokens, progress);
+    if (!keepSharedTokens) {
+      progress.accept(
+          "The shared read and write tokens are revoked with the restore. Personal tokens work as before.");
     }
   }
 

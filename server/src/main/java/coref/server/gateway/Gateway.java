@@ -23,6 +23,7 @@ import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.GatewayMetrics;
 import coref.server.gateway.backend.HealthMetrics;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.backup.BackupEndpoints;
 import coref.server.gateway.base.BaseEndpoints;
 import coref.server.gateway.changes.ChangeFeedEndpoint;
 import coref.server.gateway.changes.MentionChangesEndpoint;
@@ -113,6 +114,7 @@ public final class Gateway implements AutoCloseable {
     restores = new RestoreEndpoints(deployment, epochs, uploads, ingest, audit);
     AuditEndpoints auditEndpoints = new AuditEndpoints(access, restores, audit, uploads, blocking);
     SalvageEndpoints salvage = new SalvageEndpoints(deployment, epochs, uploads, blocking);
+    BackupEndpoints backups = new BackupEndpoints(deployment, uploads, audit, blocking);
     base = new BaseEndpoints(deployment, limits, epochs, uploads, audit);
     LinkEndpoints links = new LinkEndpoints(queries, scoringExecutor.executor());
     ProfileEndpoints profiles = new ProfileEndpoints(queries, scoringExecutor.executor());
@@ -191,6 +193,13 @@ public final class Gateway implements AutoCloseable {
             Route.post("/v1/restore", ADMIN, restores::submit),
             Route.delete("/v1/restore", ADMIN, restores::abort),
             Route.post("/v1/restore/{kind}", ADMIN, restores::upload),
+            Route.get("/v1/backups", ADMIN, backups::list),
+            Route.post("/v1/backups", ADMIN, backups::request).alsoNeedingRead(),
+            Route.delete("/v1/backups", ADMIN, backups::forget),
+            Route.post(
+                "/v1/backups/restore",
+                ADMIN,
+                request -> restores.submitBackup(request, users.secret().fingerprint())),
             Route.get("/v1/salvage", ANY, salvage::status),
             Route.post("/v1/salvage", ADMIN, salvage::salvage),
             Route.post("/v1/salvage/orders", ADMIN, salvage::addOrders),

@@ -1,6 +1,7 @@
 package coref.server.local;
 
 import coref.distributor.EpochLoop;
+import coref.distributor.backup.BackupSource;
 import coref.inference.context.InferenceSettings;
 import coref.server.shards.ShardServer;
 import coref.store.local.LocalStorage;
@@ -32,6 +33,7 @@ final class LocalEpochs implements AutoCloseable {
   private final TaskEnvironment environment;
   private final ThreadPoolWorkers workers;
   private final ShardServer server;
+  private final BackupSource backups;
   private final LocalService.Settings settings;
   private volatile EpochLoop loop;
   private int shards;
@@ -42,7 +44,9 @@ final class LocalEpochs implements AutoCloseable {
       TaskEnvironment environment,
       ThreadPoolWorkers workers,
       ShardServer server,
+      BackupSource backups,
       LocalService.Settings settings) {
+    this.backups = backups;
     this.storage = storage;
     this.environment = environment;
     this.workers = workers;
@@ -94,6 +98,7 @@ final class LocalEpochs implements AutoCloseable {
                 settings.idleDelay(),
                 settings.erasureDeadline(),
                 settings.autoSplitMentions()));
+    loop.makeBackupsOf(backups);
     return true;
   }
 

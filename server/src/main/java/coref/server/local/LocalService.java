@@ -3,12 +3,14 @@ package coref.server.local;
 import com.google.common.io.Closer;
 import coref.cluster.rpc.EventLoop;
 import coref.distributor.EpochLoop;
+import coref.distributor.backup.BackupSource;
 import coref.distributor.maintenance.SplitTask;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.Gateway;
 import coref.server.gateway.http.AccessTokens;
 import coref.server.gateway.http.GatewayLimits;
 import coref.server.gateway.http.ListenAddress;
+import coref.server.shards.BackupUploader;
 import coref.server.shards.ShardPreloader;
 import coref.server.shards.ShardServer;
 import coref.store.DiskReserve;
@@ -94,7 +96,11 @@ public final class LocalService implements AutoCloseable {
     ThreadPoolWorkers workers = new ThreadPoolWorkers(environment, settings.threads);
     parts.register(workers::close);
 
-    LocalEpochs epochs = new LocalEpochs(storage, environment, workers, server, settings);
+    BackupUploader uploader = new BackupUploader(segments, storage.log());
+    parts.register(uploader::close);
+    BackupSource backups =
+        new BackupSource(folder.toRealPath().toString(), tokens.fingerprint(), uploader);
+    LocalEpochs epochs = new LocalEpochs(storage, environment, workers, server, backups, settings);
     parts.register(epochs::close);
 
     Gateway gateway =

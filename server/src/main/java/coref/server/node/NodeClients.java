@@ -11,7 +11,9 @@ import coref.cluster.rpc.RpcClient;
 import coref.cluster.rpc.RpcMethod;
 import coref.cluster.zookeeper.ClusterMember;
 import coref.cluster.zookeeper.ClusterMembers;
+import coref.model.codec.ByteReader;
 import coref.server.shards.ShardLoadRequest;
+import coref.store.backup.UploadTask;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.SegmentStacks;
 import java.io.IOException;
@@ -54,6 +56,12 @@ public final class NodeClients implements SegmentLoadClient {
                                     ? completedFuture(true)
                                     : load(node, ShardLoadRequest.whole(stacks, shard))))
             .toArray(CompletableFuture[]::new));
+  }
+
+  @Override
+  public CompletableFuture<Long> upload(String node, UploadTask task) {
+    return call(node, RpcMethod.UPLOAD, task.toBytes())
+        .thenApply(reply -> new ByteReader(reply).varint());
   }
 
   /** The stacks that most servers have open while these are being loaded. */

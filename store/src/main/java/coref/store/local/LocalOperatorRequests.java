@@ -1,5 +1,7 @@
 package coref.store.local;
 
+import static java.nio.charset.StandardCharsets.UTF_8;
+
 import coref.model.codec.ByteReader;
 import coref.model.codec.ByteWriter;
 import coref.model.tuning.Tuning;
@@ -8,6 +10,7 @@ import coref.store.snapshot.Manifest;
 import coref.store.snapshot.OperatorRequests;
 import java.io.IOException;
 import java.nio.file.Path;
+import java.util.Arrays;
 import java.util.HexFormat;
 import java.util.Optional;
 import java.util.function.Supplier;
@@ -16,6 +19,7 @@ import java.util.function.Supplier;
 final class LocalOperatorRequests implements OperatorRequests {
   private final Path folder;
   private final Supplier<Manifest> latest;
+  private volatile String backups;
   private volatile long refitRequests;
   private volatile long retryRequests;
   private volatile int requestedShards;
@@ -25,6 +29,7 @@ final class LocalOperatorRequests implements OperatorRequests {
   LocalOperatorRequests(Path folder, Supplier<Manifest> latest) throws IOException {
     this.folder = folder;
     this.latest = latest;
+    backups = MirroredFile.read(backupsFile()).orElse("");
     refitRequests = MirroredFile.readCounter(refitFile());
     retryRequests = MirroredFile.readCounter(retryFile());
     requestedShards = (int) MirroredFile.readCounter(shardsFile());
@@ -61,6 +66,21 @@ final class LocalOperatorRequests implements OperatorRequests {
   @Override
   public void consent(DataLoss.SalvageConsent given) {
     consent = given;
+  }
+
+  @Override
+  public byte[] backups() {
+    return backups.getBytes(UTF_8);
+  }
+
+  @Override
+  public synchronized boolean replaceBackups(byte[] expected, byte[] next) throws IOException {
+    if (!Arrays.equals(expected, backups())) {
+      return false;
+    }
+    MirroredFile.write(backupsFile(), new String(next, UTF_8));
+    backups = new String(next, UTF_8);
+    return true;
   }
 
   @Override
@@ -101,6 +121,10 @@ final class LocalOperatorRequests implements OperatorRequests {
 
   private Path shardsFile() {
     return folder.resolve("requested-shards");
+  }
+
+  private Path backupsFile() {
+    return folder.resolve("backups");
   }
 
   private Path refitFile() {

@@ -77,6 +77,12 @@ final class LocalSegment implements SegmentBytes {
     }
   }
 
+  /** Finds or fetches a file, and checks all of it. */
+  Path intactFile() throws IOException {
+    replace(file);
+    return file.path();
+  }
+
   SegmentReader reader() {
     return reader;
   }

@@ -14,6 +14,7 @@ import coref.store.segment.SegmentWriter;
 import coref.store.snapshot.Manifest;
 import coref.store.snapshot.Segment;
 import coref.store.snapshot.TableFamily;
+import java.io.Closeable;
 import java.io.IOException;
 import java.io.OutputStream;
 import java.nio.file.Files;
@@ -196,6 +197,73 @@ public final class SegmentCache implements AutoCloseable {
           return merged.checksum;
         };
     return fillAndStore(epoch, shard, family, firstKey, lastKey, merged.salt, copy);
+  }
+
+  /**
+   * Stores another copy of a segment as a new blob. The content fails unless it has that segment's
+   * bytes.
+   */
+  public Segment storeCopy(Segment original, long epoch, int shard, DurableFiles.Content content)
+      throws IOException {
+    FileFiller copy =
+        out -> {
+          content.writeTo(out);
+          return OptionalInt.of(original.checksum());
+        };
+    return fillAndStore(
+            epoch,
+            shard,
+            original.family(),
+            original.firstKey(),
+            original.lastKey(),
+            original.salt(),
+            copy)
+        .orElseThrow();
+  }
+
+  /** Reads a file, and leaves it as it is. */
+  public interface FileUse {
+    void accept(Path file) throws IOException;
+  }
+
+  /**
+   * Lends a file of the segment that has just passed its checksum: this node's blob, or a fetched
+   * copy.
+   */
+  public void withIntactFile(Segment segment, FileUse use) throws IOException {
+    try (TemporaryFile fetched = temporaryFile()) {
+      LocalSegment copy = new LocalSegment(segment, fetched.path(), blobs);
+      try {
+        use.accept(copy.intactFile());
+      } finally {
+        copy.close();
+      }
+    }
+  }
+
+  /** A file that is not swept away before it is closed, which deletes it. */
+  public final class TemporaryFile implements Closeable {
+    private final Path path = temporary();
+
+    private TemporaryFile() {}
+
+    public Path path() {
+      return path;
+    }
+
+    @Override
+    public void close() throws IOException {
+      synchronized (SegmentCache.this) {
+        writing.remove(path);
+      }
+      Files.deleteIfExists(path);
+    }
+  }
+
+  public synchronized TemporaryFile temporaryFile() {
+    TemporaryFile file = new TemporaryFile();
+    writing.add(file.path);
+    return file;
   }
 
   public PreparedMerges preparedMerges() {

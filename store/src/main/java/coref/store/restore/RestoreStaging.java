@@ -4,6 +4,7 @@ import com.fasterxml.jackson.core.JsonProcessingException;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import coref.model.mentions.BadInputException;
 import coref.store.BlobStore;
+import java.io.ByteArrayInputStream;
 import java.io.IOException;
 import java.io.InputStream;
 import java.util.ArrayList;
@@ -59,6 +60,10 @@ public final class RestoreStaging {
   /** Checks and stores lines of this {@link StagedChunk#kind}. */
   public StagedChunk upload(String kind, InputStream body) throws IOException {
     return StagedChunk.store(kind, body, blobs);
+  }
+
+  public StagedChunk upload(String kind, byte[] body) throws IOException {
+    return upload(kind, new ByteArrayInputStream(body));
   }
 
   /** Reads a submission as the API takes it. */

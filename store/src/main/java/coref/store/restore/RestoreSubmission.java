@@ -12,6 +12,7 @@ import java.time.Duration;
 import java.time.Instant;
 import java.time.format.DateTimeParseException;
 import java.util.List;
+import java.util.stream.Stream;
 
 /**
  * A client's statement that one slice of an export has been uploaded in full.
@@ -58,7 +59,7 @@ public record RestoreSubmission(
     this(snapshot, part, parts, above, chunks, false, false, null, null);
   }
 
-  List<StagedChunk> chunksOf(String kind) {
+  public List<StagedChunk> chunksOf(String kind) {
     return chunks.stream().filter(chunk -> chunk.kind().equals(kind)).toList();
   }
 
@@ -104,6 +105,25 @@ public record RestoreSubmission(
     }
   }
 
+  /** The same with further chunks. */
+  public RestoreSubmission plus(List<StagedChunk> more) {
+    return new RestoreSubmission(
+        snapshot,
+        part,
+        parts,
+        above,
+        Stream.concat(chunks.stream(), more.stream()).toList(),
+        renumber,
+        unsettled,
+        fit,
+        published);
+  }
+
+  /** Whether it names a backup, with its first chunk, and so has none of an export's lines. */
+  public boolean namesBackup() {
+    return !chunks.isEmpty() && chunks.get(0).kind().equals(StagedChunk.BACKUP);
+  }
+
   /** The restored epoch is higher than this. */
   public long floor() {
     return renumber ? above : Math.max(above, snapshot.epoch());
@@ -111,6 +131,9 @@ public record RestoreSubmission(
 
   /** Names the export, by its epoch first. All of its slices have the same name. */
   public String export() {
+    if (namesBackup()) {
+      return "%s from a backup (%s)".formatted(snapshot.label(), chunks.get(0).checksum());
+    }
 
     return "%s %s%s"
         .formatted(

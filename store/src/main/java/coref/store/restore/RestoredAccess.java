@@ -1,5 +1,7 @@
 package coref.store.restore;
 
+import com.fasterxml.jackson.annotation.JsonInclude;
+import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.ObjectMapper;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import coref.store.AccessStore;
@@ -8,8 +10,12 @@ import coref.store.Storage;
 import coref.store.snapshot.EpochPointer.DeposedException;
 import coref.store.snapshot.Provenance;
 import java.io.IOException;
+import java.util.ArrayList;
 import java.util.List;
+import java.util.Map;
+import java.util.Optional;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 
 /**
@@ -27,9 +33,28 @@ public record RestoredAccess(Storage storage) {
   /** The field of the table of users that holds the {@link Restrictions}. */
   private static final String FIELD = "restored";
 
-  /** They hold in addition to those that an administrator has made. */
-  public record Restrictions(Set<String> revokedSharedTokens, boolean logSearches) {
+  /** The parts of the table of users to which a backup adds rows. */
+  private static final List<String> ROWS = List.of("users", "tokens", "changedAt");
+
+  /**
+   * They hold in addition to those that an administrator has made.
+   *
+   * @param addedRows the keys of the users and tokens that came with them from a backup, and are
+   *     withdrawn with them
+   */
+  public record Restrictions(
+      Set<String> revokedSharedTokens,
+      boolean logSearches,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) Map<String, List<String>> addedRows) {
     public static final Restrictions NONE = new Restrictions(Set.of(), false);
+
+    public Restrictions {
+      addedRows = addedRows == null ? Map.of() : addedRows;
+    }
+
+    public Restrictions(Set<String> revokedSharedTokens, boolean logSearches) {
+      this(revokedSharedTokens, logSearches, null);
+    }
 
     public Restrictions and(Restrictions other) {
       Set<String> revoked = new TreeSet<>(revokedSharedTokens);
@@ -58,9 +83,17 @@ public record RestoredAccess(Storage storage) {
         var staged = JSON.readValue(chunk.read(storage.blobs()), StagedRestrictions.class);
         if (!all.and(staged.restrictions).equals(all)) {
           all = all.and(staged.restrictions);
-          restrict(all, AuditRecord.ofRestore(restore.salt(), staged.entries));
+          restrict(all, JSON.missingNode(), AuditRecord.ofRestore(restore.salt(), staged.entries));
         }
       }
+    }
+    Optional<StagedChunk> users =
+        submissions.stream().flatMap(it -> it.chunksOf(StagedChunk.USERS).stream()).findFirst();
+    if (users.isPresent()) {
+      restrict(
+          all,
+          JSON.readTree(users.get().read(storage.blobs())),
+          AuditRecord.ofRestore(restore.salt(), ""));
     }
   }
 
@@ -76,7 +109,27 @@ public record RestoredAccess(Storage storage) {
    * Lifts the restrictions of an attempt that was not published. It fails unless this one leads.
    */
   public void withdraw() throws IOException {
-    restrict(null, AuditRecord.ofRestore(0, ""));
+    restrict(null, JSON.missingNode(), AuditRecord.ofRestore(0, ""));
+  }
+
+  /** Adds the rows that the service's own table lacks, and returns their keys. */
+  private static Map<String, List<String>> addRows(JsonNode users, ObjectNode table) {
+    Map<String, List<String>> added = new TreeMap<>();
+    for (String part : ROWS) {
+      users
+          .path(part)
+          .forEachEntry(
+              (key, row) -> {
+                if (table.withObjectProperty(part).putIfAbsent(key, row) == null) {
+                  added.computeIfAbsent(part, absent -> new ArrayList<>()).add(key);
+                }
+              });
+    }
+    // This only makes later grants need a ticket, so it need not be withdrawn.
+    users
+        .path("everRestricted")
+        .forEach(name -> table.withArrayProperty("everRestricted").add(name));
+    return added;
   }
 
   static void requireLead(Storage storage) throws IOException {
@@ -91,7 +144,8 @@ public record RestoredAccess(Storage storage) {
    * It asks whether it leads after it has read the table, and writes even an unchanged one. So no
    * write of a deposed distributor can follow one of its successor.
    */
-  private void restrict(Restrictions restrictions, byte[] record) throws IOException {
+  private void restrict(Restrictions restrictions, JsonNode users, byte[] record)
+      throws IOException {
     AccessStore access = storage.access();
     while (true) {
       AccessStore.Versioned base = access.readUsers();
@@ -100,9 +154,18 @@ public record RestoredAccess(Storage storage) {
           base.bytes().length == 0
               ? JSON.createObjectNode()
               : JSON.readValue(base.bytes(), ObjectNode.class);
+      table
+          .path(FIELD)
+          .path("addedRows")
+          .forEachEntry(
+              (part, keys) ->
+                  keys.forEach(key -> table.withObjectProperty(part).remove(key.asText())));
       table.remove(FIELD);
       if (restrictions != null) {
-        table.putPOJO(FIELD, restrictions);
+        table.putPOJO(
+            FIELD,
+            new Restrictions(
+                restrictions.revokedSharedTokens, restrictions.logSearches, addRows(users, table)));
       }
       if (access.replaceUsers(base, JSON.writeValueAsBytes(table), record)) {
         return;

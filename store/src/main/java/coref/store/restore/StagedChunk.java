@@ -26,8 +26,7 @@ import java.util.regex.Pattern;
  * Some lines of an export, or its model, as a staged blob. Lines are checked on arrival and kept in
  * binary form, so the distributor never meets a bad one.
  *
- * @param kind the label of an {@link ExportFile}, {@link #MODEL}, {@link #TRAIL} or {@link
- *     #RESTRICTIONS}
+ * @param kind the label of an {@link ExportFile}, or one of the constants here
  * @param blob its id, as text, since JSON's numbers are not exact in every language
  * @param checksum of the blob. An id may be given out again after a restart
  */
@@ -40,7 +39,20 @@ public record StagedChunk(String kind, String blob, String checksum) implements 
   /** A {@link RestoredAccess.StagedRestrictions}. */
   public static final String RESTRICTIONS = "restrictions";
 
-  private static final List<String> STORED_AS_GIVEN = List.of(MODEL, TRAIL, RESTRICTIONS);
+  /** What is to be taken from a backup. It stands in place of an export's lines. */
+  public static final String BACKUP = "backup";
+
+  /** Who has asked for that. */
+  public static final String REQUESTER = "requester";
+
+  /** That backup's table of users. */
+  public static final String USERS = "users";
+
+  /** The kinds that the service stages itself. */
+  public static final List<String> OF_BACKUPS = List.of(BACKUP, REQUESTER, USERS);
+
+  private static final List<String> STORED_AS_GIVEN =
+      List.of(MODEL, TRAIL, RESTRICTIONS, BACKUP, REQUESTER, USERS);
 
   /** About how much text a client should send in one. */
   public static final int TARGET_BYTES = 4 << 20;

@@ -12,6 +12,12 @@ public interface OperatorRequests {
   /** Replaces that. Any node may. */
   void consent(DataLoss.SalvageConsent consent) throws IOException;
 
+  /** The document that lists the backups' targets, or no bytes. It may lag. */
+  byte[] backups() throws IOException;
+
+  /** Replaces that durably. Any node may. Returns false if it is no longer the expected one. */
+  boolean replaceBackups(byte[] expected, byte[] next) throws IOException;
+
   /** Asks for a refit, durably. Any node may. */
   void requestRefit() throws IOException;
 

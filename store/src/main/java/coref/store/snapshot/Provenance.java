@@ -3,6 +3,7 @@ package coref.store.snapshot;
 import com.fasterxml.jackson.annotation.JsonInclude;
 import coref.model.codec.Hashes;
 import coref.store.changelog.ChangeLogState;
+import coref.store.log.Cut;
 import java.security.SecureRandom;
 import java.util.List;
 import java.util.stream.Stream;
@@ -41,6 +42,8 @@ public record Provenance(
    * @param highestRevision of the restored mentions, or 0. It has to stay open to correction
    * @param salt random, since the service that was exported may have gone on with the same seeds
    * @param earlier what this attempt has taken over. A manifest of an older version has none
+   * @param inherited the epochs whose changes a backup has brought along, the oldest first
+   * @param replay what the restored epoch has still to read of a backup's log, or null
    */
   public record RestoreInfo(
       String export,
@@ -49,8 +52,11 @@ public record Provenance(
       long lastTicket,
       long highestRevision,
       long salt,
-      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TrailRun> earlier) {
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<TrailRun> earlier,
+      @JsonInclude(JsonInclude.Include.NON_EMPTY) List<InheritedEpochs> inherited,
+      @JsonInclude(JsonInclude.Include.NON_NULL) Cut replay) {
     public RestoreInfo {
+      inherited = inherited == null ? List.of() : List.copyOf(inherited);
       earlier = earlier == null ? List.of() : List.copyOf(earlier);
     }
 
@@ -63,11 +69,19 @@ public record Provenance(
           lastTicket,
           highestRevision,
           new SecureRandom().nextLong(),
+          null,
+          null,
           null);
     }
 
     public RestoreInfo after(List<TrailRun> stored) {
-      return new RestoreInfo(export, emptyEpoch, epoch, lastTicket, highestRevision, salt, stored);
+      return new RestoreInfo(
+          export, emptyEpoch, epoch, lastTicket, highestRevision, salt, stored, inherited, replay);
+    }
+
+    public RestoreInfo ofBackup(List<InheritedEpochs> epochs, Cut log) {
+      return new RestoreInfo(
+          export, emptyEpoch, epoch, lastTicket, highestRevision, salt, earlier, epochs, log);
     }
 
     /** The salt of the one attempt whose copy of this piece of the export's trail counts. */
@@ -85,6 +99,13 @@ public record Provenance(
    * end of the run before to this one's, exclusive.
    */
   public record TrailRun(long salt, long upload, long end) {}
+
+  /** The epochs from first to last of an earlier {@linkplain #history history}. */
+  public record InheritedEpochs(long history, long first, long last) {
+    private long countAfter(long epoch) {
+      return Math.max(0, last - Math.max(first - 1, epoch));
+    }
+  }
 
   /**
    * What was given up with ledgers that had lost every copy.
@@ -167,12 +188,70 @@ public record Provenance(
 
   /** The {@link #history} as clients see it. */
   public String historyId() {
-    return "h" + Long.toHexString(history());
+    return idOf(history());
   }
 
-  /** The first epoch of this history that can have changed anything. */
-  public long firstEpoch() {
-    return restore == null ? 1 : restore.epoch;
+  /** The epochs whose changes a backup has brought along. */
+  public List<InheritedEpochs> inheritedEpochs() {
+    return restore == null ? List.of() : restore.inherited;
+  }
+
+  /** The epoch whose rows a snapshot has. The base of a restored epoch has those of its backup. */
+  public long epochOfRows(long epoch) {
+    List<InheritedEpochs> runs = inheritedEpochs();
+    return runs.isEmpty() || epoch >= restore.epoch ? epoch : runs.get(runs.size() - 1).last;
+  }
+
+  /** Counts so many epochs on. It passes over the numbers that restores have skipped. */
+  public long epochAfter(long epoch, long count) {
+    for (InheritedEpochs run : knownEpochs(Long.MAX_VALUE)) {
+      if (count <= run.countAfter(epoch)) {
+        return Math.max(run.first - 1, epoch) + count;
+      }
+      count -= run.countAfter(epoch);
+    }
+    throw new IllegalArgumentException("no epoch follows " + epoch);
+  }
+
+  /**
+   * How many epochs there are after {@code from}, up to {@code to}, that no restore has skipped.
+   */
+  public long epochsBetween(long from, long to) {
+    return knownEpochs(Long.MAX_VALUE).stream()
+        .mapToLong(run -> run.countAfter(from) - run.countAfter(to))
+        .sum();
+  }
+
+  /** Whether that epoch of the history with this id is one that has led to the present. */
+  public boolean continues(String historyId, long epoch) {
+    return knownEpochs(Long.MAX_VALUE).stream()
+        .anyMatch(run -> idOf(run.history).equals(historyId) && epoch <= run.last);
+  }
+
+  private static String idOf(long history) {
+    return "h" + Long.toHexString(history);
+  }
+
+  /** The runs of epochs whose changes are known, as far as the newest of this history. */
+  public List<InheritedEpochs> knownEpochs(long newest) {
+    InheritedEpochs own =
+        new InheritedEpochs(history(), restore == null ? 1 : restore.epoch, newest);
+    return Stream.concat(inheritedEpochs().stream(), Stream.of(own)).toList();
+  }
+
+  /** What the next epoch reads beside the log. Only the base of a restored epoch has any. */
+  public Cut replay() {
+    return restore == null || restore.replay == null ? Cut.EMPTY : restore.replay;
+  }
+
+  /** The same once an epoch has read that. */
+  public Provenance replayed() {
+    return restore == null ? this : restoredAs(restore.ofBackup(restore.inherited, null));
+  }
+
+  public Provenance restoredAs(RestoreInfo other) {
+    return new Provenance(
+        format, founded, other, salvage, erasures, orders, keyParts, pins, changeLog, splits);
   }
 
   /** The epoch that this one replaces as the newest. */
@@ -180,9 +259,9 @@ public record Provenance(
     return restore != null && restore.epoch == epoch ? restore.emptyEpoch : epoch - 1;
   }
 
-  /** Whether this epoch is the first after the restore, or after the last salvage. */
+  /** Whether this epoch is the first after the restore of an export, or after the last salvage. */
   public boolean replacesRecord(long epoch) {
-    return (restore != null && restore.epoch == epoch)
+    return (restore != null && restore.epoch == epoch && restore.inherited.isEmpty())
         || (salvage != null && salvage.epoch == epoch);
   }
 
@@ -203,7 +282,9 @@ public record Provenance(
   public boolean hasHistoryFrom(long epoch) {
     return restore == null
         || epoch >= restore.epoch
-        || restore.export.startsWith("epoch " + epoch + ",");
+        || restore.export.startsWith("epoch " + epoch + ",")
+        || restore.inherited.stream()
+            .anyMatch(run -> run.first <= Math.max(1, epoch) && epoch <= run.last);
   }
 
   /** As {@link coref.inference.context.ModelStore#idSalt} has it. */

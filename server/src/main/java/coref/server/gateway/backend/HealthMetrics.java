@@ -10,6 +10,7 @@ import java.io.IOException;
 import java.time.Duration;
 import java.util.Optional;
 import java.util.concurrent.CompletableFuture;
+import java.util.function.Function;
 import java.util.function.ToDoubleFunction;
 
 /**
@@ -25,8 +26,9 @@ public final class HealthMetrics implements AutoCloseable {
   /** A survey that hangs must not leave an old one looking current. */
   private static final Duration MAX_SURVEY_TIME = Duration.ofMinutes(1);
 
-  private record Survey(Optional<ClusterHealth> cluster, Optional<Pending> erasures) {
-    static final Survey UNKNOWN = new Survey(Optional.empty(), Optional.empty());
+  private record Survey(
+      Optional<ClusterHealth> cluster, Optional<Pending> erasures, Optional<BackupHealth> backups) {
+    static final Survey UNKNOWN = new Survey(Optional.empty(), Optional.empty(), Optional.empty());
   }
 
   private final Deployment deployment;
@@ -56,6 +58,23 @@ public final class HealthMetrics implements AutoCloseable {
         "purge_failures",
         "How often in a row the next step of a purge has failed",
         () -> last.erasures.stream().mapToDouble(Pending::failures).findAny());
+    backupGauge(metrics, "targets", "Targets that backups are made to", BackupHealth::targets);
+    backupGauge(metrics, "age_seconds", "The age of the newest backup", BackupHealth::ageSeconds);
+    backupGauge(
+        metrics,
+        "overdue_seconds",
+        "By how much a scheduled backup is older than its interval",
+        BackupHealth::overdueSeconds);
+    backupGauge(
+        metrics,
+        "failing_targets",
+        "Targets that could not be brought up to date",
+        BackupHealth::failing);
+    backupGauge(
+        metrics,
+        "targets_before_purge",
+        "Targets that still hold purged bytes",
+        BackupHealth::beforePurge);
     gauge(metrics, "nodes_up", "Nodes in touch with ZooKeeper", ClusterHealth::nodesUp);
     gauge(
         metrics,
@@ -82,6 +101,15 @@ public final class HealthMetrics implements AutoCloseable {
         "epoch_mentions",
         "New mentions in the epoch under way",
         ClusterHealth::epochMentions);
+  }
+
+  /** It is left out while the figure is null. */
+  private void backupGauge(
+      GatewayMetrics metrics, String name, String help, Function<BackupHealth, Long> figure) {
+    metrics.optionalGauge(
+        "backup_" + name,
+        help,
+        () -> last.backups.map(figure).stream().mapToDouble(Long::doubleValue).findAny());
   }
 
   private void gauge(
@@ -112,7 +140,8 @@ public final class HealthMetrics implements AutoCloseable {
     }
     EpochPointer pointer = deployment.storage().pointer();
     Pending erasures = pointer.purges().pending(pointer.latest().erasures());
-    return new Survey(deployment.clusterHealth(), Optional.of(erasures));
+    return new Survey(
+        deployment.clusterHealth(), Optional.of(erasures), Optional.of(BackupHealth.read(pointer)));
   }
 
   @Override

@@ -89,8 +89,9 @@ public record ChangeFeedEndpoint(SnapshotSelector epochs, QueryEndpoints queries
     PageCursor cursor = QueryEndpoints.cursor(request);
     if (cursor != null) {
       ChangeFeed rest = ChangeFeed.after(cursor);
-      EpochRange.requireHistory(newest, request.parameter("history"));
-      if (!rest.belongsTo(history)) {
+      EpochRange.requireHistory(newest, request.parameter("history"), rest.from());
+      if (newest.provenance().knownEpochs(Long.MAX_VALUE).stream()
+          .noneMatch(run -> rest.belongsTo(run.history()) && rest.to() <= run.last())) {
         throw EpochRange.otherHistory(newest);
       }
       var unused = new EpochRange(rest.from(), rest.to()).checked(newest);

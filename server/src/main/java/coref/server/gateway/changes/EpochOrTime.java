@@ -67,6 +67,12 @@ record EpochOrTime(long epoch, Instant time) {
                             .formatted(time, nearest.epoch(), published))
                     .member("earliest", nearest.epoch());
               }
+              if (time.isAfter(published)
+                  && log.snapshot().provenance().inheritedEpochs().stream()
+                      .anyMatch(run -> run.last() == nearest.epoch())) {
+                throw EpochRange.forked(
+                    log.snapshot(), "This service was restored from a backup of before that time.");
+              }
               return nearest.epoch();
             });
   }

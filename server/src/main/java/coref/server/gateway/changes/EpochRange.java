@@ -9,6 +9,7 @@ import coref.server.gateway.backend.SnapshotSelector;
 import coref.server.gateway.http.ProblemException;
 import coref.store.changelog.ChangeLogState;
 import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Provenance;
 import java.util.concurrent.CompletableFuture;
 
 /** The epochs after {@code from}, up to {@code to}. All of them are published, in this history. */
@@ -20,14 +21,17 @@ record EpochRange(long from, long to) {
    */
   static CompletableFuture<EpochRange> of(
       EpochOrTime from, EpochOrTime to, String history, ChangeLogReader log) {
-    requireHistory(log.snapshot(), history);
+    requireHistory(log.snapshot(), history, from.epoch());
     return from.epochIn(log)
         .thenCombine(to.epochIn(log), EpochRange::new)
         .thenApply(range -> range.checked(log.snapshot()));
   }
 
-  static void requireHistory(Manifest newest, String history) {
-    if (history != null && !history.equals(newest.provenance().historyId())) {
+  /**
+   * A follower of the service whose backup was restored goes on, unless it has read beyond that.
+   */
+  static void requireHistory(Manifest newest, String history, long epoch) {
+    if (history != null && !newest.provenance().continues(history, epoch)) {
       throw otherHistory(newest);
     }
   }
@@ -52,6 +56,13 @@ record EpochRange(long from, long to) {
     if (to < from) {
       throw new BadInputException("\"to\" is " + to + "; expected " + from + " or later");
     }
+    Provenance provenance = newest.provenance();
+    if (!provenance.inheritedEpochs().isEmpty()
+        && !((from == 0 || provenance.hasHistoryFrom(from)) && provenance.hasHistoryFrom(to))) {
+      throw forked(
+          newest,
+          "This service was restored from a backup, which did not have the epoch that you name.");
+    }
     return this;
   }
 
@@ -62,7 +73,7 @@ record EpochRange(long from, long to) {
       throw new ProblemException(
               410,
               ("The changes of mentions are known from epoch %d on, and not from %d. They are kept for %d days,"
-                      + " and begin anew after a first load, a restore or a salvage. Begin again from a snapshot.")
+                      + " and begin anew after a first load, an export's restore or a salvage. Begin again from a snapshot.")
                   .formatted(since, from, ChangeLogState.KEPT_DAYS))
           .member("earliest", since);
     }

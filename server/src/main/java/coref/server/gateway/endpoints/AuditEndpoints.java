@@ -8,7 +8,6 @@ import com.fasterxml.jackson.databind.node.ArrayNode;
 import com.fasterxml.jackson.databind.node.JsonNodeFactory;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.fasterxml.jackson.databind.util.RawValue;
-import com.google.common.base.Ascii;
 import coref.model.mentions.BadInputException;
 import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
@@ -18,6 +17,7 @@ import coref.server.gateway.http.ApiResponse;
 import coref.server.gateway.http.RequestBodyReceiver;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
+import coref.store.restore.ImportMark;
 import coref.store.snapshot.Provenance;
 import java.io.ByteArrayOutputStream;
 import java.io.IOException;
@@ -44,10 +44,7 @@ public record AuditEndpoints(
   private static final int MAX_ENTRY_BYTES = 64 << 10;
   private static final int PAGE_BYTES = 2 << 20;
   private static final int MAX_DEPTH = 16;
-  private static final int MAX_EARLIER_IMPORTS = 32;
-  private static final int MAX_NAME_LENGTH = 128;
   private static final int TIMEOUT_SECONDS = 15;
-  private static final List<String> IMPORTER = List.of("time", "user", "token", "proxy");
 
   public CompletableFuture<ApiResponse> list(ApiRequest request) {
     int limit = request.limit(DEFAULT_LIMIT, MAX_LIMIT);
@@ -190,8 +187,9 @@ public record AuditEndpoints(
     return marked.toByteArray();
   }
 
-  private static ObjectNode importerOf(ApiRequest request) {
-    return ApiJson.parseObject(AuditTrail.entry(request, "import", Map.of())).retain(IMPORTER);
+  static ObjectNode importerOf(ApiRequest request) {
+    return ApiJson.parseObject(AuditTrail.entry(request, "import", Map.of()))
+        .retain(ImportMark.IMPORTER);
   }
 
   private static byte[] marked(String given, JsonNode imported) {
@@ -204,36 +202,11 @@ public record AuditEndpoints(
     if (!isEntry || AuditTrail.line(entry).length > MAX_ENTRY_BYTES) {
       throw notAnEntry();
     }
-    byte[] line = AuditTrail.line(entry.set("imported", after(earlier, imported)));
+    byte[] line = AuditTrail.line(entry.set("imported", ImportMark.after(earlier, imported)));
     if (readable(new String(line, UTF_8)).isEmpty()) {
       throw notAnEntry();
     }
     return line;
-  }
-
-  /** Who imports an entry now, and who has before, the first one first. The earlier may be null. */
-  private static JsonNode after(JsonNode earlier, JsonNode imported) {
-    if (earlier == null) {
-      return imported;
-    }
-    ObjectNode mark = imported.deepCopy();
-    ArrayNode before = mark.putArray("before");
-    Stream.concat(earlier.path("before").valueStream(), Stream.of(earlier))
-        .limit(MAX_EARLIER_IMPORTS)
-        .forEach(
-            old -> {
-              ObjectNode copy = before.addObject();
-              for (String field : IMPORTER) {
-                if (old.has(field)) {
-                  copy.put(field, shortText(old.get(field)));
-                }
-              }
-            });
-    return mark;
-  }
-
-  private static String shortText(JsonNode value) {
-    return value.isTextual() ? Ascii.truncate(value.textValue(), MAX_NAME_LENGTH, "") : null;
   }
 
   private static BadInputException notAnEntry() {

@@ -5,6 +5,7 @@ import static java.util.concurrent.CompletableFuture.failedFuture;
 import static java.util.concurrent.TimeUnit.SECONDS;
 
 import coref.server.BoundedThreadPool;
+import coref.server.gateway.backend.BackupHealth;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.EpochHealth;
 import coref.server.gateway.backend.GatewayMetrics;
@@ -160,6 +161,7 @@ public final class OperationsEndpoints {
     var lost = SalvageEndpoints.describe(deployment.storage().pointer(), snapshot);
     IdleSearchProgress idle = deployment.storage().pointer().progress().idleProgress();
     PurgeTracker.Pending pending = pendingErasures(snapshot);
+    BackupHealth backup = BackupHealth.read(deployment.storage().pointer());
     long purgeRequests = deployment.storage().pointer().purges().purgeRequests();
     return ApiResponse.object(
         json -> {
@@ -168,6 +170,7 @@ public final class OperationsEndpoints {
           json.writeEndObject();
           json.writeObjectField("epochs", health);
           json.writeObjectField("lost", lost);
+          json.writeObjectField("backup", backup);
           json.writeObjectFieldStart("idle_search");
           json.writeBooleanField("converged", !idle.hasWork(snapshot.resolution()));
           json.writeNumberField("pass", idle.pass());

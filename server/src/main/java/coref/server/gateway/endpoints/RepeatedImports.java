@@ -1,5 +1,7 @@
 package coref.server.gateway.endpoints;
 
+import static coref.store.restore.ImportMark.BEGUN_AT;
+
 import com.fasterxml.jackson.databind.JsonNode;
 import com.fasterxml.jackson.databind.node.ObjectNode;
 import com.google.common.collect.Range;
@@ -7,6 +9,7 @@ import com.google.common.collect.RangeSet;
 import com.google.common.collect.TreeRangeSet;
 import coref.store.AccessStore;
 import coref.store.AccessStore.AuditRecord;
+import coref.store.restore.ImportMark;
 import java.io.IOException;
 import java.util.HashSet;
 import java.util.List;
@@ -19,7 +22,7 @@ import java.util.Set;
  * where the trail ended before its first try, and the try that counts is soon after that.
  */
 final class RepeatedImports {
-  private static final String BEGUN_AT = "begun_at";
+
   private static final int RECORDS_SEARCHED = 4096;
 
   /** For a request that does not say where the trail ended. */
@@ -45,11 +48,12 @@ final class RepeatedImports {
     if (!(entry.path("imported") instanceof ObjectNode mark) || !mark.has(BEGUN_AT)) {
       return false;
     }
+    String key = ImportMark.keyOfRepeats(entry).orElseThrow();
     long begunAt = Math.max(0, mark.remove(BEGUN_AT).asLong());
     if (begunAt < pageStart) {
       search(Range.closedOpen(begunAt, Math.min(pageStart, begunAt + RECORDS_SEARCHED)));
     }
-    return !seen.add(keyOf(entry));
+    return !seen.add(key);
   }
 
   private void search(Range<Long> wanted) throws IOException {
@@ -60,16 +64,11 @@ final class RepeatedImports {
             .filter(stored -> gap.contains(stored.number()) && !stored.hasOrders())
             .flatMap(stored -> AuditEndpoints.linesIn(stored.bytes()))
             .flatMap(line -> AuditEndpoints.readable(line).stream())
-            .filter(entry -> entry.path("imported").has(BEGUN_AT))
-            .forEach(entry -> seen.add(keyOf(entry)));
+            .flatMap(entry -> ImportMark.keyOfRepeats(entry).stream())
+            .forEach(seen::add);
         at = records.isEmpty() ? Long.MAX_VALUE : records.get(records.size() - 1).number() + 1;
       }
     }
     searched.add(wanted);
-  }
-
-  /** An entry that has been through other imports meanwhile is no repeat. */
-  private static String keyOf(JsonNode entry) {
-    return entry.path("id") + " " + entry.at("/imported/before");
   }
 }

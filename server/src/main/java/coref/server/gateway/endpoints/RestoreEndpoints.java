@@ -10,6 +10,7 @@ import coref.server.BoundedThreadPool;
 import coref.server.gateway.access.AuditTrail;
 import coref.server.gateway.backend.Deployment;
 import coref.server.gateway.backend.SnapshotSelector;
+import coref.server.gateway.backup.BackupRestoreRequest;
 import coref.server.gateway.http.ApiJson;
 import coref.server.gateway.http.ApiRequest;
 import coref.server.gateway.http.ApiResponse;
@@ -32,6 +33,7 @@ import java.io.InputStream;
 import java.time.Instant;
 import java.util.Map;
 import java.util.Set;
+import java.util.TreeMap;
 import java.util.TreeSet;
 import java.util.concurrent.Callable;
 import java.util.concurrent.CompletableFuture;
@@ -83,6 +85,7 @@ public final class RestoreEndpoints implements AutoCloseable {
   }
 
   private static InputStream toStage(ApiRequest request, InputStream body) throws IOException {
+    requireOfExport(request.argument());
     return switch (request.argument()) {
       case StagedChunk.TRAIL ->
           new ByteArrayInputStream(AuditEndpoints.forRestore(request, body.readAllBytes()));
@@ -135,20 +138,45 @@ public final class RestoreEndpoints implements AutoCloseable {
     return withBody(
         request,
         body -> {
-          RestoreSubmission slice =
-              RestoreStaging.parse(body.readAllBytes()).skippingUsedEpochs(Instant.now());
-          RestoreStaging.StagingState before = staging.state();
-          if (before.isComplete() && !before.slices().get(0).export().equals(slice.export())) {
-            throw new ProblemException(
-                409, "Another export is being restored: " + before.slices().get(0).export() + ".");
-          }
-          audit
-              .record(request, "restore", Map.of("export", slice.export(), "slice", slice.part()))
-              .join();
-          staging.submit(slice);
-          deployment.wake();
-          return describe(epochs.lastSeen()).withStatus(202);
+          RestoreSubmission slice = RestoreStaging.parse(body.readAllBytes());
+          slice.chunks().forEach(chunk -> requireOfExport(chunk.kind()));
+          return submit(request, slice, Map.of("slice", slice.part()));
         });
+  }
+
+  private ApiResponse submit(
+      ApiRequest request, RestoreSubmission given, Map<String, Object> details) throws IOException {
+    RestoreSubmission slice = given.skippingUsedEpochs(Instant.now());
+    RestoreStaging.StagingState before = staging.state();
+    if (before.isComplete() && !before.slices().get(0).export().equals(slice.export())) {
+      throw new ProblemException(
+          409, "Another export is being restored: " + before.slices().get(0).export() + ".");
+    }
+    Map<String, Object> entry = new TreeMap<>(details);
+    entry.put("export", slice.export());
+    audit.record(request, "restore", entry).join();
+    staging.submit(slice);
+    deployment.wake();
+    return describe(epochs.lastSeen()).withStatus(202);
+  }
+
+  /** The issuer is the fingerprint of this service's secret. */
+  public CompletableFuture<ApiResponse> submitBackup(ApiRequest request, String issuer) {
+    return withBody(
+        request,
+        body -> {
+          var staged =
+              BackupRestoreRequest.stage(
+                  request, body, AuditEndpoints.importerOf(request), issuer, staging);
+          return submit(request, staged.submission(), staged.details());
+        });
+  }
+
+  private static void requireOfExport(String kind) {
+    if (StagedChunk.OF_BACKUPS.contains(kind)) {
+      throw new BadInputException(
+          "an export has no \"%s\"; POST /v1/backups/restore restores a backup".formatted(kind));
+    }
   }
 
   /** Also while mentions wait, since a restore that keeps failing holds them back. */

@@ -2,14 +2,11 @@ package coref.server.gateway.http;
 
 import static java.nio.charset.StandardCharsets.UTF_8;
 
-import java.security.GeneralSecurityException;
+import coref.store.DerivedTokens;
 import java.security.MessageDigest;
 import java.util.EnumMap;
-import java.util.HexFormat;
 import java.util.Map;
 import java.util.Optional;
-import javax.crypto.Mac;
-import javax.crypto.spec.SecretKeySpec;
 
 /**
  * The shared tokens, one for each role. The lesser ones are derived from the admin token, so
@@ -21,21 +18,13 @@ public final class AccessTokens {
 
   public AccessTokens(String adminToken) {
     byte[] admin = adminToken.getBytes(UTF_8);
-    fingerprint = derive(admin, "key").substring(0, 20);
+    fingerprint = DerivedTokens.fingerprint(adminToken);
     for (TokenRole role : TokenRole.values()) {
       tokens.put(
-          role, role == TokenRole.ADMIN ? admin : derive(admin, role.label()).getBytes(UTF_8));
-    }
-  }
-
-  private static String derive(byte[] admin, String label) {
-    try {
-      Mac mac = Mac.getInstance("HmacSHA256");
-      mac.init(new SecretKeySpec(admin, mac.getAlgorithm()));
-      byte[] signature = mac.doFinal(label.getBytes(UTF_8));
-      return label + "-" + HexFormat.of().formatHex(signature);
-    } catch (GeneralSecurityException e) {
-      throw new IllegalStateException("Every JVM has HmacSHA256", e);
+          role,
+          role == TokenRole.ADMIN
+              ? admin
+              : DerivedTokens.of(adminToken, role.label()).getBytes(UTF_8));
     }
   }
 

@@ -1,0 +1,118 @@
+"""The calls of `Client` that make and restore backups. The service's nodes read and write the target."""
+
+import json
+import os
+import time
+from dataclasses import dataclass
+from datetime import datetime, timedelta
+
+from .errors import BackupFailed
+from .reading import Reader
+from .records import Json, Snapshot, parse
+
+_POLL_SECONDS = 0.25
+
+
+@dataclass(frozen=True)
+class Backup:
+    """It holds all that was acknowledged by `taken_at`. `copied_bytes` is what it added to the target."""
+
+    epoch: int
+    mentions: int
+    taken_at: datetime
+    bytes: int
+    copied_bytes: int
+
+
+@dataclass(frozen=True)
+class BackupTarget:
+    """`every` is zero if backups are made on request only. `error` says why the target is not up to date."""
+
+    target: str
+    every: timedelta
+    keep: timedelta
+    newest: Backup | None
+    error: str | None
+
+
+class Backups(Reader):
+    def backup(
+        self,
+        to: str | os.PathLike[str],
+        *,
+        every: timedelta | None = None,
+        keep: timedelta | None = None,
+        check: bool = False,
+        timeout: float | None = None,
+    ) -> Backup:
+        """Brings the backup in a folder or `s3://BUCKET/PREFIX` up to date, or raises `BackupFailed`.
+
+        With `every`, the service repeats that by itself. `keep` is how far back a restore can go. `check` reads the
+        newest backup's files again, and replaces the damaged ones. After a `TimeoutError` the service goes on.
+        """
+        body = {"to": _address(to), "every_seconds": _seconds(every), "keep_seconds": _seconds(keep), "check": check}
+        asked = self._transport.send("POST", "/v1/backups", body=json.dumps(body).encode()).confirm("request")
+        began = time.monotonic()
+        while True:
+            listing = self._get("/v1/backups")
+            target = next((it for it in listing["targets"] if it["target"] == asked["target"]), None)
+            if target is None and listing["requests"] >= asked["request"]:
+                raise BackupFailed("The target was forgotten before its backup was complete.")
+            if target is not None and target["answered"] >= asked["request"]:
+                if target["error"]:
+                    raise BackupFailed(target["error"])
+                return _backup(target["newest"])
+            _pause(began, timeout)
+
+    def backups(self) -> list[BackupTarget]:
+        return [
+            BackupTarget(
+                it["target"],
+                timedelta(seconds=it["every_seconds"]),
+                timedelta(seconds=it["keep_seconds"]),
+                it["newest"] and _backup(it["newest"]),
+                it["error"],
+            )
+            for it in self._get("/v1/backups")["targets"]
+        ]
+
+    def forget_backup(self, target: str | os.PathLike[str]) -> None:
+        """Has the service leave a target alone from now on. Its files stay, and no later erasure reaches them."""
+        self._transport.send("DELETE", "/v1/backups", {"to": _address(target)}).confirm("targets")
+
+    def restore(
+        self,
+        target: str | os.PathLike[str],
+        *,
+        at: datetime | None = None,
+        keep_shared_tokens: bool = False,
+        timeout: float | None = None,
+    ) -> Snapshot:
+        """Fills an empty service from a backup, as of the time `at` if that is given, or raises `BackupFailed`."""
+        body = {"from": _address(target), "time": at and at.isoformat(), "keep_shared_tokens": keep_shared_tokens}
+        asked = self._transport.send("POST", "/v1/backups/restore", body=json.dumps(body).encode()).confirm("state")
+        began = time.monotonic()
+        while (state := self._get("/v1/restore"))["state"] == "restoring":
+            _pause(began, timeout)
+        if state["state"] != "restored" or state["export"] != asked.get("export"):
+            raise BackupFailed(state.get("detail", "The restore was aborted, or other mentions came first."))
+        return parse(Snapshot, self._get("/v1/snapshots/latest"))
+
+
+def _address(target: str | os.PathLike[str]) -> str:
+    text = os.fspath(target)
+    return text if not text or ":/" in text else os.path.abspath(text)
+
+
+def _seconds(span: timedelta | None) -> int | None:
+    return None if span is None else -(-span // timedelta(seconds=1))
+
+
+def _backup(newest: Json) -> Backup:
+    return parse(Backup, newest | {"taken_at": datetime.fromisoformat(newest["taken_at"])})
+
+
+def _pause(began: float, timeout: float | None) -> None:
+    if timeout is not None and time.monotonic() - began > timeout:
+        raise TimeoutError("The service has not finished yet, and goes on.")
+    time.sleep(_POLL_SECONDS)

@@ -1,0 +1,262 @@
+package coref.distributor.backup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.inference.schema.ResolutionState;
+import coref.store.Storage;
+import coref.store.backup.AccessArchive;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupInventory;
+import coref.store.backup.BackupPoint;
+import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.BackupRetention;
+import coref.store.backup.BackupState;
+import coref.store.backup.LogPiece;
+import coref.store.backup.PointName;
+import coref.store.backup.TargetState;
+import coref.store.backup.TargetState.BackupContents;
+import coref.store.backup.TargetState.BackupProgress;
+import coref.store.export.SnapshotClaim;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.Manifest;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Optional;
+import java.util.Set;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.ExecutionException;
+import java.util.concurrent.TimeoutException;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * One attempt to bring a target up to date. It deletes nothing that a kept point needs, and its own
+ * point comes last, so it may fail or die at any step. The next attempt keeps the segments that
+ * this one has copied.
+ */
+final class BackupRun {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupRun.class);
+  private static final int PROGRESS_SECONDS = 2;
+
+  private final Storage storage;
+  private final BackupSource source;
+  private final HeldHistory held;
+  private final Backup backup;
+  private final AccessArchive access;
+  private final TargetState target;
+  private final Runnable onProgress;
+  private final UploadDispatcher uploads;
+
+  /** What this process has stored itself. */
+  private long ownBytes;
+
+  BackupRun(
+      Storage storage,
+      BackupSource source,
+      HeldHistory held,
+      Backup backup,
+      AccessArchive access,
+      TargetState target,
+      Runnable onProgress) {
+    this.storage = storage;
+    this.source = source;
+    this.held = held;
+    this.backup = backup;
+    this.access = access;
+    this.target = target;
+    this.onProgress = onProgress;
+    this.uploads = new UploadDispatcher(source.uploaders(), backup);
+  }
+
+  /** Returns false if a purge has taken away what it was copying, so that it has to begin again. */
+  boolean run() throws IOException, InterruptedException, DeposedException {
+
+    BackupInventory stored = new BackupInventory(backup);
+    List<PointName> points = new ArrayList<>(backup.points());
+    Optional<PointName> previous = points.stream().reduce((earlier, later) -> later);
+    requireNotBehind(previous);
+    long found = previous.map(PointName::number).orElse(0L);
+    change(it -> it.contents() == null ? it.with(BackupContents.NONE.withLastPoint(found)) : it);
+    long number =
+        BackupState.update(storage.pointer().requests(), BackupState::withNextNumber).counter();
+    HeldHistory.Pinned pinned = held.pinNewest(backup.address());
+    Manifest snapshot = pinned.snapshot();
+    try {
+      if (target.outcome().error() != null || target.progress() != null) {
+        // What the last attempt has left may be what fills the target.
+        deleteLeftovers(stored, points, snapshot);
+      }
+      points.add(copy(number, pinned, previous, stored));
+    } catch (IOException | UncheckedIOException e) {
+      if (hasLost(snapshot)) {
+        return false;
+      }
+      throw e;
+    } finally {
+      held.release(snapshot);
+    }
+    stored.deleteAllBut(
+        BackupRetention.of(points, Duration.ofSeconds(target.request().keepSeconds())), snapshot);
+    change(it -> it.with(it.contents().withPurged(snapshot.erasures().rewritten())));
+    return true;
+  }
+
+  /** A service that runs on an old copy of its disks has the same owner as the backup. */
+  private void requireNotBehind(Optional<PointName> newest) throws IOException {
+    long lastPoint =
+        target.contents() == null ? target.request().number() : target.contents().lastPoint();
+    if (newest.isPresent()
+        && (newest.get().number() > lastPoint
+            || newest.get().epoch() > storage.pointer().latest().epoch())) {
+      throw new BackupRefusedException(
+          "%s has a backup, of epoch %d, that this service does not know. The service may run on an old copy of its data. Restore that backup, or name a new target. Nothing was changed."
+              .formatted(backup.address(), newest.get().epoch()));
+    }
+  }
+
+  private void deleteLeftovers(BackupInventory stored, List<PointName> points, Manifest snapshot) {
+    try {
+      stored.deleteAllBut(new BackupRetention(points, points), snapshot);
+    } catch (IOException e) {
+      LOG.warn(
+          "What a failed backup has left in {} stays for now: {}", backup.address(), e.toString());
+    }
+  }
+
+  private boolean hasLost(Manifest snapshot) throws IOException {
+    return storage.pointer().at(snapshot.epoch()).isEmpty()
+        || BackupState.read(storage.pointer().requests())
+            .target(backup.address())
+            .map(TargetState::heldLog)
+            .isEmpty();
+  }
+
+  private PointName copy(
+      long number, HeldHistory.Pinned pinned, Optional<PointName> previous, BackupInventory stored)
+      throws IOException, InterruptedException, DeposedException {
+    Manifest snapshot = pinned.snapshot();
+    PointName name =
+        new PointName(
+            number, System.currentTimeMillis(), snapshot.epoch(), snapshot.erasures().rewritten());
+    List<LogPiece> waiting =
+        LogPiece.between(number, snapshot.cut(), storage.log().cut(snapshot.cut()));
+    await(uploads.uploadLog(waiting), 0);
+    // The log from before a purge has the erased bytes.
+    Optional<PointName> continued =
+        previous.filter(it -> it.epoch() >= pinned.logSince() && it.purged() == name.purged());
+    List<LogPiece> logSince =
+        continued.isPresent() ? copyLogSince(continued.get(), number, snapshot) : null;
+    List<PublishedCut> epochs = held.cutsBetween(continued.orElse(name).epoch(), snapshot);
+
+    Set<Long> blobs = new HashSet<>();
+    List<Segment> files =
+        snapshot.segments().stream()
+            .flatMap(List::stream)
+            .filter(it -> blobs.add(it.blob()))
+            .toList();
+    boolean checks = target.request().lastCheck() > target.outcome().request();
+    List<Segment> wanted = files.stream().filter(it -> checks || !stored.has(it)).toList();
+    await(uploads.uploadSegments(wanted, checks), UploadDispatcher.bytesOf(wanted));
+    ResolutionState resolution = snapshot.resolution();
+    for (String model : resolution.modelAddresses()) {
+      ownBytes += backup.addModel(model, storage.blobs());
+    }
+    long auditEnd = storage.access().auditEnd();
+    ownBytes += access.update(storage, source.issuer(), checks);
+
+    change(it -> it.with(it.contents().withLastPoint(number)));
+    storage.pointer().retireBefore(0); // It fails unless this distributor still leads.
+    SnapshotClaim claim =
+        new SnapshotClaim(
+            snapshot.epoch(),
+            resolution.mentions(),
+            resolution.entities(),
+            resolution.score(),
+            resolution.model() == null ? null : resolution.model().version());
+    ownBytes +=
+        backup.commit(new BackupPoint(name, claim, epochs, logSince, waiting, auditEnd), snapshot);
+    BackupContents contents =
+        new BackupContents(
+            target.request().number(),
+            name.takenAt(),
+            snapshot.epoch(),
+            resolution.mentions(),
+            UploadDispatcher.bytesOf(files),
+            ownBytes + uploads.storedBytes(),
+            0,
+            number);
+    change(
+        it ->
+            it.with(
+                    contents
+                        .withPurged(it.contents().purged())
+                        .withLastPoint(it.contents().lastPoint()))
+                .withAccessError(null)
+                .holdingLog(it.heldLog() == null ? null : PublishedCut.of(snapshot)));
+    LOG.info(
+        "epoch {}: backed up to {}, with {} more bytes",
+        snapshot.epoch(),
+        backup.address(),
+        contents.copiedBytes());
+    return name;
+  }
+
+  /** Null if it fails. The snapshot has all that this log held, so no backup waits for it. */
+  private List<LogPiece> copyLogSince(PointName previous, long number, Manifest snapshot)
+      throws InterruptedException {
+    try {
+      List<LogPiece> pieces =
+          LogPiece.between(number, backup.point(previous).ownEpoch().cut(), snapshot.cut());
+      await(uploads.uploadLog(pieces), 0);
+      return pieces;
+    } catch (IOException e) {
+      LOG.warn(
+          "{} goes without the log since epoch {}: {}",
+          backup.address(),
+          previous.epoch(),
+          e.toString());
+      return null;
+    }
+  }
+
+  private void await(CompletableFuture<Void> tasks, long segmentBytes)
+      throws IOException, InterruptedException {
+    try {
+      for (long seen = -1; ; ) {
+        long done = uploads.storedBytes() + uploads.finishedSegmentBytes();
+        if (done > seen) {
+          seen = done;
+          onProgress.run();
+        }
+        try {
+          tasks.get(PROGRESS_SECONDS, SECONDS);
+          return;
+        } catch (TimeoutException e) {
+          change(it -> it.with(new BackupProgress(uploads.finishedSegmentBytes(), segmentBytes)));
+        }
+      }
+    } catch (ExecutionException e) {
+      throw e.getCause() instanceof IOException cause
+          ? cause
+          : new IOException("A node could not copy its files: " + e.getCause(), e);
+    } finally {
+      tasks.cancel(false);
+    }
+  }
+
+  private void change(UnaryOperator<TargetState> change) throws IOException {
+    if (BackupState.update(
+            storage.pointer().requests(), all -> all.changing(backup.address(), change))
+        .target(backup.address())
+        .isEmpty()) {
+      throw new BackupRefusedException("The target was forgotten meanwhile.");
+    }
+  }
+}

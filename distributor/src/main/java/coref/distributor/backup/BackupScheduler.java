@@ -1,0 +1,303 @@
+package coref.distributor.backup;
+
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.distributor.disk.GarbageCollector;
+import coref.store.Storage;
+import coref.store.ThreadPools;
+import coref.store.backup.AccessArchive;
+import coref.store.backup.Backup;
+import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.backup.BackupRefusedException;
+import coref.store.backup.BackupState;
+import coref.store.backup.BackupTarget;
+import coref.store.backup.TargetState;
+import coref.store.backup.TargetState.BackupOutcome;
+import coref.store.snapshot.EpochPointer.DeposedException;
+import coref.store.snapshot.OperatorRequests;
+import java.io.IOException;
+import java.nio.file.FileSystemException;
+import java.time.Duration;
+import java.util.List;
+import java.util.Map;
+import java.util.Objects;
+import java.util.Optional;
+import java.util.OptionalLong;
+import java.util.concurrent.ConcurrentHashMap;
+import java.util.function.UnaryOperator;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Looks after each target that an administrator has named. It makes a backup on request, on the
+ * target's schedule, and after each purge. In between it copies changes of the users and of the
+ * audit trail, so that a restore knows of later erasures and revocations.
+ *
+ * <p>Each of these has a thread of its own, so no epoch and no other target waits for one that
+ * hangs. What is due follows from the stored {@link BackupState} alone, so the next distributor
+ * goes on.
+ */
+public final class BackupScheduler implements AutoCloseable {
+  private static final Logger LOG = LoggerFactory.getLogger(BackupScheduler.class);
+  private static final Duration POLL_INTERVAL = Duration.ofMillis(500);
+  private static final Duration ACCESS_INTERVAL = Duration.ofSeconds(2);
+  private static final Duration RETRY_DELAY = Duration.ofMinutes(1);
+
+  /** Work that has shown no progress for so long counts as failed. */
+  private static final Duration STALL_LIMIT = Duration.ofMinutes(30);
+
+  /** The last run of one kind of work for one target. */
+  private static final class Job {
+    private volatile Thread thread;
+    private volatile long progressAt = System.nanoTime() - ACCESS_INTERVAL.toNanos();
+
+    boolean isRunning() {
+      return thread != null && thread.isAlive();
+    }
+
+    boolean isQuietFor(Duration time) {
+      return System.nanoTime() - progressAt >= time.toNanos();
+    }
+
+    void noteProgress() {
+      progressAt = System.nanoTime();
+    }
+
+    void start(Runnable work) {
+      noteProgress();
+      thread = ThreadPools.background("backup").newThread(work);
+      thread.start();
+    }
+
+    /** Returns whether it had stalled. */
+    boolean interruptIfStalled() {
+      boolean stalled = isRunning() && isQuietFor(STALL_LIMIT);
+      if (stalled) {
+        noteProgress();
+        thread.interrupt();
+      }
+      return stalled;
+    }
+  }
+
+  private record TargetJobs(Job backup, Job access) {}
+
+  private final Storage storage;
+  private final OperatorRequests requests;
+  private final BackupSource source;
+  private final HeldHistory held;
+  private final Map<String, TargetJobs> jobs = new ConcurrentHashMap<>();
+
+  /** By the owner and the address. */
+  private final Map<List<String>, AccessArchive> archives = new ConcurrentHashMap<>();
+
+  private final Thread thread = ThreadPools.background("backup-scheduler").newThread(this::repeat);
+  private volatile boolean closed;
+
+  /** It does nothing if the source is null. */
+  public BackupScheduler(Storage storage, BackupSource source) {
+    this.storage = storage;
+    this.requests = storage.pointer().requests();
+    this.source = source;
+    this.held = new HeldHistory(storage.pointer());
+  }
+
+  /** Call it before the collector is started. */
+  public void start(GarbageCollector collector) {
+    if (source != null) {
+      collector.leaveFor(held);
+      thread.start();
+    }
+  }
+
+  private void repeat() {
+    try {
+      while (!closed) {
+        try {
+          startDueWork(BackupState.read(requests));
+        } catch (IOException | RuntimeException e) {
+          LOG.info("Backups wait: {}", e.toString());
+        }
+        Thread.sleep(POLL_INTERVAL.toMillis());
+      }
+    } catch (InterruptedException e) {
+      LOG.debug("Backups end");
+    }
+  }
+
+  private void startDueWork(BackupState state) throws IOException {
+    for (TargetState target : state.targets()) {
+      String address = target.address();
+      TargetJobs running =
+          jobs.computeIfAbsent(address, absent -> new TargetJobs(new Job(), new Job()));
+      String stalled =
+          "The target has not answered for %d minutes.".formatted(STALL_LIMIT.toMinutes());
+      if (running.backup.interruptIfStalled()) {
+        record(
+            address,
+            it ->
+                it.with(
+                    new BackupOutcome(
+                        it.request().number(), System.currentTimeMillis(), stalled, false)));
+      } else if (!running.backup.isRunning() && isDue(target)) {
+        running.backup.start(() -> backUp(address, running.backup));
+      }
+      if (running.access.interruptIfStalled()) {
+        record(address, it -> it.withAccessError(stalled));
+      } else if (target.hasBackup()
+          && !running.access.isRunning()
+          && running.access.isQuietFor(ACCESS_INTERVAL)) {
+        running.access.start(() -> copyAccess(state, target));
+      }
+    }
+    OptionalLong heldSince =
+        state.targets().stream()
+            .map(TargetState::heldLog)
+            .filter(Objects::nonNull)
+            .mapToLong(PublishedCut::epoch)
+            .min();
+    if (heldSince.isPresent()) {
+      held.rememberSince(heldSince.getAsLong());
+    }
+  }
+
+  private boolean isDue(TargetState target) throws IOException {
+    return isDue(target, storage.pointer().purges().collected(), System.currentTimeMillis());
+  }
+
+  /**
+   * The wall clock lets a schedule outlast restarts. A wrong one only makes a backup come early.
+   */
+  static boolean isDue(TargetState target, long purgedErasures, long now) {
+    long waited = Math.abs(now - target.outcome().at());
+    long every = SECONDS.toMillis(target.request().everySeconds());
+    boolean failed = target.outcome().error() != null;
+    boolean retries = failed && waited >= RETRY_DELAY.toMillis();
+    boolean hasPurgedBytes =
+        target.contents() != null && target.contents().purged() < purgedErasures;
+    return target.isRequested()
+        || (hasPurgedBytes && (!failed || retries))
+        || (target.isInUse() && every > 0 && (waited >= every || retries));
+  }
+
+  private void backUp(String address, Job job) {
+    try {
+      // The state that made it due may be from before the end of the last backup.
+      BackupState state = BackupState.read(requests);
+      TargetState target = state.target(address).orElse(null);
+      if (target != null && isDue(target)) {
+        attempt(state, target, job).ifPresent(outcome -> record(address, it -> it.with(outcome)));
+      }
+    } catch (IOException | InterruptedException | DeposedException e) {
+      LOG.info("The backup to {} is left for later: {}", address, e.toString());
+    }
+  }
+
+  /** Empty if it is to begin again at once. */
+  private Optional<BackupOutcome> attempt(BackupState state, TargetState target, Job job)
+      throws IOException, InterruptedException, DeposedException {
+    long request = target.request().number();
+    long began = System.currentTimeMillis();
+    try {
+      // A target that has vanished may be a disk that is not mounted, so only a request begins it
+      // anew.
+      Backup backup =
+          target.isRequested() || target.contents() == null
+              ? Backup.claim(target.address(), ownerOf(state))
+              : Backup.openOwn(target.address(), ownerOf(state));
+      return new BackupRun(
+                  storage, source, held, backup, archiveOf(backup), target, job::noteProgress)
+              .run()
+          ? Optional.of(new BackupOutcome(request, began, null, false))
+          : Optional.empty();
+    } catch (IOException | RuntimeException | VirtualMachineError e) {
+      LOG.warn("The backup to {} failed", target.address(), e);
+      storage
+          .pointer()
+          .retireBefore(0); // A deposed distributor leaves the request to its successor.
+      return Optional.of(
+          new BackupOutcome(
+              request,
+              System.currentTimeMillis(),
+              describe(e),
+              e instanceof BackupRefusedException));
+    }
+  }
+
+  private void copyAccess(BackupState state, TargetState target) {
+    String address = target.address();
+    try {
+      archiveOf(new Backup(address, ownerOf(state), BackupTarget.at(address)))
+          .follow(storage, source.issuer());
+      if (target.accessError() != null) {
+        record(address, it -> it.withAccessError(null));
+      }
+    } catch (IOException | RuntimeException e) {
+      if (target.accessError() == null) {
+        LOG.warn("The users and the audit trail cannot be copied to {}: {}", address, e.toString());
+        record(address, it -> it.withAccessError(describe(e)));
+      }
+    }
+  }
+
+  private AccessArchive archiveOf(Backup backup) {
+    return archives.computeIfAbsent(
+        List.of(backup.owner(), backup.address()), absent -> new AccessArchive(backup));
+  }
+
+  private String ownerOf(BackupState state) throws IOException {
+    return (Long.toHexString(state.service())
+            + " "
+            + storage.pointer().latest().provenance().historyId()
+            + " "
+            + source.location())
+        .strip();
+  }
+
+  /** The message of a file system's exception may be just a path. */
+  private static String describe(Throwable failure) {
+    boolean speaksForItself =
+        failure instanceof IOException
+            && !(failure instanceof FileSystemException)
+            && failure.getMessage() != null;
+    return speaksForItself
+        ? failure.getMessage()
+        : failure.getClass().getSimpleName() + ": " + failure.getMessage();
+  }
+
+  /** Once it is closed it records nothing, since a failure may then be just its own interrupt. */
+  private void record(String address, UnaryOperator<TargetState> change) {
+    try {
+      if (!closed) {
+        var unused = BackupState.update(requests, all -> all.changing(address, change));
+      }
+    } catch (IOException e) {
+      LOG.warn("What became of the backup to {} is not recorded: {}", address, e.toString());
+    }
+  }
+
+  @Override
+  public void close() {
+    closed = true;
+    boolean interrupted = Thread.interrupted();
+    try {
+      stop(thread);
+      for (TargetJobs running : List.copyOf(jobs.values())) {
+        stop(running.backup.thread);
+        stop(running.access.thread);
+      }
+    } catch (InterruptedException e) {
+      interrupted = true;
+    }
+    if (interrupted) {
+      Thread.currentThread().interrupt();
+    }
+  }
+
+  private static void stop(Thread running) throws InterruptedException {
+    if (running != null) {
+      running.interrupt();
+      running.join(POLL_INTERVAL.toMillis());
+    }
+  }
+}

@@ -1,0 +1,22 @@
+package coref.distributor.backup;
+
+import coref.store.backup.UploadTask;
+import java.util.List;
+import java.util.concurrent.CompletableFuture;
+
+/**
+ * The service, as a backup needs it beside its storage.
+ *
+ * @param location tells the service from a copy of its folder. Empty for a cluster
+ * @param issuer the fingerprint of its secret
+ */
+public record BackupSource(String location, String issuer, Uploaders uploaders) {
+  /** The processes that copy files. */
+  public interface Uploaders {
+    /** The nodes to ask for the files of this key, best first. */
+    List<String> nodesFor(long key);
+
+    /** Gives how many bytes were stored. */
+    CompletableFuture<Long> upload(String node, UploadTask task);
+  }
+}

@@ -1,0 +1,150 @@
+package coref.distributor.backup;
+
+import coref.distributor.disk.BackupHolds;
+import coref.store.backup.BackupPoint.PublishedCut;
+import coref.store.backup.BackupState;
+import coref.store.backup.TargetState;
+import coref.store.log.Cut;
+import coref.store.snapshot.EpochPointer;
+import coref.store.snapshot.Manifest;
+import java.io.IOException;
+import java.util.List;
+import java.util.NavigableMap;
+import java.util.Set;
+import java.util.concurrent.ConcurrentSkipListMap;
+import java.util.concurrent.CopyOnWriteArrayList;
+import java.util.stream.IntStream;
+import java.util.stream.Stream;
+import org.slf4j.Logger;
+import org.slf4j.LoggerFactory;
+
+/**
+ * Keeps what the next backup needs: the snapshot that is being copied, the log since each target's
+ * last point, and when each epoch since then was published.
+ *
+ * <p>A cut does not show that a stream was trimmed. So a target's hold is cleared durably before
+ * its log is released, and a hold that is still there proves that the log is whole.
+ */
+final class HeldHistory implements BackupHolds {
+  private static final Logger LOG = LoggerFactory.getLogger(HeldHistory.class);
+
+  /**
+   * A target that is out of reach must not fill the disks. The log may hold a tenth of the corpus,
+   * or this many.
+   */
+  private static final long MIN_HELD_MENTIONS = 1_000_000;
+
+  /** Each stream costs every cut a read, and every manifest a line. */
+  private static final int MAX_HELD_STREAMS = 1024;
+
+  /** With more positions of streams in all remembered cuts, every other cut is forgotten. */
+  private static final int MAX_POSITIONS = 200_000;
+
+  /**
+   * A snapshot that stays whole until it is released.
+   *
+   * @param logSince the log is whole from this epoch's cut on
+   */
+  record Pinned(Manifest snapshot, long logSince) {}
+
+  private final EpochPointer pointer;
+  private final List<Long> pinned = new CopyOnWriteArrayList<>();
+  private final NavigableMap<Long, PublishedCut> cuts = new ConcurrentSkipListMap<>();
+
+  HeldHistory(EpochPointer pointer) {
+    this.pointer = pointer;
+  }
+
+  synchronized Pinned pinNewest(String address) throws IOException {
+    Manifest newest = pointer.latest();
+    pinned.add(newest.epoch());
+    try {
+      BackupState state =
+          BackupState.update(
+              pointer.requests(),
+              all ->
+                  all.changing(
+                      address,
+                      it -> it.heldLog() == null ? it.holdingLog(PublishedCut.of(newest)) : it));
+      return new Pinned(
+          newest, state.target(address).map(it -> it.heldLog().epoch()).orElse(Long.MAX_VALUE));
+    } catch (IOException | RuntimeException e) {
+      release(newest);
+      throw e;
+    }
+  }
+
+  void release(Manifest snapshot) {
+    pinned.remove(Long.valueOf(snapshot.epoch()));
+  }
+
+  @Override
+  public Set<Long> pinnedEpochs() {
+    return Set.copyOf(pinned);
+  }
+
+  @Override
+  public synchronized Cut releaseLog(Manifest published, boolean forPurge) throws IOException {
+    PublishedCut oldest = PublishedCut.of(published);
+    for (TargetState target : BackupState.read(pointer.requests()).targets()) {
+      PublishedCut held = target.heldLog();
+      if (held == null
+          || held.epoch() >= published.epoch()
+          || published.cut().mentionsSince(held.cut()) == 0) {
+        continue;
+      }
+      if (forPurge || isTooMuch(held.cut(), published)) {
+        LOG.info("The log since epoch {} is no longer kept for {}", held.epoch(), target.address());
+        var unused =
+            BackupState.update(
+                pointer.requests(),
+                all -> all.changing(target.address(), it -> it.holdingLog(null)));
+      } else if (held.epoch() < oldest.epoch()) {
+        oldest = held;
+      }
+    }
+    return oldest.cut();
+  }
+
+  private static boolean isTooMuch(Cut since, Manifest published) {
+    return published.cut().mentionsSince(since)
+            > Math.max(MIN_HELD_MENTIONS, published.resolution().mentions() / 10)
+        || published.cut().streams().keySet().stream()
+                .filter(stream -> !since.streams().containsKey(stream))
+                .count()
+            > MAX_HELD_STREAMS;
+  }
+
+  /** Remembers the cuts of the retained epochs from that one on, and forgets earlier ones. */
+  synchronized void rememberSince(long first) throws IOException {
+    Manifest newest = pointer.latest();
+    long next = cuts.isEmpty() ? first : Math.max(first, cuts.lastKey() + 1);
+    for (long epoch = next < newest.epoch() ? Math.max(next, pointer.oldest()) : next;
+        epoch < newest.epoch();
+        epoch++) {
+      pointer
+          .at(epoch)
+          .ifPresent(snapshot -> cuts.put(snapshot.epoch(), PublishedCut.of(snapshot)));
+    }
+    cuts.put(newest.epoch(), PublishedCut.of(newest));
+    cuts.headMap(first).clear();
+    if (cuts.values().stream().mapToInt(it -> 1 + it.cut().streams().size()).sum()
+        > MAX_POSITIONS) {
+      List<Long> epochs = List.copyOf(cuts.keySet());
+      IntStream.iterate(1, at -> at < epochs.size() - 1, at -> at + 2)
+          .mapToObj(epochs::get)
+          .forEach(cuts::remove);
+    }
+  }
+
+  /** The known cuts after that epoch, up to the snapshot's own. */
+  List<PublishedCut> cutsBetween(long after, Manifest snapshot) throws IOException {
+    if (after < snapshot.epoch()) {
+      rememberSince(0);
+    }
+    return Stream.concat(
+            cuts.subMap(after, false, snapshot.epoch(), false).values().stream(),
+            Stream.of(PublishedCut.of(snapshot)))
+        .toList();
+  }
+}

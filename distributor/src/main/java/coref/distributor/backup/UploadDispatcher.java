@@ -1,0 +1,147 @@
+package coref.distributor.backup;
+
+import static java.util.concurrent.CompletableFuture.completedFuture;
+import static java.util.concurrent.TimeUnit.SECONDS;
+
+import coref.inference.dataflow.Sharding;
+import coref.model.codec.Hashes;
+import coref.store.backup.Backup;
+import coref.store.backup.LogPiece;
+import coref.store.backup.UploadTask;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.time.Duration;
+import java.util.ArrayDeque;
+import java.util.ArrayList;
+import java.util.Deque;
+import java.util.HashMap;
+import java.util.LinkedHashMap;
+import java.util.List;
+import java.util.Map;
+import java.util.concurrent.CompletableFuture;
+import java.util.concurrent.atomic.AtomicLong;
+
+/**
+ * Divides files into {@link UploadTask}s, and gives each node a few at a time. A task that fails is
+ * tried on the other nodes that are named for it.
+ */
+final class UploadDispatcher {
+  private static final int TASKS_PER_NODE = 4;
+  private static final int FILES_PER_TASK = 32;
+  private static final long BYTES_PER_TASK = 64 << 20;
+
+  /** A node whose mount hangs still answers pings. */
+  private static final Duration TASK_TIMEOUT = Duration.ofMinutes(10);
+
+  private record Assignment(List<String> nodes, UploadTask task) {}
+
+  private final BackupSource.Uploaders uploaders;
+  private final Backup backup;
+  private final AtomicLong storedBytes = new AtomicLong();
+  private final AtomicLong finishedSegmentBytes = new AtomicLong();
+
+  UploadDispatcher(BackupSource.Uploaders uploaders, Backup backup) {
+    this.uploaders = uploaders;
+    this.backup = backup;
+  }
+
+  long storedBytes() {
+    return storedBytes.get();
+  }
+
+  long finishedSegmentBytes() {
+    return finishedSegmentBytes.get();
+  }
+
+  CompletableFuture<Void> uploadLog(List<LogPiece> pieces) throws IOException {
+    List<Assignment> tasks = new ArrayList<>();
+    for (LogPiece piece : pieces) {
+      tasks.add(
+          new Assignment(
+              nodesFor(Sharding.key(Hashes.of(piece.stream(), piece.first()))),
+              new UploadTask(backup.address(), backup.owner(), List.of(), List.of(piece), false)));
+    }
+    return run(tasks);
+  }
+
+  CompletableFuture<Void> uploadSegments(List<Segment> segments, boolean checksFirst)
+      throws IOException {
+    Map<List<String>, Deque<Segment>> byNodes = new LinkedHashMap<>();
+    for (Segment segment : segments) {
+      byNodes
+          .computeIfAbsent(nodesFor(segment.firstKey()), nodes -> new ArrayDeque<>())
+          .add(segment);
+    }
+    List<Assignment> tasks = new ArrayList<>();
+    byNodes.forEach(
+        (nodes, left) -> {
+          while (!left.isEmpty()) {
+            List<Segment> some = new ArrayList<>();
+            while (!left.isEmpty()
+                && some.size() < FILES_PER_TASK
+                && bytesOf(some) < BYTES_PER_TASK) {
+              some.add(left.remove());
+            }
+            tasks.add(
+                new Assignment(
+                    nodes,
+                    new UploadTask(
+                        backup.address(), backup.owner(), some, List.of(), checksFirst)));
+          }
+        });
+    return run(tasks);
+  }
+
+  static long bytesOf(List<Segment> files) {
+    return files.stream().mapToLong(Segment::bytes).sum();
+  }
+
+  private List<String> nodesFor(long key) throws IOException {
+    List<String> nodes = uploaders.nodesFor(key);
+    if (nodes.isEmpty()) {
+      throw new IOException("No node is up that could copy the files");
+    }
+    return nodes;
+  }
+
+  /** Once the result has failed or was cancelled, no further task begins. */
+  private CompletableFuture<Void> run(List<Assignment> tasks) {
+    CompletableFuture<Void> result = new CompletableFuture<>();
+    Map<String, Deque<CompletableFuture<?>>> lastOfNode = new HashMap<>();
+    for (Assignment assignment : tasks) {
+      Deque<CompletableFuture<?>> last =
+          lastOfNode.computeIfAbsent(assignment.nodes.get(0), node -> new ArrayDeque<>());
+      CompletableFuture<?> earlier =
+          last.size() < TASKS_PER_NODE ? completedFuture(null) : last.remove();
+      last.add(
+          earlier.thenCompose(done -> result.isDone() ? result : attempt(assignment, 0, result)));
+    }
+    var unused =
+        CompletableFuture.allOf(
+                lastOfNode.values().stream()
+                    .flatMap(Deque::stream)
+                    .toArray(CompletableFuture[]::new))
+            .thenRun(() -> result.complete(null));
+    return result;
+  }
+
+  private CompletableFuture<Void> attempt(
+      Assignment assignment, int node, CompletableFuture<Void> result) {
+    return uploaders
+        .upload(assignment.nodes.get(node), assignment.task)
+        .orTimeout(TASK_TIMEOUT.toSeconds(), SECONDS)
+        .thenAccept(
+            bytes -> {
+              storedBytes.addAndGet(bytes);
+              finishedSegmentBytes.addAndGet(bytesOf(assignment.task.segments()));
+            })
+        .exceptionallyCompose(
+            failure -> {
+              if (node + 1 < assignment.nodes.size() && !result.isDone()) {
+                return attempt(assignment, node + 1, result);
+              }
+              result.completeExceptionally(failure);
+              return result;
+            });
+  }
+}

@@ -1,0 +1,130 @@
+package coref.server.gateway;
+
+import static java.nio.charset.StandardCharsets.UTF_8;
+import static org.assertj.core.api.Assertions.assertThat;
+
+import com.fasterxml.jackson.databind.JsonNode;
+import coref.server.client.BackupClient;
+import coref.server.client.CorefClient;
+import coref.server.client.RestoreClient;
+import coref.server.gateway.http.ListenAddress;
+import coref.server.local.LocalService;
+import coref.store.local.LocalStorage;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.time.Duration;
+import java.time.Instant;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import java.util.stream.Stream;
+
+/**
+ * A service as {@code coref serve} runs it, with a secret of its own, and what the tests of backups
+ * ask of it.
+ */
+final class BackupFixture implements AutoCloseable {
+  final Path folder;
+  final CorefClient client;
+  private final LocalService service;
+
+  BackupFixture(Path folder, int shards) throws IOException {
+    LocalStorage.open(folder, shards).close();
+    this.folder = folder;
+    this.service =
+        new LocalService(folder, ListenAddress.loopback(), secret(), LocalService.Settings.DEFAULT);
+    this.client = clientWith(secret());
+  }
+
+  String secret() {
+    return "secret of " + folder.getFileName();
+  }
+
+  CorefClient clientWith(String token) {
+    return new CorefClient(List.of(service.url()), token, Duration.ofMinutes(2));
+  }
+
+  /** Returns a time at which the mentions were published, and nothing later was. */
+  String resolve(int first, int count) throws Exception {
+    client.ingest(GatewayFixture.mentions(first, count).getBytes(UTF_8));
+    return settle();
+  }
+
+  String settle() throws Exception {
+    GatewayFixture.await(
+        () ->
+            client.get("/v1/backlog?all=true").path("waiting").asLong() == 0
+                && client.latest().path("settled").asBoolean());
+    long now = System.currentTimeMillis();
+    GatewayFixture.await(() -> System.currentTimeMillis() > now);
+    return Instant.ofEpochMilli(now).toString();
+  }
+
+  String decideSame(String one, String other) throws Exception {
+    String body = "{\"kind\":\"same\",\"mentions\":[\"%s\",\"%s\"],\"note\":\"seen together\"}";
+    return client.post("/v1/decisions", body.formatted(one, other)).path("id").asText();
+  }
+
+  void setRights(String user, String... rights) throws Exception {
+    client.putInOrder("/v1/users/" + user, Map.of("rights", List.of(rights)));
+  }
+
+  JsonNode createToken(String user) throws Exception {
+    return client.post("/v1/tokens", "{\"user\":\"%s\"}".formatted(user));
+  }
+
+  /** Returns the newest backup. */
+  JsonNode backUp(Path target) throws Exception {
+    return backUp(Map.of("to", target.toString()));
+  }
+
+  JsonNode backUp(Map<String, ?> request) throws Exception {
+    return new BackupClient(client, line -> {}).backUp(request).path("newest");
+  }
+
+  JsonNode restore(Path target, String time) throws Exception {
+    return new RestoreClient(client, line -> {}).restoreBackup(target.toString(), time, 0);
+  }
+
+  JsonNode health() throws Exception {
+    return client.get("/v1/status").path("backup");
+  }
+
+  ExportContents export() throws Exception {
+    return ExportContents.from(client, folder.getParent());
+  }
+
+  /** All pages of the feed of changes after an epoch. */
+  List<JsonNode> changesSince(long epoch) throws Exception {
+    List<JsonNode> changes = new ArrayList<>();
+    for (String query = "from=" + epoch; query != null; ) {
+      JsonNode page = client.get("/v1/changes?limit=50&" + query);
+      page.path("changes").forEach(changes::add);
+      assertThat(page.path("changes").isEmpty() && page.hasNonNull("next"))
+          .as("an empty page before the last")
+          .isFalse();
+      query = page.hasNonNull("next") ? "cursor=" + page.path("next").asText() : null;
+    }
+    return changes;
+  }
+
+  static List<Path> filesIn(Path folder) throws IOException {
+    try (Stream<Path> tree = Files.walk(folder)) {
+      return tree.filter(Files::isRegularFile).sorted().toList();
+    }
+  }
+
+  static void copyTree(Path from, Path to) throws IOException {
+    for (Path file : filesIn(from)) {
+      Path copy = to.resolve(from.relativize(file));
+      Files.createDirectories(copy.getParent());
+      Files.copy(file, copy);
+    }
+  }
+
+  @Override
+  public void close() throws IOException {
+    service.close();
+  }
+}

@@ -1,0 +1,191 @@
+package coref.server.gateway;
+
+import static org.assertj.core.api.Assertions.assertThat;
+import static org.assertj.core.api.Assertions.assertThatThrownBy;
+
+import coref.server.client.BackupClient;
+import coref.server.client.CorefClient;
+import coref.store.DurableFiles;
+import java.io.IOException;
+import java.nio.file.Files;
+import java.nio.file.Path;
+import java.nio.file.attribute.PosixFilePermissions;
+import java.util.ArrayList;
+import java.util.List;
+import java.util.Map;
+import org.junit.jupiter.api.AfterEach;
+import org.junit.jupiter.api.BeforeEach;
+import org.junit.jupiter.api.Tag;
+import org.junit.jupiter.api.Test;
+import org.junit.jupiter.api.Timeout;
+import org.junit.jupiter.api.io.TempDir;
+
+/** What a service does to a target, and what it refuses to do. */
+@Timeout(600)
+@Tag("slow")
+class BackupTargetsTest {
+  @TempDir Path folder;
+  private Path target;
+  private BackupFixture service;
+
+  @BeforeEach
+  void start() throws Exception {
+    target = folder.resolve("backup");
+    service = new BackupFixture(folder.resolve("data"), 3);
+    service.resolve(0, 100);
+  }
+
+  @AfterEach
+  void stop() throws IOException {
+    service.close();
+  }
+
+  private long restoredMentions(String time) throws Exception {
+    try (BackupFixture fresh = new BackupFixture(Files.createTempDirectory(folder, "new"), 3)) {
+      return fresh.restore(target, time).path("mentions").asLong();
+    }
+  }
+
+  private List<Path> filesOf(String kind) throws IOException {
+    return BackupFixture.filesIn(target.resolve(kind));
+  }
+
+  @Test
+  void onlyWhatIsMissingIsCopiedAndOnlyTheOwnerCanReadIt() throws Exception {
+    service.backUp(target);
+    Files.delete(filesOf("segments").get(0));
+    List<String> first = filesOf("segments").stream().map(DurableFiles::versionOf).toList();
+
+    service.backUp(target);
+
+    assertThat(filesOf("segments").stream().map(DurableFiles::versionOf))
+        .containsAll(first)
+        .hasSize(first.size() + 1);
+    service.close();
+    for (Path file : filesOf("")) {
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file)))
+          .isEqualTo("rw-------");
+      assertThat(PosixFilePermissions.toString(Files.getPosixFilePermissions(file.getParent())))
+          .isEqualTo("rwx------");
+    }
+  }
+
+  @Test
+  void aScheduleOutlastsARestart() throws Exception {
+    service.backUp(Map.of("to", target.toString(), "every_seconds", 1));
+    service.close();
+    service = new BackupFixture(service.folder, 3);
+    service.resolve(100, 10);
+
+    GatewayFixture.await(
+        () -> service.health().path("epoch").equals(service.client.latest().path("epoch")));
+
+    assertThat(restoredMentions(null)).isEqualTo(110);
+  }
+
+  @Test
+  void aBackupThatFailsAtItsLastStepLeavesThePreviousOneAndSaysSo() throws Exception {
+    service.backUp(target);
+    service.resolve(100, 10);
+    Path obstacle =
+        Files.createDirectory(target.resolve("manifests/" + service.client.latest().path("epoch")));
+
+    assertThatThrownBy(() -> service.backUp(target))
+        .hasMessageContaining("The backup failed")
+        .hasMessageContaining("is as it was");
+
+    assertThat(service.health().path("failing").asLong()).isEqualTo(1);
+    assertThat(restoredMentions(null)).isEqualTo(100);
+    Files.delete(obstacle);
+    service.backUp(target);
+    assertThat(service.health().path("failing").asLong()).isZero();
+  }
+
+  @Test
+  void noOtherServiceAndNoCopyOfThisOneWritesToItsBackup() throws Exception {
+    service.backUp(target);
+    service.close();
+    BackupFixture.copyTree(service.folder, folder.resolve("clone"));
+    BackupFixture.copyTree(service.folder, folder.resolve("older"));
+    for (String other : List.of("empty", "clone")) {
+      try (BackupFixture stranger = new BackupFixture(folder.resolve(other), 3)) {
+        assertThatThrownBy(() -> stranger.backUp(target)).hasMessageContaining("another service");
+      }
+    }
+    service = new BackupFixture(service.folder, 3);
+    service.resolve(100, 10);
+    service.backUp(target);
+    service.close();
+    List<Path> whole = filesOf("");
+
+    Files.move(service.folder, folder.resolve("lost"));
+    service = new BackupFixture(Files.move(folder.resolve("older"), service.folder), 3);
+    // It stays refused once its epochs, its requests and its trail have passed the backup's.
+    for (int i = 0; i < 5; i++) {
+      service.resolve(200 + i, 1);
+      assertThatThrownBy(() -> service.backUp(target)).hasMessageContaining("old copy");
+    }
+
+    assertThat(filesOf("")).isEqualTo(whole);
+  }
+
+  @Test
+  void aFolderWithOtherFilesIsLeftAloneAndIsNoTargetAfterwards() throws Exception {
+    Path own =
+        Files.writeString(Files.createDirectories(target.resolve("log")).resolve("notes"), "mine");
+
+    assertThatThrownBy(() -> service.backUp(Map.of("to", target.toString(), "every_seconds", 1)))
+        .hasMessageContaining("files that are no backup");
+
+    assertThat(filesOf("")).containsExactly(own);
+    assertThat(service.health().path("targets").asLong()).isZero();
+  }
+
+  @Test
+  void aPurgeReplacesAllThatTheTargetHeldOfTheMentions() throws Exception {
+    service.backUp(target);
+    String before = service.resolve(100, 10);
+    service.backUp(target);
+    List<Path> old = new ArrayList<>();
+    for (String kind : List.of("segments", "models", "log", "manifests", "points")) {
+      old.addAll(filesOf(kind));
+    }
+
+    service.client.erase("m105");
+    service.client.request("/v1/purge");
+
+    GatewayFixture.await(
+        () ->
+            old.stream().noneMatch(Files::exists)
+                && service.health().path("before_purge").asLong() == 0);
+    assertThat(restoredMentions(null)).isEqualTo(109);
+    assertThatThrownBy(() -> restoredMentions(before)).hasMessageContaining("goes back only to");
+  }
+
+  @Test
+  void onlyAnAdministratorWhoMayReadNamesATargetAndNoCredentialsAreRepeated() throws Exception {
+    for (String right : List.of("read", "admin")) {
+      service.setRights("ana", right);
+      CorefClient ana = service.clientWith(service.createToken("ana").path("token").asText());
+      assertThatThrownBy(
+              () -> new BackupClient(ana, line -> {}).backUp(Map.of("to", target.toString())))
+          .hasMessageContaining("needs the right");
+    }
+    for (String address :
+        List.of(
+            "s3://key:hunter2@bucket/x",
+            "s3://bucket/x?secret=hunter2",
+            "sftp://a:hunter2@b",
+            "hunter2")) {
+      assertThatThrownBy(() -> service.backUp(Map.of("to", address)))
+          .hasMessageContaining("no credentials")
+          .hasMessageNotContaining("hunter2");
+    }
+    service.backUp(target);
+
+    assertThat(service.client.get("/v1/audit").toString())
+        .contains(target.toString())
+        .doesNotContain("hunter2");
+    assertThat(service.client.get("/v1/status").toString()).doesNotContain(target.toString());
+  }
+}

@@ -1,0 +1,57 @@
+package coref.store.backup;
+
+import java.time.Duration;
+import java.util.ArrayList;
+import java.util.List;
+
+/**
+ * Which points of a backup stay.
+ *
+ * @param points those whose log stays
+ * @param whole those among them whose snapshot stays too. Each such keeps the segments that merges
+ *     have replaced since, so they thin out with age
+ */
+public record BackupRetention(List<PointName> points, List<PointName> whole) {
+  private static final long HOUR = Duration.ofHours(1).toMillis();
+  private static final long DAY = Duration.ofDays(1).toMillis();
+
+  /**
+   * Keeps what a restore to any time of the period needs, but nothing from before the last purge.
+   * The period ends at the newest point, so nothing expires while backups fail.
+   *
+   * @param all the oldest first
+   */
+  public static BackupRetention of(List<PointName> all, Duration period) {
+    PointName newest = all.get(all.size() - 1);
+    long since = newest.takenAt() - period.toMillis();
+    List<PointName> points = new ArrayList<>();
+    List<PointName> whole = new ArrayList<>();
+    for (PointName point : all) {
+      if (point.purged() < newest.purged()) {
+        continue;
+      }
+      if (whole.isEmpty() || staysWhole(point, whole.get(whole.size() - 1), newest)) {
+        if (point.takenAt() <= since) {
+          points.clear();
+          whole.clear();
+        }
+        whole.add(point);
+      }
+      points.add(point);
+    }
+    return new BackupRetention(points, whole);
+  }
+
+  /**
+   * All of this hour and the last do, the first of each hour of today and yesterday, and the first
+   * of each day.
+   */
+  private static boolean staysWhole(PointName point, PointName previous, PointName newest) {
+    return stepsBetween(point, newest, HOUR) <= 1
+        || stepsBetween(previous, point, stepsBetween(point, newest, DAY) <= 1 ? HOUR : DAY) != 0;
+  }
+
+  private static long stepsBetween(PointName earlier, PointName later, long millis) {
+    return later.takenAt() / millis - earlier.takenAt() / millis;
+  }
+}

@@ -1,0 +1,76 @@
+package coref.store.backup;
+
+import com.fasterxml.jackson.annotation.JsonAutoDetect;
+import com.fasterxml.jackson.annotation.PropertyAccessor;
+import com.fasterxml.jackson.databind.ObjectMapper;
+import coref.store.snapshot.OperatorRequests;
+import java.io.IOException;
+import java.security.SecureRandom;
+import java.util.ArrayList;
+import java.util.Comparator;
+import java.util.List;
+import java.util.Optional;
+import java.util.function.Predicate;
+import java.util.function.UnaryOperator;
+
+/**
+ * All that a service knows of its backups. Gateways and the distributor share it, as one document.
+ *
+ * @param service drawn at random with the first request. Services that an old version has founded
+ *     have nothing else to tell them apart
+ * @param counter the last number that was given to a request or to a point
+ */
+public record BackupState(long service, long counter, List<TargetState> targets) {
+  private static final ObjectMapper JSON =
+      Backup.JSON.copy().setVisibility(PropertyAccessor.IS_GETTER, JsonAutoDetect.Visibility.NONE);
+
+  /** It may lag. */
+  public static BackupState read(OperatorRequests store) throws IOException {
+    return fromBytes(store.backups());
+  }
+
+  private static BackupState fromBytes(byte[] bytes) throws IOException {
+    return bytes.length == 0
+        ? new BackupState(0, 0, List.of())
+        : JSON.readValue(bytes, BackupState.class);
+  }
+
+  /** Stores a change durably, and returns its result. It is made again if another came first. */
+  public static BackupState update(OperatorRequests store, UnaryOperator<BackupState> change)
+      throws IOException {
+    while (true) {
+      byte[] stored = store.backups();
+      BackupState next = change.apply(fromBytes(stored));
+      if (store.replaceBackups(stored, JSON.writeValueAsBytes(next))) {
+        return next;
+      }
+    }
+  }
+
+  public Optional<TargetState> target(String address) {
+    return targets.stream().filter(target -> target.address().equals(address)).findFirst();
+  }
+
+  public BackupState withNextNumber() {
+    return new BackupState(
+        counter == 0 ? new SecureRandom().nextLong() : service, counter + 1, targets);
+  }
+
+  /** In place of the one with the same address, if there is one. */
+  public BackupState with(TargetState target) {
+    List<TargetState> all =
+        new ArrayList<>(without(it -> it.address().equals(target.address())).targets);
+    all.add(target);
+    all.sort(Comparator.comparing(TargetState::address));
+    return new BackupState(service, counter, all);
+  }
+
+  /** A target that has been forgotten stays so. */
+  public BackupState changing(String address, UnaryOperator<TargetState> change) {
+    return target(address).map(change).map(this::with).orElse(this);
+  }
+
+  public BackupState without(Predicate<TargetState> unwanted) {
+    return new BackupState(service, counter, targets.stream().filter(unwanted.negate()).toList());
+  }
+}

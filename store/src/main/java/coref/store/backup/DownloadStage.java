@@ -1,0 +1,115 @@
+package coref.store.backup;
+
+import coref.inference.dataflow.Counters;
+import coref.inference.dataflow.Exchange;
+import coref.inference.dataflow.Shard;
+import coref.inference.dataflow.Stage;
+import coref.inference.dataflow.Workers;
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.log.Cut;
+import coref.store.lsm.SegmentCache;
+import coref.store.snapshot.Segment;
+import coref.store.worker.TaskEnvironment;
+import java.io.IOException;
+import java.io.UncheckedIOException;
+import java.util.HashMap;
+import java.util.HashSet;
+import java.util.List;
+import java.util.Map;
+import java.util.Set;
+import java.util.SortedMap;
+import java.util.TreeMap;
+import java.util.stream.IntStream;
+
+/**
+ * Stores files of a backup as blobs of this service. Each task takes the segments that begin in its
+ * shard, whatever the backup's own shards are, and its share of the log.
+ */
+public record DownloadStage(String address, long epoch, List<Segment> segments, List<LogPiece> log)
+    implements Stage {
+  private static final int REFUSAL = 0;
+  private static final int SEGMENT = 1;
+  private static final int PIECE = 2;
+
+  /** A stage is sent to every worker, so it names no more files than this. */
+  private static final int MAX_FILES = 20_000;
+
+  /**
+   * What was stored.
+   *
+   * @param copies by the blob that each had in the backup
+   * @param log as {@link ReplayedLog} reads it
+   */
+  public record Downloads(Map<Long, Segment> copies, SortedMap<Long, Cut.StreamPosition> log) {
+    /** The same stacks, in which the copies take the places of their originals. */
+    public List<List<Segment>> substitutedIn(List<List<Segment>> stacks) {
+      return stacks.stream().map(stack -> stack.stream().map(this::substitute).toList()).toList();
+    }
+
+    private Segment substitute(Segment entry) {
+      return copies.getOrDefault(entry.blob(), entry).forKeys(entry.firstKey(), entry.lastKey());
+    }
+  }
+
+  /** A file that several of the segments share is fetched once. */
+  public Downloads runOn(Workers workers) throws BackupRefusedException {
+    Set<Long> seen = new HashSet<>();
+    List<Segment> files = segments.stream().filter(it -> seen.add(it.blob())).toList();
+    Downloads done = new Downloads(new HashMap<>(), new TreeMap<>());
+    int stages = (files.size() + log.size()) / MAX_FILES + 1;
+    for (int stage = 0; stage < stages; stage++) {
+      DownloadStage some =
+          new DownloadStage(
+              address, epoch, shareOf(files, stage, stages), shareOf(log, stage, stages));
+      for (byte[] note : workers.run(some).payloads()) {
+        ByteReader in = new ByteReader(note);
+        switch (in.count()) {
+          case SEGMENT -> done.copies.put(in.fixed64(), Segment.read(in).get(0));
+          case PIECE ->
+              done.log.put(in.fixed64(), new Cut.StreamPosition(in.varint(), in.varint()));
+          default -> throw new BackupRefusedException(in.string());
+        }
+      }
+    }
+    return done;
+  }
+
+  private static <T> List<T> shareOf(List<T> all, int part, int parts) {
+    return IntStream.iterate(part, at -> at < all.size(), at -> at + parts)
+        .mapToObj(all::get)
+        .toList();
+  }
+
+  @Override
+  public boolean waitsForStorage() {
+    return true;
+  }
+
+  @Override
+  public void run(Shard shard, Exchange exchange, Counters counters) {
+    SegmentCache cache = TaskEnvironment.current().segments();
+    try {
+      Backup backup = Backup.open(address);
+      for (Segment segment : segments) {
+        if (shard.sharding().shardOf(segment.firstKey()) == shard.index()) {
+          Segment copy =
+              cache.storeCopy(segment, epoch, shard.index(), out -> backup.copy(segment, out));
+          ByteWriter note = new ByteWriter().varint(SEGMENT).fixed64(segment.blob());
+          Segment.write(List.of(copy), note);
+          counters.addPayload(note.toBytes());
+        }
+      }
+      for (LogPiece piece : shareOf(log, shard.index(), shard.sharding().shards())) {
+        ByteWriter note =
+            new ByteWriter().varint(PIECE).fixed64(ReplayedLog.store(piece, backup, epoch));
+        counters.addPayload(
+            note.varint(piece.end() - piece.first()).varint(piece.mentions()).toBytes());
+      }
+    } catch (BackupRefusedException e) {
+      counters.addPayload(new ByteWriter().varint(REFUSAL).string(e.getMessage()).toBytes());
+    } catch (IOException e) {
+      throw new UncheckedIOException(e);
+    }
+  }
+}

@@ -1,0 +1,141 @@
+package coref.store.backup;
+
+import java.time.Duration;
+
+/**
+ * What a service knows of one of its backups' targets. Times are milliseconds since 1970.
+ *
+ * @param contents null until the service has claimed the target
+ * @param progress null unless a backup is under way
+ * @param accessError why the users and the audit trail could not be brought up to date, or null
+ * @param heldLog the service has all of its log since this epoch. Null if it holds none back
+ */
+public record TargetState(
+    String address,
+    BackupRequest request,
+    BackupOutcome outcome,
+    BackupContents contents,
+    BackupProgress progress,
+    String accessError,
+    BackupPoint.PublishedCut heldLog) {
+
+  /**
+   * What an administrator last asked for.
+   *
+   * @param everySeconds 0 if backups are made on request only
+   * @param lastCheck the number of the last request that all files be read and checked
+   */
+  public record BackupRequest(long number, long everySeconds, long keepSeconds, long lastCheck) {
+    public static final BackupRequest DEFAULT =
+        new BackupRequest(0, 0, Duration.ofDays(7).toSeconds(), 0);
+  }
+
+  /**
+   * How the last attempt ended.
+   *
+   * @param request the last one that had been made when it began
+   * @param at from when the wait for the next is counted
+   * @param error null if it succeeded
+   * @param refused whether no retry would mend that
+   */
+  public record BackupOutcome(long request, long at, String error, boolean refused) {}
+
+  /**
+   * The newest completed backup.
+   *
+   * @param takenAt 0 if there is none
+   * @param bytes of its snapshot's segments
+   * @param copiedBytes what it added to the target
+   * @param purged how many of the service's erasures have left no byte in the whole target
+   * @param lastPoint the service has written no point there with a higher number
+   */
+  public record BackupContents(
+      long request,
+      long takenAt,
+      long epoch,
+      long mentions,
+      long bytes,
+      long copiedBytes,
+      long purged,
+      long lastPoint) {
+    public static final BackupContents NONE = new BackupContents(0, 0, 0, 0, 0, 0, 0, 0);
+
+    public BackupContents withLastPoint(long number) {
+      return new BackupContents(
+          request,
+          takenAt,
+          epoch,
+          mentions,
+          bytes,
+          copiedBytes,
+          purged,
+          Math.max(lastPoint, number));
+    }
+
+    public BackupContents withPurged(long erasures) {
+      return new BackupContents(
+          request, takenAt, epoch, mentions, bytes, copiedBytes, erasures, lastPoint);
+    }
+  }
+
+  /** Of the segments that the backup under way has to copy. */
+  public record BackupProgress(long bytesDone, long bytes) {}
+
+  public static TargetState unused(String address) {
+    return new TargetState(
+        address,
+        BackupRequest.DEFAULT,
+        new BackupOutcome(0, 0, null, false),
+        null,
+        null,
+        null,
+        null);
+  }
+
+  public boolean hasBackup() {
+    return contents != null && contents.takenAt != 0;
+  }
+
+  public boolean isRequested() {
+    return request.number > outcome.request;
+  }
+
+  /**
+   * False if it only tells why a request has failed that left nothing behind, as with a mistyped
+   * name.
+   */
+  public boolean isInUse() {
+    return contents != null || isRequested() || (request.everySeconds > 0 && !outcome.refused);
+  }
+
+  /** Why the target is not up to date, or null. */
+  public String error() {
+    return outcome.error != null ? outcome.error : accessError;
+  }
+
+  public TargetState with(BackupRequest other) {
+    return new TargetState(address, other, outcome, contents, progress, accessError, heldLog);
+  }
+
+  /** The attempt under way has ended. */
+  public TargetState with(BackupOutcome other) {
+    return new TargetState(
+        address, request, other, contents, null, accessError, hasBackup() ? heldLog : null);
+  }
+
+  public TargetState with(BackupContents other) {
+    return new TargetState(address, request, outcome, other, progress, accessError, heldLog);
+  }
+
+  public TargetState with(BackupProgress other) {
+    return new TargetState(address, request, outcome, contents, other, accessError, heldLog);
+  }
+
+  public TargetState withAccessError(String error) {
+    return new TargetState(address, request, outcome, contents, progress, error, heldLog);
+  }
+
+  public TargetState holdingLog(BackupPoint.PublishedCut since) {
+    return new TargetState(address, request, outcome, contents, progress, accessError, since);
+  }
+}

@@ -1,0 +1,81 @@
+package coref.store.backup;
+
+import coref.model.codec.ByteReader;
+import coref.model.codec.ByteWriter;
+import coref.store.log.IngestLog;
+import coref.store.lsm.SegmentCache;
+import coref.store.snapshot.Segment;
+import java.io.IOException;
+import java.io.OutputStream;
+import java.nio.file.Files;
+import java.util.List;
+import java.util.stream.Stream;
+
+/**
+ * Files that one node is to put into a backup. Any node can do it, and several may at once.
+ *
+ * @param checksFirst whether a segment is read from the backup, and stored only if it is damaged
+ */
+public record UploadTask(
+    String address, String owner, List<Segment> segments, List<LogPiece> log, boolean checksFirst) {
+  /** Returns how many bytes it has stored. */
+  public long run(SegmentCache cache, IngestLog source) throws IOException {
+    // This also shows that the node sees the same folder as the distributor.
+    Backup backup = Backup.openOwn(address, owner);
+    long bytes = 0;
+    for (Segment segment : segments) {
+      if (!checksFirst || !isIntact(segment, backup)) {
+        cache.withIntactFile(
+            segment, file -> backup.target().put(Backup.segmentFile(segment), file));
+        bytes += segment.bytes();
+      }
+    }
+    for (LogPiece piece : log) {
+      try (SegmentCache.TemporaryFile file = cache.temporaryFile()) {
+        LogPiece.write(
+            entries -> source.read(piece.stream(), piece.first(), piece.end(), entries),
+            file.path());
+        backup.target().put(piece.file(), file.path());
+        bytes += Files.size(file.path());
+      }
+    }
+    return bytes;
+  }
+
+  private static boolean isIntact(Segment segment, Backup backup) throws IOException {
+    try {
+      backup.copy(segment, OutputStream.nullOutputStream());
+      return true;
+    } catch (BackupRefusedException damaged) {
+      return false;
+    }
+  }
+
+  public byte[] toBytes() {
+    ByteWriter out = new ByteWriter().string(address).string(owner);
+    Segment.write(segments, out);
+    out.varint(log.size());
+    for (LogPiece piece : log) {
+      out.varint(piece.point())
+          .fixed64(piece.stream())
+          .varint(piece.first())
+          .varint(piece.end())
+          .varint(piece.mentions());
+    }
+    return out.varint(checksFirst ? 1 : 0).toBytes();
+  }
+
+  public static UploadTask fromBytes(byte[] bytes) {
+    ByteReader in = new ByteReader(bytes);
+    return new UploadTask(
+        in.string(),
+        in.string(),
+        Segment.read(in),
+        Stream.generate(
+                () ->
+                    new LogPiece(in.varint(), in.fixed64(), in.varint(), in.varint(), in.varint()))
+            .limit(in.count())
+            .toList(),
+        in.varint() == 1);
+  }
+}
